@@ -1,0 +1,47 @@
+package io.kestrel.archive;
+
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * One node's data folder. Every call may block, may come from any thread, and fails with {@link
+ * java.io.UncheckedIOException}.
+ *
+ * <p>What is assumed: a 512-byte sector is written whole or not at all. Until a file's {@code sync} returns, any subset
+ * of the sectors written to it may be lost; until {@link #syncFolder} returns, any creation, rename or deletion may be.
+ */
+public interface Disk {
+    /** Offsets and lengths of reads and writes are multiples of this, and so are their places in the buffer. */
+    int blockBytes();
+
+    List<String> list();
+
+    /** Returns null if there is no such file. */
+    File open(String name);
+
+    /** Creates or replaces a file that reads as zeros, with its space reserved but not written. */
+    File create(String name, long bytes);
+
+    /** Replaces {@code to} atomically. Open files follow the rename. */
+    void rename(String from, String to);
+
+    /** Does nothing if there is no such file. */
+    void delete(String name);
+
+    void syncFolder();
+
+    long freeBytes();
+
+    /** An open file, used by one thread at a time, with buffers from {@link io.kestrel.log.Memory#allocate}. */
+    interface File extends AutoCloseable {
+        /** Returns how many bytes were read, which is fewer than asked only at the end of the file. */
+        int read(long offset, UnsafeBuffer into, int at, int length);
+
+        void write(long offset, UnsafeBuffer from, int at, int length);
+
+        void sync();
+
+        @Override
+        void close();
+    }
+}

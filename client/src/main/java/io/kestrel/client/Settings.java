@@ -1,0 +1,74 @@
+package io.kestrel.client;
+
+import io.kestrel.log.Geometry;
+import io.kestrel.transport.Impairment;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The {@code [settings]} table of the cluster file. Only {@code segmentBytes} is fixed for the life of a cluster.
+ *
+ * @param segmentBytes the size of a segment and of a term; a power of two
+ * @param terms how many term buffers a node keeps; a power of two, at least 4
+ * @param mtu the largest IP packet to send
+ * @param electionTimeoutNs how long a leader may be silent
+ * @param lanes how many threads take in publishers' datagrams
+ * @param spinNs how long a thread that has just moved messages spins before it sleeps
+ * @param sessionWindowBytes how much one connection may have unanswered; a power of two
+ * @param maxSessions how many connections, and how many subscribers, one node or relay admits
+ * @param retentionNs how long the stream is kept
+ * @param diskBudgetBytes how much of a node's disk its segments may fill
+ * @param expireBySize whether the oldest segment goes when the budget is reached, however young it is
+ * @param spareSegments how many segments are pre-written ahead of the log
+ * @param replayBytesPerSecond how fast one node reads its archive for subscribers and peers, in all
+ * @param scrubBytesPerSecond how fast a node re-reads its archive to find rot
+ * @param sharedMemory the folder under which shared memory is kept
+ * @param impairment trouble that every process injects into its links, for tests
+ */
+public record Settings(
+        int segmentBytes,
+        int terms,
+        int mtu,
+        long electionTimeoutNs,
+        int lanes,
+        long spinNs,
+        int sessionWindowBytes,
+        int maxSessions,
+        long retentionNs,
+        long diskBudgetBytes,
+        boolean expireBySize,
+        int spareSegments,
+        long replayBytesPerSecond,
+        long scrubBytesPerSecond,
+        String sharedMemory,
+        Impairment impairment) {
+    private static final int IP_AND_UDP_HEADER_BYTES = 28;
+
+    /** Safe values for a host with that many cores. */
+    public static Settings defaults(int cores) {
+        return new Settings(
+                64 << 20,
+                4,
+                1500,
+                TimeUnit.MILLISECONDS.toNanos(cores >= 8 ? 30 : 100),
+                Math.clamp(cores / 5, 1, 6),
+                cores >= 16 ? TimeUnit.MILLISECONDS.toNanos(1) : 0,
+                256 << 10,
+                4096,
+                TimeUnit.DAYS.toNanos(30),
+                Long.MAX_VALUE,
+                false,
+                2,
+                1L << 30,
+                16 << 20,
+                "/dev/shm",
+                Impairment.NONE);
+    }
+
+    public Geometry geometry() {
+        return Geometry.of(segmentBytes);
+    }
+
+    public int datagramBytes() {
+        return mtu - IP_AND_UDP_HEADER_BYTES;
+    }
+}

@@ -1,0 +1,31 @@
+package io.kestrel.log;
+
+/**
+ * Where the stream's boundaries lie. No batch crosses the end of a stride, so every stride starts with a batch and
+ * seeking needs no index. Every segment starts with a checkpoint, so reading can start at any of them.
+ */
+public record Geometry(int segmentBytes, int strideBytes) {
+    public static final int MAX_PAYLOAD_BYTES = 64 << 10;
+    private static final int MAX_STRIDE_BYTES = 1 << 20;
+
+    public static Geometry of(int segmentBytes) {
+        return new Geometry(segmentBytes, Math.min(MAX_STRIDE_BYTES, segmentBytes / 4));
+    }
+
+    /** 64 KiB, except with the tiny segments of a simulation. */
+    public int maxPayloadBytes() {
+        return Math.min(MAX_PAYLOAD_BYTES, strideBytes / 4);
+    }
+
+    public long segmentStart(long position) {
+        return position & -segmentBytes;
+    }
+
+    public long strideStart(long position) {
+        return position & -strideBytes;
+    }
+
+    public long strideEnd(long position) {
+        return strideStart(position) + strideBytes;
+    }
+}

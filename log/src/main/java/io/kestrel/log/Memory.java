@@ -1,0 +1,26 @@
+package io.kestrel.log;
+
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A host's memory. Shared regions have names, outlive their process, and vanish when the host loses power. */
+public interface Memory {
+    /** Private memory: zeroed, touched, aligned for direct I/O if it is a page or more, and freed by the collector. */
+    UnsafeBuffer allocate(int bytes);
+
+    /** A zeroed, touched region. It takes over the name; whoever has mapped an earlier region keeps that one. */
+    Region create(String name, int bytes);
+
+    /** Maps the region of that name, or returns null if there is none that this process may map. */
+    Region open(String name, boolean writable);
+
+    /** Frees the name, if it is in use. Existing mappings stay valid. */
+    void remove(String name);
+
+    /** One mapping of a shared region. */
+    interface Region extends AutoCloseable {
+        UnsafeBuffer buffer();
+
+        @Override
+        void close();
+    }
+}

@@ -1,0 +1,26 @@
+package io.kestrel.transport;
+
+/** One thread's sockets, and the place where that thread sleeps. Only {@link #wake} may come from another thread. */
+public interface Network extends AutoCloseable {
+    /**
+     * Binds a socket; address 0 means any interface and port.
+     *
+     * @throws java.io.UncheckedIOException if the address is in use or is not this host's
+     */
+    Socket open(long address);
+
+    /**
+     * For a thread with many sockets: asks once which of them have datagrams. After the first call, receiving from a
+     * socket that neither this nor {@link #await} found ready costs nothing and yields nothing.
+     */
+    void select();
+
+    /** Sleeps until a datagram is waiting, {@link #wake} has been called since the last sleep, or the time is up. */
+    void await(long timeoutNs);
+
+    /** Cheap unless the owner is asleep. */
+    void wake();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,62 @@
+package io.kestrel.transport;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.util.HexFormat;
+import java.util.random.RandomGenerator;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** 256 secret bits, from which further secrets are derived one way. */
+public final class Secret {
+    public static final int BYTES = 32;
+
+    private final byte[] bytes;
+
+    private Secret(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    public static Secret random(RandomGenerator random) {
+        byte[] bytes = new byte[BYTES];
+        random.nextBytes(bytes);
+        return new Secret(bytes);
+    }
+
+    public static Secret fromHex(String hex) {
+        if (hex.length() != 2 * BYTES) {
+            throw new IllegalArgumentException("a secret has " + 2 * BYTES + " hexadecimal digits");
+        }
+        return new Secret(HexFormat.of().parseHex(hex));
+    }
+
+    public String toHex() {
+        return HexFormat.of().formatHex(bytes);
+    }
+
+    /** HMAC-SHA256 of the purpose and the context, under this secret. */
+    public Secret derive(String purpose, long... context) {
+        byte[] label = purpose.getBytes(StandardCharsets.US_ASCII);
+        ByteBuffer input = ByteBuffer.allocate(1 + label.length + Long.BYTES * context.length);
+        input.put((byte) label.length).put(label);
+        for (long word : context) {
+            input.putLong(word);
+        }
+        try {
+            Mac mac = Mac.getInstance("HmacSHA256");
+            mac.init(new SecretKeySpec(bytes, "HmacSHA256"));
+            return new Secret(mac.doFinal(input.array()));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("this JDK lacks HMAC-SHA256", e);
+        }
+    }
+
+    byte[] bytes() {
+        return bytes;
+    }
+
+    long firstWord() {
+        return ByteBuffer.wrap(bytes).getLong();
+    }
+}

@@ -1,0 +1,20 @@
+package io.kestrel.transport;
+
+/** A duty cycle with a thread of its own, or a share of the simulator's. */
+public interface Worker {
+    String name();
+
+    /** Does a bounded amount of what is due. Returns 0 if it moved no messages, so that the thread may sleep. */
+    int doWork();
+
+    /** Where the thread sleeps. */
+    Network network();
+
+    /** After a cycle without work: the longest that the thread may sleep unless a datagram or a wake-up comes. */
+    long patienceNs();
+
+    /** Whether messages wait on this worker, so that it is worth spinning briefly before sleeping. */
+    default boolean latencyMatters() {
+        return true;
+    }
+}
