@@ -36,12 +36,11 @@ public record Key(long clusterId, Grant grant, Secret write, Secret read, Secret
 
     private static Key issue(long clusterId, Secret root, Grant grant) {
         Secret readRoot = root.derive("read", clusterId);
-        Secret kept =
-                switch (grant.role()) {
-                    case NODE -> root;
-                    case RELAY -> readRoot;
-                    case PUBLISH, SUBSCRIBE, ADMIN -> null;
-                };
+        Secret kept = switch (grant.role()) {
+            case NODE -> root;
+            case RELAY -> readRoot;
+            case PUBLISH, SUBSCRIBE, ADMIN -> null;
+        };
         return new Key(clusterId, grant, proof(root, grant), proof(readRoot, grant), kept);
     }
 }
