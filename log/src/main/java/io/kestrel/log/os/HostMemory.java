@@ -1,0 +1,137 @@
+package io.kestrel.log.os;
+
+import io.kestrel.log.Memory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.concurrent.ThreadLocalRandom;
+import org.agrona.BitUtil;
+import org.agrona.BufferUtil;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Shared regions as mapped files in one folder, which belongs on a tmpfs. Every buffer has a {@code byteBuffer()}.
+ *
+ * <p>Closing a region unmaps it at once. Its own buffer becomes empty, but any other view of those bytes must be out of
+ * use by then.
+ */
+public final class HostMemory implements Memory {
+    private static final int SEEK_END = 2;
+    private static final LibcFunction LSEEK = LibcFunction.named("lseek");
+
+    private final SharedFolder folder;
+
+    public HostMemory(Path folder) {
+        this.folder = new SharedFolder(folder);
+    }
+
+    public Path folder() {
+        return folder.path();
+    }
+
+    @Override
+    public UnsafeBuffer allocate(int bytes) {
+        if (bytes >= Pages.HUGE_PAGE_BYTES) {
+            return Pages.touch(Pages.huge(bytes));
+        }
+        int alignment = bytes >= Pages.PAGE_BYTES ? Pages.PAGE_BYTES : BitUtil.CACHE_LINE_LENGTH;
+        return new UnsafeBuffer(BufferUtil.allocateDirectAligned(bytes, alignment));
+    }
+
+    @Override
+    public Region create(String name, int bytes) {
+        // Nobody may see the region half made, so it gets its name last.
+        Path draft =
+                path(name + "." + Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".new");
+        Region region = null;
+        try {
+            folder.makeOrRefuse();
+            region = mapNew(draft, bytes);
+            Files.setPosixFilePermissions(draft, folder.filePermissions());
+            Files.move(draft, path(name), StandardCopyOption.ATOMIC_MOVE);
+            return region;
+        } catch (IOException e) {
+            if (region != null) {
+                region.close();
+            }
+            throw new UncheckedIOException("cannot create shared memory: " + e.getMessage(), e);
+        } finally {
+            remove(draft.getFileName().toString());
+        }
+    }
+
+    @Override
+    public Region open(String name, boolean writable) {
+        if (!isTrusted()) {
+            return null;
+        }
+        int descriptor = Descriptors.open(path(name), writable ? Descriptors.O_RDWR : Descriptors.O_RDONLY);
+        if (descriptor == -Descriptors.ENOENT || descriptor == -Descriptors.EACCES) {
+            return null;
+        }
+        LibcFunction.require(descriptor, "open " + path(name));
+        try {
+            long bytes = LSEEK.callLong(descriptor, 0, SEEK_END, 0, 0, 0);
+            // A reader's faults map many pages at a time, so only a writer pays for them in advance.
+            return bytes <= 0 || bytes > Integer.MAX_VALUE
+                    ? null
+                    : new Mapping(Pages.shared(descriptor, (int) bytes, writable, writable));
+        } finally {
+            Descriptors.close(descriptor);
+        }
+    }
+
+    @Override
+    public void remove(String name) {
+        try {
+            if (isTrusted()) {
+                Files.deleteIfExists(path(name));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot remove " + path(name), e);
+        }
+    }
+
+    private static Region mapNew(Path file, int bytes) {
+        int flags = Descriptors.O_RDWR | Descriptors.O_CREAT | Descriptors.O_EXCL;
+        int descriptor = LibcFunction.require(Descriptors.open(file, flags), "create " + file);
+        try {
+            // Without this, a full tmpfs would show itself as SIGBUS on some later store.
+            LibcFunction.require(
+                    Descriptors.reserve(descriptor, bytes),
+                    "reserve " + bytes + " bytes in " + file.getParent() + " (free some, or set shared_memory)");
+            return new Mapping(Pages.touch(Pages.shared(descriptor, bytes, true, true)));
+        } finally {
+            Descriptors.close(descriptor);
+        }
+    }
+
+    private boolean isTrusted() {
+        try {
+            return folder.isTrusted();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private Path path(String name) {
+        if (name.contains("/")) {
+            throw new IllegalArgumentException("a region's name has no slash: " + name);
+        }
+        return folder.path().resolve(name);
+    }
+
+    private record Mapping(UnsafeBuffer buffer) implements Region {
+        @Override
+        public synchronized void close() {
+            long address = buffer.addressOffset();
+            int bytes = buffer.capacity();
+            if (bytes > 0) {
+                buffer.wrap(new byte[0]);
+                Pages.unmap(address, bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.kestrel.log.os;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Memory mapped by hand: closing a shared {@link Arena} would stop every thread of the process for a handshake. */
+@SuppressWarnings("restricted")
+public final class Pages {
+    static final int PAGE_BYTES = 4096;
+    static final int HUGE_PAGE_BYTES = 2 << 20;
+
+    private static final int PROT_READ = 1;
+    private static final int PROT_READ_WRITE = 3;
+    private static final int MAP_SHARED = 1;
+    private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+    private static final int MAP_POPULATE = 0x8000;
+    private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_NOHUGEPAGE = 15;
+    private static final LibcFunction MMAP = LibcFunction.named("mmap");
+    private static final LibcFunction MUNMAP = LibcFunction.named("munmap");
+    private static final LibcFunction MADVISE = LibcFunction.named("madvise");
+
+    private Pages() {}
+
+    /** Zeroed memory that takes up only the pages that get used, and is freed by the collector. */
+    public static UnsafeBuffer sparse(int bytes) {
+        return anonymous(bytes, PAGE_BYTES, MADV_NOHUGEPAGE);
+    }
+
+    /** Direct I/O pins a buffer page by page, so it is cheaper from huge pages. */
+    static UnsafeBuffer huge(int bytes) {
+        return anonymous(bytes, HUGE_PAGE_BYTES, MADV_HUGEPAGE);
+    }
+
+    /** The caller must {@link #unmap} it. */
+    static UnsafeBuffer shared(int descriptor, int bytes, boolean writable, boolean populate) {
+        int flags = MAP_SHARED | (populate ? MAP_POPULATE : 0);
+        long address = map(bytes, writable ? PROT_READ_WRITE : PROT_READ, flags, descriptor);
+        return new UnsafeBuffer(
+                MemorySegment.ofAddress(address).reinterpret(bytes).asByteBuffer());
+    }
+
+    static void unmap(long address, long bytes) {
+        MUNMAP.call(address, bytes, 0);
+    }
+
+    /** Takes the page faults of fresh memory now, and not on the message path. */
+    static UnsafeBuffer touch(UnsafeBuffer fresh) {
+        for (long at = 0; at < fresh.capacity(); at += PAGE_BYTES) {
+            fresh.putByteVolatile((int) at, (byte) 0);
+        }
+        return fresh;
+    }
+
+    private static UnsafeBuffer anonymous(int bytes, int alignment, int advice) {
+        long mappedBytes = (long) bytes + alignment;
+        long mapped = map(mappedBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1);
+        MADVISE.call(mapped, mappedBytes, advice);
+        return new UnsafeBuffer(MemorySegment.ofAddress((mapped + alignment - 1) & -alignment)
+                .reinterpret(bytes, Arena.ofAuto(), _ -> unmap(mapped, mappedBytes))
+                .asByteBuffer());
+    }
+
+    private static long map(long bytes, int protection, int flags, int descriptor) {
+        long address = MMAP.callLong(0, bytes, protection, flags, descriptor, 0);
+        if (address == -1) {
+            int errno = LibcFunction.lastErrno();
+            throw LibcFunction.failure("map " + bytes + " bytes of memory", errno);
+        }
+        return address;
+    }
+}

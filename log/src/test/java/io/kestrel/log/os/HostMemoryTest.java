@@ -1,0 +1,108 @@
+package io.kestrel.log.os;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.kestrel.log.Memory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HostMemoryTest {
+    @TempDir
+    Path parent;
+
+    private HostMemory memory() {
+        return new HostMemory(parent.resolve("shared"));
+    }
+
+    @Test
+    void anotherMappingSeesWhatTheCreatorWrites() {
+        try (Memory.Region created = memory().create("stream", 10_000);
+                Memory.Region opened = memory().open("stream", false)) {
+            created.buffer().putLong(9_992, 42);
+            assertThat(opened.buffer().capacity()).isEqualTo(10_000);
+            assertThat(opened.buffer().getLong(9_992)).isEqualTo(42);
+        }
+        try (Memory.Region again = memory().open("stream", true)) {
+            assertThat(again.buffer().getAndAddLong(9_992, 1)).isEqualTo(42);
+        }
+    }
+
+    @Test
+    void aMappingOutlivesItsName() {
+        try (Memory.Region first = memory().create("stream", 64)) {
+            first.buffer().putLong(0, 1);
+            try (Memory.Region second = memory().create("stream", 64)) {
+                assertThat(second.buffer().getLong(0)).isZero();
+                memory().remove("stream");
+                assertThat(memory().open("stream", false)).isNull();
+                assertThat(first.buffer().getLong(0)).isEqualTo(1);
+            }
+        }
+        assertThat(memory().folder()).isEmptyDirectory();
+    }
+
+    @Test
+    void aClosedRegionIsUnmappedAndItsBufferThrows() throws IOException {
+        Memory.Region region = memory().create("stream", 64);
+        Path maps = Path.of("/proc/self/maps");
+        assertThat(Files.readString(maps)).contains(parent.toString());
+        region.close();
+        region.close();
+        assertThat(Files.readString(maps)).doesNotContain(parent.toString());
+        assertThatThrownBy(() -> region.buffer().getLong(0)).isInstanceOf(IndexOutOfBoundsException.class);
+    }
+
+    @Test
+    void filesArePrivateUnlessTheFolderIsSharedWithAGroup() throws IOException {
+        memory().create("mine", 64).close();
+        assertThat(permissions(memory().folder())).isEqualTo("rwx------");
+        assertThat(permissions(memory().folder().resolve("mine"))).isEqualTo("rw-------");
+        Files.setPosixFilePermissions(memory().folder(), PosixFilePermissions.fromString("rwxr-x---"));
+        memory().create("ours", 64).close();
+        assertThat(permissions(memory().folder().resolve("ours"))).isEqualTo("rw-r-----");
+    }
+
+    @Test
+    void aFolderThatAnyoneCanWriteIsRefused() throws IOException {
+        memory().create("stream", 64).close();
+        Files.setPosixFilePermissions(memory().folder(), PosixFilePermissions.fromString("rwxrwxrwx"));
+        assertThat(memory().open("stream", false)).isNull();
+        assertThatThrownBy(() -> memory().create("stream", 64)).hasMessageContaining("open to other users");
+    }
+
+    @Test
+    void anotherUsersFolderIsRefusedUntilItIsShared() throws IOException {
+        assumeTrue(Files.getAttribute(parent, "unix:uid").equals(0), "only root can give a folder away");
+        memory().create("stream", 64).close();
+        Files.setAttribute(memory().folder(), "unix:uid", 12_345);
+        assertThat(memory().open("stream", false)).isNull();
+        Files.setPosixFilePermissions(memory().folder(), PosixFilePermissions.fromString("rwxr-x---"));
+        try (Memory.Region region = memory().open("stream", false)) {
+            assertThat(region).isNotNull();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100,64", "4096,4096", "100000,4096", "2097152,2097152", "5000000,2097152"})
+    void privateMemoryIsZeroedAndAligned(int bytes, int alignment) {
+        UnsafeBuffer buffer = memory().allocate(bytes);
+        byte[] copy = new byte[buffer.capacity()];
+        buffer.getBytes(0, copy);
+        assertThat(Arrays.mismatch(copy, new byte[bytes])).isEqualTo(-1);
+        assertThat(buffer.addressOffset() % alignment).isZero();
+    }
+
+    private static String permissions(Path path) throws IOException {
+        return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+    }
+}
