@@ -1,0 +1,95 @@
+package io.kestrel.archive.os;
+
+import io.kestrel.archive.Disk;
+import io.kestrel.log.os.Descriptors;
+import io.kestrel.log.os.LibcFunction;
+import java.io.UncheckedIOException;
+import java.lang.ref.Reference;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** An open file. Nothing here allocates or retries: after a failed sync, a second one may succeed and mean nothing. */
+final class DirectFile implements Disk.File {
+    private static final LibcFunction PREAD = LibcFunction.named("pread");
+    private static final LibcFunction PWRITE = LibcFunction.named("pwrite");
+    private static final LibcFunction FDATASYNC = LibcFunction.named("fdatasync");
+
+    private final Path openedAs;
+    private int descriptor;
+
+    DirectFile(Path openedAs, int descriptor) {
+        this.openedAs = openedAs;
+        this.descriptor = descriptor;
+    }
+
+    @Override
+    public int read(long offset, UnsafeBuffer into, int at, int length) {
+        long address = address(offset, into, at, length);
+        int done = 0;
+        while (done < length && done % FolderDisk.BLOCK_BYTES == 0) {
+            int count = transfer(PREAD, into, address + done, length - done, offset + done);
+            if (count < 0) {
+                throw failure("read");
+            }
+            if (count == 0) {
+                break;
+            }
+            done += count;
+        }
+        return done;
+    }
+
+    @Override
+    public void write(long offset, UnsafeBuffer from, int at, int length) {
+        long address = address(offset, from, at, length);
+        int done = 0;
+        while (done < length) {
+            int count = transfer(PWRITE, from, address + done, length - done, offset + done);
+            if (count <= 0) {
+                throw failure("write");
+            }
+            done += count;
+        }
+    }
+
+    @Override
+    public void sync() {
+        if (FDATASYNC.call(descriptor) < 0) {
+            throw failure("sync");
+        }
+    }
+
+    @Override
+    public void close() {
+        if (descriptor >= 0) {
+            Descriptors.close(descriptor);
+            descriptor = -1;
+        }
+    }
+
+    private int transfer(LibcFunction function, UnsafeBuffer owner, long address, int length, long offset) {
+        try {
+            return function.call(descriptor, address, length, offset, 0, 0);
+        } finally {
+            // The collector must not free the memory while the kernel uses it.
+            Reference.reachabilityFence(owner);
+        }
+    }
+
+    /** Alignment is checked even where the file system would not mind, so that a mistake shows on every host. */
+    private static long address(long offset, UnsafeBuffer buffer, int at, int length) {
+        Objects.checkFromIndexSize(at, length, buffer.capacity());
+        long address = buffer.addressOffset() + at;
+        if (buffer.byteArray() != null || (offset | address | length) % FolderDisk.BLOCK_BYTES != 0) {
+            throw new IllegalArgumentException(
+                    "not whole blocks of native memory: offset " + offset + ", at " + at + ", length " + length);
+        }
+        return address;
+    }
+
+    private UncheckedIOException failure(String verb) {
+        int errno = LibcFunction.lastErrno();
+        return LibcFunction.failure(verb + " " + openedAs, errno);
+    }
+}

@@ -1,0 +1,153 @@
+package io.kestrel.archive.os;
+
+import static io.kestrel.log.os.Descriptors.O_CREAT;
+import static io.kestrel.log.os.Descriptors.O_DIRECT;
+import static io.kestrel.log.os.Descriptors.O_RDONLY;
+import static io.kestrel.log.os.Descriptors.O_RDWR;
+import static io.kestrel.log.os.LibcFunction.require;
+
+import io.kestrel.archive.Disk;
+import io.kestrel.log.os.Descriptors;
+import io.kestrel.log.os.LibcFunction;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A folder whose files bypass the page cache where the file system allows. The lock is on the folder itself, so it
+ * needs no file and ends with the process.
+ */
+public final class FolderDisk implements Disk, AutoCloseable {
+    static final int BLOCK_BYTES = 4096;
+
+    private static final int LOCK_EXCLUSIVE_NOW = 2 | 4;
+    private static final int UNLOCK = 8;
+    private static final LibcFunction FLOCK = LibcFunction.named("flock");
+    private static final LibcFunction FSYNC = LibcFunction.named("fsync");
+
+    private final Path folder;
+    private int lock;
+
+    /** Makes the folder if it is missing, and fails if it is in use. */
+    public FolderDisk(Path folder) {
+        this.folder = folder.toAbsolutePath();
+        makeDurably(this.folder);
+        lock = require(Descriptors.open(this.folder, O_RDONLY), "open " + folder);
+        int locked = FLOCK.attempt(lock, LOCK_EXCLUSIVE_NOW);
+        if (locked < 0) {
+            Descriptors.close(lock);
+        }
+        if (locked == -Descriptors.EAGAIN) {
+            String message = folder + " is in use; stop the process that has it, or choose another folder";
+            throw new UncheckedIOException(message, new IOException(message));
+        }
+        require(locked, "lock " + folder);
+    }
+
+    @Override
+    public int blockBytes() {
+        return BLOCK_BYTES;
+    }
+
+    @Override
+    public List<String> list() {
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.filter(Files::isRegularFile)
+                    .map(entry -> entry.getFileName().toString())
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list " + folder, e);
+        }
+    }
+
+    @Override
+    public File open(String name) {
+        Path path = folder.resolve(name);
+        int descriptor = openDirect(path, O_RDWR);
+        return descriptor == -Descriptors.ENOENT ? null : new DirectFile(path, require(descriptor, "open " + path));
+    }
+
+    @Override
+    public File create(String name, long bytes) {
+        Path path = folder.resolve(name);
+        delete(name);
+        int descriptor = require(openDirect(path, O_RDWR | O_CREAT), "create " + path);
+        int reserved = Descriptors.reserve(descriptor, bytes);
+        if (reserved < 0) {
+            Descriptors.close(descriptor);
+            delete(name);
+            throw LibcFunction.failure("reserve " + bytes + " bytes for " + path, -reserved);
+        }
+        return new DirectFile(path, descriptor);
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        try {
+            Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot rename " + folder.resolve(from) + " to " + to, e);
+        }
+    }
+
+    @Override
+    public void delete(String name) {
+        try {
+            Files.deleteIfExists(folder.resolve(name));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot delete " + folder.resolve(name), e);
+        }
+    }
+
+    @Override
+    public void syncFolder() {
+        sync(folder);
+    }
+
+    @Override
+    public long freeBytes() {
+        return folder.toFile().getUsableSpace();
+    }
+
+    /** Releases the folder. Open files are their owners' to close. */
+    @Override
+    public synchronized void close() {
+        if (lock >= 0) {
+            // A child process that is just starting shares the descriptor, so closing alone might not unlock.
+            FLOCK.call(lock, UNLOCK, 0);
+            Descriptors.close(lock);
+            lock = -1;
+        }
+    }
+
+    private static int openDirect(Path path, int flags) {
+        int descriptor = Descriptors.open(path, flags | O_DIRECT);
+        return descriptor == -Descriptors.EINVAL ? Descriptors.open(path, flags) : descriptor;
+    }
+
+    /** A synced file is still lost if the folders that lead to it are. */
+    private static void makeDurably(Path folder) {
+        if (Files.isDirectory(folder)) {
+            return;
+        }
+        makeDurably(folder.getParent());
+        try {
+            Files.createDirectories(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot make the folder " + folder, e);
+        }
+        sync(folder.getParent());
+    }
+
+    private static void sync(Path folder) {
+        int descriptor = require(Descriptors.open(folder, O_RDONLY), "open " + folder);
+        int synced = FSYNC.attempt(descriptor);
+        Descriptors.close(descriptor);
+        require(synced, "sync " + folder);
+    }
+}

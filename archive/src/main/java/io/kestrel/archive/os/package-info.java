@@ -1,0 +1,2 @@
+/** A real data folder on Linux. */
+package io.kestrel.archive.os;
