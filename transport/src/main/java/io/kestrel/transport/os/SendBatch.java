@@ -1,0 +1,128 @@
+package io.kestrel.transport.os;
+
+import io.kestrel.log.os.LibcFunction;
+import io.kestrel.log.os.Pages;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Datagrams on their way out of one socket. A run of equal size to one address, whose last may be shorter, crosses the
+ * kernel as a single message and is cut up as late as possible.
+ */
+final class SendBatch {
+    private static final int MAX_RUNS = 64;
+    private static final int MAX_RUN_DATAGRAMS = 64;
+    private static final int DETAILS = MAX_RUNS * Structs.HEADER_BYTES;
+    private static final int DATA = DETAILS + MAX_RUNS * Structs.DETAIL_BYTES;
+    private static final int END = DATA + (256 << 10);
+    private static final int CMSG_HEADER_BYTES = 16;
+    private static final LibcFunction SENDTO = LibcFunction.named("sendto");
+    private static final LibcFunction SENDMMSG = LibcFunction.named("sendmmsg");
+
+    private final UnsafeBuffer memory = Pages.sparse(END);
+    private final boolean mayCoalesce;
+    private int descriptor = -1;
+    private int runs;
+    private int tail = DATA;
+
+    private long runTo;
+    private int runStep;
+    private int runBytes;
+    /** How many more datagrams the last run can take. */
+    private int runRoom;
+
+    SendBatch(boolean mayCoalesce) {
+        this.mayCoalesce = mayCoalesce;
+        for (int run = 0; run < MAX_RUNS; run++) {
+            Structs.link(memory, run * Structs.HEADER_BYTES, detail(run));
+            memory.putLong(detail(run) + Structs.CMSG_LENGTH, CMSG_HEADER_BYTES + Short.BYTES);
+            memory.putInt(detail(run) + Structs.CMSG_LEVEL, Structs.SOL_UDP);
+            memory.putInt(detail(run) + Structs.CMSG_TYPE, Structs.UDP_SEGMENT);
+        }
+    }
+
+    void add(int from, long to, DirectBuffer buffer, int offset, int length) {
+        if (length > Structs.MAX_DATAGRAM_BYTES) {
+            throw new IllegalArgumentException("no datagram holds " + length + " bytes");
+        }
+        boolean joins = runRoom > 0
+                && to == runTo
+                && length > 0
+                && length <= runStep
+                && runBytes + length <= Structs.MAX_DATAGRAM_BYTES;
+        if (from != descriptor || tail + length > END || (!joins && runs == MAX_RUNS)) {
+            flush();
+            descriptor = from;
+            joins = false;
+        }
+        memory.putBytes(tail, buffer, offset, length);
+        if (joins) {
+            extendRun(length);
+        } else {
+            startRun(to, length);
+        }
+        tail += length;
+    }
+
+    void flush() {
+        if (runs == 1 && runBytes == runStep) {
+            sendAlone(0, memory.addressOffset() + DATA, runBytes);
+        } else {
+            int next = 0;
+            while (next < runs) {
+                long headers = memory.addressOffset() + (long) next * Structs.HEADER_BYTES;
+                next += Math.max(0, SENDMMSG.call(descriptor, headers, runs - next));
+                if (next < runs) {
+                    salvage(next++);
+                }
+            }
+        }
+        runs = 0;
+        runRoom = 0;
+        tail = DATA;
+    }
+
+    private void startRun(long to, int length) {
+        int run = runs++;
+        Structs.putAddress(memory, detail(run), to);
+        memory.putLong(detail(run) + Structs.IOV_BASE, memory.addressOffset() + tail);
+        memory.putLong(detail(run) + Structs.IOV_LENGTH, length);
+        memory.putShort(detail(run) + Structs.CMSG_VALUE, (short) length);
+        memory.putLong(run * Structs.HEADER_BYTES + Structs.CONTROL_LENGTH, 0);
+        runTo = to;
+        runStep = length;
+        runBytes = length;
+        runRoom = mayCoalesce ? MAX_RUN_DATAGRAMS - 1 : 0;
+    }
+
+    private void extendRun(int length) {
+        int run = runs - 1;
+        runBytes += length;
+        runRoom = length < runStep ? 0 : runRoom - 1;
+        memory.putLong(detail(run) + Structs.IOV_LENGTH, runBytes);
+        memory.putLong(run * Structs.HEADER_BYTES + Structs.CONTROL_LENGTH, Structs.CMSG_SPACE_BYTES);
+    }
+
+    /**
+     * The kernel stopped at this run. Its route may be one that cannot segment, so its datagrams are tried singly; if
+     * that fails too, they are lost as on any network. Neither case needs the errno.
+     */
+    private void salvage(int run) {
+        long base = memory.getLong(detail(run) + Structs.IOV_BASE);
+        int bytes = (int) memory.getLong(detail(run) + Structs.IOV_LENGTH);
+        int step = Short.toUnsignedInt(memory.getShort(detail(run) + Structs.CMSG_VALUE));
+        int done = 0;
+        while (step < bytes && done < bytes && sendAlone(run, base + done, Math.min(step, bytes - done))) {
+            done += step;
+        }
+    }
+
+    private boolean sendAlone(int run, long data, int length) {
+        return SENDTO.call(descriptor, data, length, 0, memory.addressOffset() + detail(run), Structs.SOCKADDR_BYTES)
+                >= 0;
+    }
+
+    private static int detail(int run) {
+        return DETAILS + run * Structs.DETAIL_BYTES;
+    }
+}

@@ -1,0 +1,116 @@
+package io.kestrel.transport.os;
+
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Socket;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One thread's UDP sockets, which share a batch each way. Sockets join an epoll set only once {@link #select} is used,
+ * because membership costs every sender a callback even while the receiver spins.
+ */
+public final class UdpNetwork implements Network {
+    private final List<UdpSocket> sockets = new ArrayList<>();
+    private final Doorbell doorbell = new Doorbell();
+    private ReceiveBatch receiveBatch;
+    private SendBatch sendBatch;
+    private Epoll epoll;
+    private boolean closed;
+
+    public UdpNetwork() {}
+
+    @Override
+    public Socket open(long address) {
+        requireOpen();
+        UdpSocket socket = new UdpSocket(this, address);
+        if (sendBatch == null) {
+            sendBatch = new SendBatch(socket.canSegment());
+            receiveBatch = new ReceiveBatch();
+        }
+        sockets.add(socket);
+        if (epoll != null) {
+            epoll.add(socket);
+        } else {
+            watchSockets();
+        }
+        return socket;
+    }
+
+    @Override
+    public void select() {
+        requireOpen();
+        if (epoll == null) {
+            epoll = new Epoll();
+            sockets.forEach(epoll::add);
+            doorbell.watch(new int[] {epoll.descriptor()});
+        }
+        epoll.markReadySockets();
+    }
+
+    @Override
+    public void await(long timeoutNs) {
+        requireOpen();
+        flush();
+        if (doorbell.sleep(timeoutNs) && epoll != null) {
+            epoll.markReadySockets();
+        }
+    }
+
+    @Override
+    public void wake() {
+        doorbell.ring();
+    }
+
+    @Override
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        while (!sockets.isEmpty()) {
+            sockets.getLast().close();
+        }
+        if (epoll != null) {
+            epoll.close();
+        }
+        doorbell.close();
+    }
+
+    boolean isSelecting() {
+        return epoll != null;
+    }
+
+    ReceiveBatch receiveBatch() {
+        return receiveBatch;
+    }
+
+    SendBatch sendBatch() {
+        return sendBatch;
+    }
+
+    void flush() {
+        if (sendBatch != null) {
+            sendBatch.flush();
+        }
+    }
+
+    void forget(UdpSocket socket) {
+        flush();
+        sockets.remove(socket);
+        if (epoll != null) {
+            epoll.remove(socket);
+        } else {
+            watchSockets();
+        }
+    }
+
+    private void watchSockets() {
+        doorbell.watch(sockets.stream().mapToInt(UdpSocket::descriptor).toArray());
+    }
+
+    private void requireOpen() {
+        if (closed) {
+            throw new IllegalStateException("this network is closed");
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package io.kestrel.transport.os;
+
+import io.kestrel.log.os.Descriptors;
+import io.kestrel.log.os.LibcFunction;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Socket;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A descriptor and little else: the batches are its network's, as one thread may have thousands of sockets. */
+final class UdpSocket implements Socket {
+    private static final int SOCK_DGRAM = 2;
+    private static final int SOL_SOCKET = 1;
+    private static final int SO_SNDBUF = 7;
+    private static final int SO_RCVBUF = 8;
+    private static final int SO_SNDBUFFORCE = 32;
+    private static final int SO_RCVBUFFORCE = 33;
+    private static final int BUFFER_BYTES = 4 << 20;
+    private static final LibcFunction SOCKET = LibcFunction.named("socket");
+    private static final LibcFunction BIND = LibcFunction.named("bind");
+    private static final LibcFunction GETSOCKNAME = LibcFunction.named("getsockname");
+    private static final LibcFunction SETSOCKOPT = LibcFunction.named("setsockopt");
+
+    private final UdpNetwork network;
+    private final int descriptor;
+    private final long address;
+    private boolean ready;
+    private boolean closed;
+
+    UdpSocket(UdpNetwork network, long wanted) {
+        this.network = network;
+        int type = SOCK_DGRAM | Descriptors.O_NONBLOCK | Descriptors.O_CLOEXEC;
+        descriptor = LibcFunction.require(SOCKET.attempt(Structs.AF_INET, type), "open a socket");
+        // Only a privileged process may exceed the host's limit; any other gets as much as that allows.
+        if (!set(SOL_SOCKET, SO_RCVBUFFORCE, BUFFER_BYTES) || !set(SOL_SOCKET, SO_SNDBUFFORCE, BUFFER_BYTES)) {
+            set(SOL_SOCKET, SO_RCVBUF, BUFFER_BYTES);
+            set(SOL_SOCKET, SO_SNDBUF, BUFFER_BYTES);
+        }
+        set(Structs.SOL_UDP, Structs.UDP_GRO, 1);
+        address = bind(wanted);
+    }
+
+    @Override
+    public int receive(Listener listener) {
+        if (closed || (network.isSelecting() && !ready)) {
+            return 0;
+        }
+        ReceiveBatch batch = network.receiveBatch();
+        int datagrams = batch.receive(descriptor, listener);
+        ready = batch.wasFull();
+        return datagrams;
+    }
+
+    @Override
+    public void send(long to, DirectBuffer buffer, int offset, int length) {
+        // A closed socket's number may be another's by now.
+        if (!closed) {
+            network.sendBatch().add(descriptor, to, buffer, offset, length);
+        }
+    }
+
+    @Override
+    public void flush() {
+        network.flush();
+    }
+
+    @Override
+    public long address() {
+        return address;
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            network.forget(this);
+            Descriptors.close(descriptor);
+        }
+    }
+
+    int descriptor() {
+        return descriptor;
+    }
+
+    void markReady() {
+        ready = true;
+    }
+
+    /** A kernel that does not know of segmentation would send a whole run as one datagram. */
+    boolean canSegment() {
+        return set(Structs.SOL_UDP, Structs.UDP_SEGMENT, 0);
+    }
+
+    boolean set(int level, int option, int value) {
+        try (Arena arena = Arena.ofConfined()) {
+            long pointer = arena.allocateFrom(ValueLayout.JAVA_INT, value).address();
+            return SETSOCKOPT.call(descriptor, level, option, pointer, Integer.BYTES, 0) == 0;
+        }
+    }
+
+    private long bind(long wanted) {
+        try (Arena arena = Arena.ofConfined()) {
+            long name = arena.allocate(Structs.SOCKADDR_BYTES, Long.BYTES).address();
+            UnsafeBuffer view = new UnsafeBuffer(name, Structs.SOCKADDR_BYTES);
+            Structs.putAddress(view, 0, wanted);
+            int bound = BIND.attempt(descriptor, name, Structs.SOCKADDR_BYTES);
+            if (bound < 0) {
+                Descriptors.close(descriptor);
+                throw LibcFunction.failure("listen on " + Address.toString(wanted), -bound);
+            }
+            long nameLength = arena.allocateFrom(ValueLayout.JAVA_INT, Structs.SOCKADDR_BYTES)
+                    .address();
+            GETSOCKNAME.call(descriptor, name, nameLength);
+            return Structs.address(view, 0);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.kestrel.transport.os;
+
+import io.kestrel.transport.Worker;
+import java.util.function.Consumer;
+
+/** Runs one {@link Worker} on a thread of its own. The worker's network stays open when the thread ends. */
+public final class WorkerThread implements AutoCloseable {
+    private final Worker worker;
+    private final long spinNs;
+    private final Consumer<Throwable> onFailure;
+    private final Thread thread;
+    private volatile boolean running = true;
+
+    private WorkerThread(Worker worker, long spinNs, Consumer<Throwable> onFailure) {
+        this.worker = worker;
+        this.spinNs = spinNs;
+        this.onFailure = onFailure;
+        thread = Thread.ofPlatform().name(worker.name()).unstarted(this::run);
+    }
+
+    /**
+     * Starts the thread.
+     *
+     * @param spinNs how long it keeps cycling after its last work before it sleeps
+     * @param onFailure is told, on that thread, of whatever ended it
+     */
+    public static WorkerThread start(Worker worker, long spinNs, Consumer<Throwable> onFailure) {
+        WorkerThread started = new WorkerThread(worker, spinNs, onFailure);
+        started.thread.start();
+        return started;
+    }
+
+    /** Stops the thread after its current cycle, and waits for that unless called from it. */
+    @Override
+    public void close() {
+        running = false;
+        worker.network().wake();
+        boolean interrupted = false;
+        while (thread.isAlive() && thread != Thread.currentThread()) {
+            try {
+                thread.join();
+            } catch (InterruptedException e) {
+                // The caller is about to free what the worker uses, so it cannot leave early.
+                interrupted = true;
+            }
+        }
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void run() {
+        try {
+            boolean worked = false;
+            long spinEndNs = System.nanoTime();
+            while (running) {
+                if (worker.doWork() > 0) {
+                    worked = true;
+                    continue;
+                }
+                long nowNs = System.nanoTime();
+                if (worked) {
+                    worked = false;
+                    spinEndNs = nowNs + spinNs;
+                }
+                if (nowNs - spinEndNs < 0 && worker.latencyMatters()) {
+                    Thread.onSpinWait();
+                } else if (running) { // the cycle itself may have slept, and used up the wake-up from close()
+                    worker.network().await(worker.patienceNs());
+                }
+            }
+        } catch (Throwable failure) {
+            onFailure.accept(failure);
+        }
+    }
+}
