@@ -1,0 +1,114 @@
+package io.kestrel.client.os;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Settings;
+import io.kestrel.transport.Address;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Reads and writes {@code cluster.toml}. Whatever is wrong with one is a {@link KestrelException}. */
+public final class ClusterFile {
+    public static final String NAME = "cluster.toml";
+
+    private ClusterFile() {}
+
+    /** Host names are resolved now, and unset settings take this host's defaults. */
+    public static Cluster read(Path file) {
+        return Toml.read(file, "name one with --cluster, or make one with `kestrel dev` or `kestrel init`", table -> {
+            Toml.allowOnly(table, "id", "nodes", "relays", "settings");
+            List<Long> nodes = addresses(table, "nodes");
+            List<Long> relays = addresses(table, "relays");
+            checkMembers(
+                    nodes.stream().map(Address::toString).toList(),
+                    relays.stream().map(Address::toString).toList());
+            Settings settings = SettingsTable.parse(settings(table.path("settings")), defaults());
+            return new Cluster(Toml.identifier(table, "id"), nodes, relays, settings);
+        });
+    }
+
+    /** Checks all but the host names, which may be known only elsewhere, and then replaces the file. */
+    public static void write(
+            Path file, long id, List<String> nodeEndpoints, List<String> relayEndpoints, Map<String, String> settings) {
+        checkMembers(nodeEndpoints, relayEndpoints);
+        Settings _ = SettingsTable.parse(settings, defaults());
+        StringBuilder text = new StringBuilder(
+                """
+                # A Kestrel cluster. Every node and client needs this file; it holds no secrets.
+                id = %s
+
+                # By node id. A node uses up to %d ports, from its own upward.
+                nodes = %s
+                relays = %s
+
+                # The comments show the defaults where this was written; election_timeout, lanes and spin depend on the
+                # number of cores. Only segment is fixed for the life of the cluster.
+                [settings]
+                """.formatted(Toml.quote(id), Cluster.PORTS, array(nodeEndpoints), array(relayEndpoints)));
+        SettingsTable.describe(defaults()).forEach((name, fallback) -> {
+            String value = settings.getOrDefault(name, fallback);
+            boolean bare = value.matches("true|false|(0|[1-9]\\d*)(\\.\\d+)?");
+            text.append(settings.containsKey(name) ? "" : "# ").append(name).append(" = ");
+            text.append(bare ? value : Toml.quote(value)).append('\n');
+        });
+        Toml.write(file, text.toString(), "rw-r--r--");
+    }
+
+    private static Settings defaults() {
+        return Settings.defaults(Runtime.getRuntime().availableProcessors());
+    }
+
+    private static String array(List<String> texts) {
+        return texts.stream().map(Toml::quote).collect(Collectors.joining(", ", "[", "]"));
+    }
+
+    private static List<Long> addresses(JsonNode table, String name) {
+        JsonNode array = table.path(name);
+        if (!array.isArray() && !array.isMissingNode()) {
+            throw new KestrelException(name + " must be a list; write it as [\"HOST:PORT\", ...].");
+        }
+        return array.valueStream()
+                .map(text -> Endpoint.parse(text.asText()).resolve())
+                .toList();
+    }
+
+    private static Map<String, String> settings(JsonNode table) {
+        if (!table.isObject() && !table.isMissingNode()) {
+            throw new KestrelException("settings must be a table; start it with the line [settings].");
+        }
+        Map<String, String> given = new LinkedHashMap<>();
+        table.forEachEntry((name, value) -> given.put(name, value.isValueNode() ? value.asText() : value.toString()));
+        return given;
+    }
+
+    private static void checkMembers(List<String> nodes, List<String> relays) {
+        if (nodes.size() != 3 && nodes.size() != 5) {
+            throw new KestrelException(nodes.size() + " nodes are named; name 3 or 5.");
+        }
+        Map<Endpoint, Endpoint> users = new HashMap<>();
+        nodes.forEach(node -> claimPorts(Endpoint.parse(node), Cluster.PORTS, users));
+        relays.forEach(relay -> claimPorts(Endpoint.parse(relay), 1, users));
+    }
+
+    private static void claimPorts(Endpoint member, int ports, Map<Endpoint, Endpoint> users) {
+        if (member.host().equals("0.0.0.0")) {
+            throw new KestrelException(member + " cannot be called; write the address at which others reach it.");
+        }
+        if (member.port() + ports - 1 > Endpoint.MAX_PORT) {
+            throw new KestrelException(
+                    member + " leaves no room for a node's " + ports + " ports; choose a lower one.");
+        }
+        for (int i = 0; i < ports; i++) {
+            Endpoint other = users.put(new Endpoint(member.host(), member.port() + i), member);
+            if (other != null) {
+                throw new KestrelException(other + " and " + member + " would share ports; leave each node "
+                        + Cluster.PORTS + " from its own upward.");
+            }
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.kestrel.client.os;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.log.os.HostMemory;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Impairment;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.os.ImpairedNetwork;
+import io.kestrel.transport.os.UdpNetwork;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.HexFormat;
+import java.util.function.Supplier;
+import org.agrona.concurrent.NanoClock;
+
+/** This machine, as a {@link Host}. */
+public final class Hosts {
+    private Hosts() {}
+
+    public static Host of(Cluster cluster) {
+        SecureRandom random = new SecureRandom();
+        NanoClock clock = System::nanoTime;
+        Impairment impairment = cluster.settings().impairment();
+        Supplier<Network> networks = impairment.equals(Impairment.NONE)
+                ? UdpNetwork::new
+                : () -> new ImpairedNetwork(new UdpNetwork(), impairment, clock, random.nextLong());
+        return new Host(
+                clock,
+                new WallClock(clock, InstantSource.system()),
+                random,
+                new HostMemory(sharedMemoryFolder(cluster)),
+                networks);
+    }
+
+    /** Where this host keeps that cluster's shared memory. */
+    public static Path sharedMemoryFolder(Cluster cluster) {
+        return Path.of(
+                cluster.settings().sharedMemory(), "kestrel-" + HexFormat.of().toHexDigits(cluster.id()));
+    }
+}

@@ -1,0 +1,89 @@
+package io.kestrel.client.os;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.client.KestrelException;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Secret;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Locale;
+
+/** A {@link Key} in a file that only its owner may read. */
+public final class KeyFile {
+    /** The operator's key, beside the cluster file. */
+    public static final String OPERATOR = "operator.key";
+    /** The key that the nodes share, beside the cluster file. */
+    public static final String NODE = "node.key";
+
+    private KeyFile() {}
+
+    public static Key read(Path file) {
+        return Toml.read(file, "name a key with --key, or have one made with `kestrel key add`", table -> {
+            Toml.allowOnly(table, "cluster", "id", "role", "first_client", "last_client", "write", "read", "root");
+            Grant grant = new Grant(
+                    Toml.identifier(table, "id"),
+                    role(table),
+                    client(table, "first_client"),
+                    client(table, "last_client"));
+            boolean hasRoot = grant.role() == Grant.Role.NODE || grant.role() == Grant.Role.RELAY;
+            return new Key(
+                    Toml.identifier(table, "cluster"),
+                    grant,
+                    secret(table, "write"),
+                    secret(table, "read"),
+                    hasRoot ? secret(table, "root") : null);
+        });
+    }
+
+    public static void write(Path file, Key key) {
+        Grant grant = key.grant();
+        String text = """
+                # A Kestrel key. Keep it secret. Changing any line makes it useless.
+                cluster = %s
+                id = %s
+                role = "%s"
+                first_client = %s
+                last_client = %s
+                write = "%s"
+                read = "%s"
+                """.formatted(
+                        Toml.quote(key.clusterId()),
+                        Toml.quote(grant.keyId()),
+                        grant.role().name().toLowerCase(Locale.ROOT),
+                        grant.firstClient(),
+                        grant.lastClient(),
+                        key.write().toHex(),
+                        key.read().toHex());
+        String root =
+                key.root() == null ? "" : "root = " + Toml.quote(key.root().toHex()) + "\n";
+        Toml.write(file, text + root, "rw-------");
+    }
+
+    private static Grant.Role role(JsonNode table) {
+        return Arrays.stream(Grant.Role.values())
+                .filter(role -> role.name().equalsIgnoreCase(table.path("role").asText()))
+                .findFirst()
+                .orElseThrow(() -> damaged("role"));
+    }
+
+    private static int client(JsonNode table, String name) {
+        if (!table.path(name).isIntegralNumber() || !table.path(name).canConvertToInt()) {
+            throw damaged(name);
+        }
+        return table.path(name).asInt();
+    }
+
+    private static Secret secret(JsonNode table, String name) {
+        String hex = table.path(name).asText();
+        if (hex.length() != 2 * Secret.BYTES || !hex.chars().allMatch(HexFormat::isHexDigit)) {
+            throw damaged(name);
+        }
+        return Secret.fromHex(hex);
+    }
+
+    private static KestrelException damaged(String name) {
+        return new KestrelException("'" + name + "' is missing or damaged; copy the key again from where it was made.");
+    }
+}

@@ -1,0 +1,148 @@
+package io.kestrel.client.os;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Settings;
+import io.kestrel.transport.Impairment;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+
+/** The names, units and limits of the {@code [settings]} table. */
+final class SettingsTable {
+    private static final long KIB = 1L << 10;
+    private static final long MIB = 1L << 20;
+    private static final long GIB = 1L << 30;
+    private static final long MILLISECOND_NS = 1_000_000;
+    private static final long MINUTE_NS = 60_000 * MILLISECOND_NS;
+    private static final String UNLIMITED = "unlimited";
+
+    private final Map<String, String> values;
+
+    private SettingsTable(Map<String, String> values) {
+        this.values = values;
+    }
+
+    /** Every setting by name, as it would be written. */
+    static Map<String, String> describe(Settings settings) {
+        long budgetBytes = settings.diskBudgetBytes();
+        Impairment impairment = settings.impairment();
+        Map<String, String> all = new LinkedHashMap<>();
+        all.put("segment", Quantities.formatBytes(settings.segmentBytes()));
+        all.put("terms", String.valueOf(settings.terms()));
+        all.put("mtu", String.valueOf(settings.mtu()));
+        all.put("election_timeout", Quantities.formatDuration(settings.electionTimeoutNs()));
+        all.put("lanes", String.valueOf(settings.lanes()));
+        all.put("spin", Quantities.formatDuration(settings.spinNs()));
+        all.put("session_window", Quantities.formatBytes(settings.sessionWindowBytes()));
+        all.put("max_sessions", String.valueOf(settings.maxSessions()));
+        all.put("retention", Quantities.formatDuration(settings.retentionNs()));
+        all.put("disk_budget", budgetBytes == Long.MAX_VALUE ? UNLIMITED : Quantities.formatBytes(budgetBytes));
+        all.put("expire_by_size", String.valueOf(settings.expireBySize()));
+        all.put("spare_segments", String.valueOf(settings.spareSegments()));
+        all.put("replay_per_second", Quantities.formatBytes(settings.replayBytesPerSecond()));
+        all.put("scrub_per_second", Quantities.formatBytes(settings.scrubBytesPerSecond()));
+        all.put("shared_memory", settings.sharedMemory());
+        all.put("loss", String.valueOf(impairment.loss()));
+        all.put("duplication", String.valueOf(impairment.duplication()));
+        all.put("reordering", String.valueOf(impairment.reordering()));
+        all.put("delay", Quantities.formatDuration(impairment.delayNs()));
+        all.put("jitter", Quantities.formatDuration(impairment.jitterNs()));
+        return all;
+    }
+
+    static Settings parse(Map<String, String> given, Settings defaults) {
+        Map<String, String> values = describe(defaults);
+        for (String name : given.keySet()) {
+            require(
+                    values.containsKey(name),
+                    "'" + name + "' is not a setting; use one of " + String.join(", ", values.keySet()) + ".");
+        }
+        values.putAll(given);
+        Settings settings = new SettingsTable(values).settings();
+        require(
+                (long) settings.terms() * settings.segmentBytes() <= GIB,
+                "terms times segment is more than 1GiB; lower one of them.");
+        int leastSegments = settings.spareSegments() + 2;
+        require(
+                settings.diskBudgetBytes() / settings.segmentBytes() >= leastSegments,
+                "disk_budget must hold " + leastSegments + " segments; raise it, or lower segment or spare_segments.");
+        require(settings.sharedMemory().startsWith("/"), "shared_memory must be an absolute path, such as /dev/shm.");
+        return settings;
+    }
+
+    private Settings settings() {
+        return new Settings(
+                powerOfTwo("segment", size("segment", MIB, 256 * MIB)),
+                powerOfTwo("terms", count("terms", 4, 1024)),
+                count("mtu", 576, 65_000),
+                duration("election_timeout", 5 * MILLISECOND_NS, MINUTE_NS),
+                count("lanes", 1, Cluster.MAX_LANES),
+                duration("spin", 0, 1440 * MINUTE_NS),
+                powerOfTwo("session_window", size("session_window", 256 * KIB, 256 * MIB)),
+                count("max_sessions", 1, 1 << 20),
+                duration("retention", MILLISECOND_NS, Long.MAX_VALUE),
+                values.get("disk_budget").equals(UNLIMITED) ? Long.MAX_VALUE : size("disk_budget", 0, Long.MAX_VALUE),
+                flag("expire_by_size"),
+                count("spare_segments", 1, 1 << 16),
+                size("replay_per_second", MIB, 1024 * GIB),
+                size("scrub_per_second", 0, 1024 * GIB),
+                values.get("shared_memory"),
+                new Impairment(
+                        read("loss", Quantities::share),
+                        read("duplication", Quantities::share),
+                        read("reordering", Quantities::share),
+                        duration("delay", 0, MINUTE_NS),
+                        duration("jitter", 0, MINUTE_NS)));
+    }
+
+    private long size(String name, long min, long max) {
+        return within(name, read(name, Quantities::bytes), min, max, Quantities::formatBytes);
+    }
+
+    private long duration(String name, long minNs, long maxNs) {
+        return within(name, read(name, Quantities::durationNs), minNs, maxNs, Quantities::formatDuration);
+    }
+
+    private int count(String name, int min, int max) {
+        String text = values.get(name);
+        return (int) within(name, text.matches("\\d{1,18}") ? Long.parseLong(text) : -1, min, max, Long::toString);
+    }
+
+    private boolean flag(String name) {
+        require(values.get(name).matches("true|false"), complaint(name, "true or false"));
+        return values.get(name).equals("true");
+    }
+
+    private int powerOfTwo(String name, long value) {
+        require(Long.bitCount(value) == 1, complaint(name, "a power of two"));
+        return (int) value;
+    }
+
+    private long within(String name, long value, long min, long max, LongFunction<String> format) {
+        if (value < min || value > max) {
+            String upTo = max == Long.MAX_VALUE ? " upward" : " to " + format.apply(max);
+            throw new KestrelException(complaint(name, "a value from " + format.apply(min) + upTo));
+        }
+        return value;
+    }
+
+    private <T> T read(String name, Function<String, T> parser) {
+        try {
+            return parser.apply(values.get(name));
+        } catch (KestrelException e) {
+            throw new KestrelException(name + " = " + e.getMessage(), e);
+        }
+    }
+
+    private String complaint(String name, String remedy) {
+        return name + " cannot be " + values.get(name) + "; set it to " + remedy + ".";
+    }
+
+    private static void require(boolean condition, String complaint) {
+        if (!condition) {
+            throw new KestrelException(complaint);
+        }
+    }
+}

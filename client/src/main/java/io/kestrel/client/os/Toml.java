@@ -1,0 +1,91 @@
+package io.kestrel.client.os;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import io.kestrel.client.KestrelException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** The reading and writing that the cluster file and key files have in common. */
+final class Toml {
+    private static final TomlMapper MAPPER = new TomlMapper();
+
+    private Toml() {}
+
+    /** Reads a file and interprets it. Every complaint names the file. */
+    static <T> T read(Path file, String ifMissing, Function<JsonNode, T> interpret) {
+        try {
+            return interpret.apply(MAPPER.readTree(Files.readString(file)));
+        } catch (NoSuchFileException e) {
+            throw new KestrelException("There is no " + file + "; " + ifMissing + ".", e);
+        } catch (JacksonException e) {
+            String where =
+                    e.getLocation() == null ? "it" : "line " + e.getLocation().getLineNr();
+            throw new KestrelException(
+                    file + " is not valid TOML (" + e.getOriginalMessage() + "); correct " + where + ".", e);
+        } catch (IOException e) {
+            throw new KestrelException("Cannot read " + file + "; check that it is a text file that you may read.", e);
+        } catch (KestrelException e) {
+            throw new KestrelException("In " + file + ", " + e.getMessage(), e);
+        }
+    }
+
+    /** Replaces the file whole and durably. It is never open to more than {@code permissions}, even for a moment. */
+    static void write(Path file, String text, String permissions) {
+        Path folder = file.toAbsolutePath().getParent();
+        try {
+            Files.createDirectories(folder);
+            Path draft = Files.createTempFile(folder, ".kestrel", ".new");
+            try {
+                Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+                Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
+                Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(draft);
+            }
+            try (FileChannel entries = FileChannel.open(folder)) {
+                entries.force(true);
+            }
+        } catch (IOException e) {
+            throw new KestrelException("Cannot write " + file + "; check its folder's permissions and free space.", e);
+        }
+    }
+
+    static void allowOnly(JsonNode table, String... names) {
+        for (Map.Entry<String, JsonNode> entry : table.properties()) {
+            if (!List.of(names).contains(entry.getKey())) {
+                throw new KestrelException(
+                        "'" + entry.getKey() + "' is unknown here; use only " + String.join(", ", names) + ".");
+            }
+        }
+    }
+
+    /** TOML's integers are signed, so 64-bit identifiers are written as text. */
+    static long identifier(JsonNode table, String name) {
+        JsonNode value = table.path(name);
+        if (!value.isTextual() || !value.asText().matches("\\p{XDigit}{16}")) {
+            throw new KestrelException(name + " must be 16 hexadecimal digits in quotes; restore the original line.");
+        }
+        return HexFormat.fromHexDigitsToLong(value.asText());
+    }
+
+    static String quote(long identifier) {
+        return quote(HexFormat.of().toHexDigits(identifier));
+    }
+
+    static String quote(String text) {
+        return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
+    }
+}
