@@ -1,6 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.kestrel.transport.wire" id="1" version="0"
-                   byteOrder="littleEndian">
+<!-- Every datagram is the header, one of these blocks, any trailing bytes, and a 16-byte tag. See docs/wire.md. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.kestrel.transport.wire"
+                   id="19283" version="1" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -9,7 +10,175 @@
       <type name="version" primitiveType="uint16"/>
     </composite>
   </types>
-  <sbe:message name="Ping" id="1">
+
+  <!-- The handshake, with a lane or a feed. No answer is longer than the Hello that caused it. -->
+  <sbe:message name="Hello" id="1">
+    <field name="clusterId" id="1" type="int64"/>
+    <field name="session" id="2" type="int64"/>
+    <field name="cookie" id="3" type="int64"/>
+    <field name="keyId" id="4" type="int64"/>
+    <field name="role" id="5" type="int32"/>
+    <field name="firstClient" id="6" type="int32"/>
+    <field name="lastClient" id="7" type="int32"/>
+    <field name="attempt" id="8" type="int32"/>
+    <field name="shared" id="9" type="int8"/>
+  </sbe:message>
+  <sbe:message name="Challenge" id="2">
+    <field name="session" id="1" type="int64"/>
+    <field name="cookie" id="2" type="int64"/>
+    <field name="attempt" id="3" type="int32"/>
+    <field name="port" id="4" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Welcome" id="3">
+    <field name="session" id="1" type="int64"/>
+    <field name="nonce" id="2" type="int64"/>
+    <field name="attempt" id="3" type="int32"/>
+    <field name="shared" id="4" type="int8"/>
+  </sbe:message>
+  <sbe:message name="Reject" id="4" description="A hint for an error message; it is never acted on">
+    <field name="session" id="1" type="int64"/>
+    <field name="reason" id="2" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Bye" id="5">
+    <field name="session" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Between a connection and a lane, both ways. -->
+  <sbe:message name="Piece" id="10" description="Followed by the gaps, then by bytes of the pipe">
+    <field name="session" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <field name="received" id="3" type="int64"/>
+    <field name="window" id="4" type="int32"/>
+    <field name="paceUs" id="5" type="int16"/>
+    <field name="flags" id="6" type="int8"/>
+    <field name="gaps" id="7" type="int8"/>
+  </sbe:message>
+
+  <!-- Between a reader and a feed. -->
+  <sbe:message name="Seek" id="20">
+    <field name="session" id="1" type="int64"/>
+    <field name="value" id="2" type="int64"/>
+    <field name="request" id="3" type="int32"/>
+    <field name="kind" id="4" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Found" id="21">
+    <field name="session" id="1" type="int64"/>
+    <field name="batch" id="2" type="int64"/>
+    <field name="position" id="3" type="int64"/>
+    <field name="request" id="4" type="int32"/>
+    <field name="result" id="5" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Demand" id="22" description="Followed by the gaps">
+    <field name="session" id="1" type="int64"/>
+    <field name="received" id="2" type="int64"/>
+    <field name="window" id="3" type="int32"/>
+    <field name="flow" id="4" type="int32"/>
+    <field name="wantsOffer" id="5" type="int8"/>
+  </sbe:message>
+  <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent">
+    <field name="session" id="1" type="int64"/>
+    <field name="oldest" id="2" type="int64"/>
+    <field name="commit" id="3" type="int64"/>
+    <field name="sent" id="4" type="int64"/>
+    <field name="serial" id="5" type="int64"/>
+    <field name="flow" id="6" type="int32"/>
+    <field name="spreadUs" id="7" type="int32"/>
+    <field name="flags" id="8" type="int8"/>
+  </sbe:message>
+  <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
+    <field name="session" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <field name="flow" id="3" type="int32"/>
+    <field name="fromArchive" id="4" type="int32"/>
+  </sbe:message>
+
+  <!-- Between nodes. Each starts with the sender and its epoch. -->
+  <sbe:message name="Replicate" id="30" description="Followed by bytes of the stream">
+    <field name="sender" id="1" type="int32"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="position" id="3" type="int64"/>
+    <field name="commit" id="4" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Heartbeat" id="31">
+    <field name="sender" id="1" type="int32"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="timeNs" id="3" type="int64"/>
+    <field name="commit" id="4" type="int64"/>
+    <field name="floor" id="5" type="int64"/>
+    <field name="sent" id="6" type="int64"/>
+    <field name="incarnation" id="7" type="int64"/>
+    <field name="admitAt" id="8" type="int64"/>
+    <field name="flow" id="9" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Report" id="32" description="Followed by the gaps">
+    <field name="sender" id="1" type="int32"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="incarnation" id="3" type="int64"/>
+    <field name="durable" id="4" type="int64"/>
+    <field name="received" id="5" type="int64"/>
+    <field name="echoNs" id="6" type="int64"/>
+    <field name="window" id="7" type="int32"/>
+    <field name="flow" id="8" type="int32"/>
+    <field name="standing" id="9" type="int8"/>
+  </sbe:message>
+  <sbe:message name="Probe" id="33" description="Where does the leader's log leave this one?">
+    <field name="sender" id="1" type="int32"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="token" id="3" type="int64"/>
+    <field name="lastEpoch" id="4" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Match" id="34">
+    <field name="sender" id="1" type="int32"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="token" id="3" type="int64"/>
+    <field name="sharedEnd" id="4" type="int64"/>
+    <field name="oldest" id="5" type="int64"/>
+    <field name="sharedEpoch" id="6" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Canvass" id="35">
+    <field name="sender" id="1" type="int32"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="incarnation" id="3" type="int64"/>
+    <field name="logEnd" id="4" type="int64"/>
+    <field name="lastEpoch" id="5" type="int32"/>
+    <field name="trial" id="6" type="int8"/>
+  </sbe:message>
+  <sbe:message name="Vote" id="36">
+    <field name="sender" id="1" type="int32"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="incarnation" id="3" type="int64"/>
+    <field name="candidateIncarnation" id="4" type="int64"/>
+    <field name="askedEpoch" id="5" type="int32"/>
+    <field name="trial" id="6" type="int8"/>
+    <field name="granted" id="7" type="int8"/>
+    <field name="standing" id="8" type="int8"/>
+  </sbe:message>
+  <sbe:message name="TakeOver" id="37">
+    <field name="sender" id="1" type="int32"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="successor" id="3" type="int32"/>
+  </sbe:message>
+
+  <!-- With a node's first port, without a session. The Inquiry is padded to the size of its answer. -->
+  <sbe:message name="Inquiry" id="40" blockLength="512">
+    <field name="clusterId" id="1" type="int64"/>
+    <field name="nonce" id="2" type="int64"/>
+    <field name="keyId" id="3" type="int64"/>
+    <field name="role" id="4" type="int32"/>
+    <field name="firstClient" id="5" type="int32"/>
+    <field name="lastClient" id="6" type="int32"/>
+  </sbe:message>
+  <sbe:message name="State" id="41" description="Followed by the counters">
     <field name="nonce" id="1" type="int64"/>
+    <field name="commit" id="2" type="int64"/>
+    <field name="durable" id="3" type="int64"/>
+    <field name="oldest" id="4" type="int64"/>
+    <field name="behindBytes" id="5" type="int64"/>
+    <field name="catchUpNs" id="6" type="int64"/>
+    <field name="node" id="7" type="int32"/>
+    <field name="epoch" id="8" type="int32"/>
+    <field name="leader" id="9" type="int32"/>
+    <field name="role" id="10" type="int32"/>
+    <field name="confirmed" id="11" type="int8"/>
   </sbe:message>
 </sbe:messageSchema>

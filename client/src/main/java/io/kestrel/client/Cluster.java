@@ -1,7 +1,11 @@
 package io.kestrel.client;
 
 import io.kestrel.transport.Address;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * What the cluster file says: who the members are, and their settings.
@@ -34,6 +38,18 @@ public record Cluster(long id, List<Long> nodes, List<Long> relays, Settings set
 
     public long laneAddress(int node, int lane) {
         return nodes.get(node) + 2 + lane;
+    }
+
+    /** Some of the relays and then all the nodes, each in random order, so that readers spread themselves. */
+    public List<Long> feeds(int maxRelays, RandomGenerator random) {
+        List<Long> someRelays = new ArrayList<>(relays);
+        List<Long> ofNodes = new ArrayList<>(
+                IntStream.range(0, size()).mapToObj(this::feedAddress).toList());
+        Collections.shuffle(someRelays, random);
+        Collections.shuffle(ofNodes, random);
+        List<Long> feeds = new ArrayList<>(someRelays.subList(0, Math.min(maxRelays, someRelays.size())));
+        feeds.addAll(ofNodes);
+        return feeds;
     }
 
     /** The name of the shared-memory region in which the source with that feed address keeps its term buffers. */

@@ -16,6 +16,12 @@ public record Grant(long keyId, Role role, int firstClient, int lastClient) {
         NODE
     }
 
+    /** From a datagram's fields; null if the role is unknown. */
+    public static Grant decode(long keyId, int role, int firstClient, int lastClient) {
+        Role[] roles = Role.values();
+        return role < 0 || role >= roles.length ? null : new Grant(keyId, roles[role], firstClient, lastClient);
+    }
+
     public boolean mayPublishAs(int client) {
         return (role == Role.PUBLISH || role == Role.ADMIN) && client >= firstClient && client <= lastClient;
     }

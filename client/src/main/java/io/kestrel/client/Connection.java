@@ -1,0 +1,282 @@
+package io.kestrel.client;
+
+import io.kestrel.transport.Answer;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Pipe;
+import io.kestrel.transport.Rejection;
+import io.kestrel.transport.Request;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * One socket's worth of publishing: it finds the leader, and resends whatever is unanswered when the leader changes.
+ * Nothing happens except in {@link #poll}, and one thread at a time may use it and its publishers.
+ *
+ * <pre>{@code
+ * Connection connection = new Connection(host, network, cluster, key, Connection.Options.DEFAULTS);
+ * Publisher orders = connection.publisher(12, listener);
+ * while (running) {
+ *     offerWhatIsDue(orders);
+ *     if (connection.poll() == 0) {
+ *         network.await(connection.patienceNs());
+ *     }
+ * }
+ * }</pre>
+ */
+public final class Connection implements AutoCloseable {
+    private static final long MIN_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long AGAIN_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long SHARED_MEMORY_POLL_NS = TimeUnit.MICROSECONDS.toNanos(50);
+
+    /**
+     * @param timeoutNs after this, an unanswered message is reported as unknown
+     * @param outboxBytes how much may be unanswered before offers are pushed back; a power of two, at least 128 KiB
+     */
+    public record Options(Via via, long timeoutNs, int outboxBytes) {
+        public static final Options DEFAULTS = new Options(Via.AUTO, TimeUnit.SECONDS.toNanos(5), 1 << 20);
+    }
+
+    private final NanoClock clock;
+    private final Socket socket;
+    private final Wire wire;
+    private final Line[] lines;
+    private final Requests requests;
+    private final Socket.Listener receiver = this::onDatagram;
+    private final int maxPayloadBytes;
+
+    private long nowNs;
+    private long dueNs = Long.MIN_VALUE;
+    private int epoch;
+    private Line leader;
+    /** The pipe on which the leader announced itself; it is worthless once its line has another. */
+    private Pipe leaderPipe;
+
+    private long attempt;
+    private long beginDueNs = Long.MAX_VALUE;
+    private boolean begun;
+    private long waitingSinceNs;
+    private long usualWaitNs;
+    private boolean closed;
+
+    public Connection(Host host, Network network, Cluster cluster, Key key, Options options) {
+        this.clock = host.clock();
+        this.socket = network.open(0);
+        this.wire = new Wire(cluster.settings().datagramBytes());
+        this.maxPayloadBytes = cluster.settings().geometry().maxPayloadBytes();
+        this.requests = new Requests(host, key.grant(), options);
+        this.lines = new Line[cluster.size()];
+        Arrays.setAll(lines, node -> new Line(host, cluster, node, key, options.via(), wire, socket));
+    }
+
+    /** Starts to take over a client ID. Any earlier publisher of it, in any process, is fenced. */
+    public Publisher publisher(int client, Publisher.Listener listener) {
+        touch();
+        return requests.open(this, client, false, listener);
+    }
+
+    /**
+     * Starts to share a client ID with twins that publish the same bytes under the same numbers, so that the stream
+     * holds one of each. Twins do not fence each other.
+     */
+    public Publisher twin(int client, Publisher.Listener listener) {
+        touch();
+        return requests.open(this, client, true, listener);
+    }
+
+    /** Asks the leader of that epoch to hand over to a node, or to any if it is negative. Needs an admin key. */
+    public CompletableFuture<Void> stepDown(int leaderEpoch, int successor) {
+        touch();
+        return requests.command(Request.STEP_DOWN, successor, leaderEpoch);
+    }
+
+    /** Revokes a key on every node and relay. Needs an admin key. */
+    public CompletableFuture<Void> revoke(long keyId) {
+        touch();
+        return requests.command(Request.REVOKE, 0, keyId);
+    }
+
+    /** Sends, receives and calls the listeners. Returns 0 if there was nothing to do. */
+    public int poll() {
+        return poll(clock.nanoTime());
+    }
+
+    /** For a thread that polls many connections and has just read the host's clock. */
+    public int poll(long atNs) {
+        nowNs = atNs;
+        if (closed) {
+            return 0;
+        }
+        int work = socket.receive(receiver);
+        boolean watchesMemory = leader != null && leader.sharesMemory() && !requests.isEmpty();
+        if (work == 0 && atNs < dueNs && !watchesMemory) {
+            return 0;
+        }
+        for (Line line : lines) {
+            work += readAnswers(line);
+        }
+        work += requests.expire(atNs);
+        work += sendRequests();
+        long nextNs = Math.min(Math.min(requests.deadlineNs(), probeIfOverdue()), Math.max(beginDueNs, atNs + 1));
+        for (Line line : lines) {
+            nextNs = Math.min(nextNs, line.poll(atNs));
+        }
+        dueNs = nextNs;
+        socket.flush();
+        return work;
+    }
+
+    /** How long the owner may sleep in {@link Network#await}, if it offers nothing meanwhile. */
+    public long patienceNs() {
+        long atNs = clock.nanoTime();
+        long patienceNs = dueNs <= atNs ? 0 : dueNs - atNs;
+        boolean watchesMemory = leader != null && leader.sharesMemory() && !requests.isEmpty();
+        return watchesMemory ? Math.min(patienceNs, SHARED_MEMORY_POLL_NS) : patienceNs;
+    }
+
+    /** How the leader is reached at present; {@link Via#AUTO} if none is known. */
+    public Via via() {
+        return leader == null ? Via.AUTO : leader.sharesMemory() ? Via.SHM : Via.UDP;
+    }
+
+    /** What a node has claimed to be wrong with this connection, if any has: a hint for an error message. */
+    public Optional<Rejection> rejection() {
+        return Arrays.stream(lines)
+                .map(line -> line.handshake.rejection())
+                .filter(Objects::nonNull)
+                .findFirst();
+    }
+
+    public int maxPayloadBytes() {
+        return maxPayloadBytes;
+    }
+
+    /** Whatever is unanswered is reported as unknown. */
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            requests.close();
+            for (Line line : lines) {
+                line.close();
+            }
+            socket.flush();
+            socket.close();
+        }
+    }
+
+    boolean enqueue(Publisher owner, int type, long seq, boolean isNew, DirectBuffer buffer, int offset, int length) {
+        touch();
+        return requests.add(owner, type, seq, isNew, buffer, offset, length);
+    }
+
+    private void touch() {
+        dueNs = Long.MIN_VALUE;
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        int type = wire.open(buffer, offset, length);
+        for (Line line : lines) {
+            if (type != Wire.MALFORMED && line.handshake.id() == wire.session()) {
+                line.onDatagram(type, nowNs);
+            }
+        }
+    }
+
+    private int readAnswers(Line line) {
+        Pipe pipe = line.pipe();
+        int count = pipe == null ? 0 : pipe.readable() / Answer.BYTES;
+        for (int i = 0; i < count && !closed; i++) {
+            Answer kind = Answer.kind(pipe.in(), pipe.consumed());
+            int answered = Answer.count(pipe.in(), pipe.consumed());
+            long value = Answer.value(pipe.in(), pipe.consumed());
+            pipe.consume(Answer.BYTES);
+            if (kind == Answer.LEADING) {
+                onLeading(line, (int) value);
+            } else if (pipe == leaderPipe) {
+                onAnswer(kind, answered, value);
+            }
+        }
+        return count;
+    }
+
+    /** Never back to an earlier epoch: that leader may not know of this connection's fences. */
+    private void onLeading(Line line, int leaderEpoch) {
+        if (leaderEpoch > epoch || (leaderEpoch == epoch && line.pipe() != leaderPipe)) {
+            epoch = leaderEpoch;
+            leader = line;
+            leaderPipe = line.pipe();
+            beginAgain(nowNs);
+        }
+    }
+
+    private void onAnswer(Answer kind, int count, long value) {
+        if (kind == Answer.BEGUN) {
+            begun = value == attempt;
+        } else if (begun && kind == Answer.AGAIN) {
+            beginAgain(nowNs + AGAIN_NS);
+        } else if (begun) {
+            usualWaitNs += (Math.min(nowNs - waitingSinceNs, MAX_PROBE_GAP_NS) - usualWaitNs) / 8;
+            waitingSinceNs = nowNs;
+            requests.onAnswer(kind, count, value);
+        }
+    }
+
+    private void beginAgain(long atNs) {
+        attempt++;
+        begun = false;
+        beginDueNs = atNs;
+        requests.outbox.resendAll();
+    }
+
+    private int sendRequests() {
+        if (!requests.outbox.awaitsAnswer() && beginDueNs == Long.MAX_VALUE && leader != null && begun) {
+            waitingSinceNs = nowNs;
+        }
+        if (leader == null || leader.pipe() != leaderPipe || leaderPipe == null) {
+            return 0;
+        }
+        if (beginDueNs != Long.MAX_VALUE) {
+            if (nowNs < beginDueNs) {
+                return 0;
+            }
+            if (leaderPipe.writable() < Request.HEADER_BYTES) {
+                beginDueNs = nowNs + AGAIN_NS;
+                return 0;
+            }
+            Request.putHeader(leaderPipe.out(), leaderPipe.written(), Request.BEGIN, epoch, attempt, 0, 0);
+            leaderPipe.write(Request.HEADER_BYTES);
+            beginDueNs = Long.MAX_VALUE;
+            waitingSinceNs = nowNs;
+        }
+        return requests.outbox.sendInto(leaderPipe);
+    }
+
+    /** First the leader, for a lost datagram; soon all the nodes, for a new leader whose call was lost. */
+    private long probeIfOverdue() {
+        if (requests.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long waitedNs = nowNs - waitingSinceNs;
+        long firstGapNs = MIN_PROBE_GAP_NS + 2 * usualWaitNs;
+        if (waitedNs < firstGapNs && waitedNs >= 0 && requests.outbox.awaitsAnswer()) {
+            return waitingSinceNs + firstGapNs;
+        }
+        long gapNs = Math.max(firstGapNs, Math.min(waitedNs / 4, MAX_PROBE_GAP_NS));
+        for (Line line : lines) {
+            if (line == leader || leader == null || waitedNs >= 8 * firstGapNs) {
+                line.probe(gapNs, nowNs);
+            }
+        }
+        return nowNs + gapNs;
+    }
+}

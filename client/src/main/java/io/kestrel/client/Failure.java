@@ -1,0 +1,29 @@
+package io.kestrel.client;
+
+/** Why a message was not reported as sequenced. */
+public enum Failure {
+    CONFLICT(true, "this sequence number is in the stream with other bytes; use the next free number"),
+    FULL(true, "the cluster has no room; ask the operator to free space, then send it again"),
+    AFTER_GAP(true, "the message before it was refused; send that one again first"),
+    TIMED_OUT(false, "no majority confirmed it in time; check `kestrel status`, then retry with the same number"),
+    FENCED(false, "a newer publisher has taken this client ID; stop this one"),
+    UNSETTLED(false, "the cluster has no room, but an earlier copy may have got in; retry with the same number"),
+    CLOSED(false, "the connection was closed first; retry with the same number");
+
+    private final boolean refused;
+    private final String reason;
+
+    Failure(boolean refused, String reason) {
+        this.refused = refused;
+        this.reason = reason;
+    }
+
+    /** True: it is not in the stream and never will be, unless sent again. False: it may be, or may yet get in. */
+    public boolean isRefusal() {
+        return refused;
+    }
+
+    public String reason() {
+        return reason;
+    }
+}

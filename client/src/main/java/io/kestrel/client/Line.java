@@ -1,0 +1,174 @@
+package io.kestrel.client;
+
+import io.kestrel.log.Memory;
+import io.kestrel.log.Ring;
+import io.kestrel.transport.Answer;
+import io.kestrel.transport.Handshake;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.MemoryPipe;
+import io.kestrel.transport.Pipe;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.UdpPipe;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.ByeEncoder;
+import io.kestrel.transport.wire.PieceDecoder;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A connection's session with one node, kept open whoever leads, so that a fail-over needs no handshake. Requests and
+ * answers go through shared memory if both ends can map it; signs of life always go over UDP.
+ */
+final class Line {
+    private static final long KEEP_ALIVE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MAX_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+
+    final Handshake handshake;
+    private final Memory memory;
+    private final Wire wire;
+    private final Socket socket;
+    private final String streamName;
+    private final Via via;
+    private final int windowBytes;
+    private final Ring out;
+    private final Ring in;
+
+    private Session session;
+    private UdpPipe udp;
+    private Pipe pipe;
+    private Memory.Region region;
+    private Memory.Region offered;
+    private int offeredAttempt;
+    private long probedNs;
+    private long silentSinceNs = NOT_WAITING;
+
+    Line(Host host, Cluster cluster, int node, Key key, Via via, Wire wire, Socket socket) {
+        this.memory = host.memory();
+        this.wire = wire;
+        this.socket = socket;
+        this.streamName = Cluster.streamName(cluster.feedAddress(node));
+        this.via = via;
+        this.windowBytes = cluster.settings().sessionWindowBytes();
+        this.out = new Ring(memory.allocate(windowBytes));
+        this.in = new Ring(memory.allocate(Answer.ringBytes(windowBytes)));
+        this.handshake =
+                new Handshake(host.random().nextLong(), key, key.write(), cluster.laneAddress(node, 0), wire, socket);
+        handshake.start(host.clock().nanoTime());
+    }
+
+    /** Null until there is a session. A new session has a new pipe. */
+    Pipe pipe() {
+        return pipe;
+    }
+
+    boolean sharesMemory() {
+        return region != null;
+    }
+
+    void onDatagram(int type, long nowNs) {
+        if (Handshake.handles(type)) {
+            Session opened = handshake.onDatagram(type, nowNs);
+            if (opened != null) {
+                adopt(opened, nowNs);
+            }
+        } else if (type == PieceDecoder.TEMPLATE_ID && session != null && wire.bears(session.seal())) {
+            if (udp.onPiece(nowNs)) {
+                silentSinceNs = NOT_WAITING;
+                handshake.abandon();
+            }
+        }
+    }
+
+    /** Probes unless it has just done so. The longer the node has been silent, the more rarely. */
+    void probe(long gapNs, long nowNs) {
+        long silenceNs = silentSinceNs == NOT_WAITING ? 0 : nowNs - silentSinceNs;
+        if (session != null && nowNs - probedNs >= Math.max(gapNs, Math.min(MAX_PROBE_GAP_NS, silenceNs))) {
+            udp.probe();
+            probedNs = nowNs;
+            silentSinceNs = Math.min(silentSinceNs, nowNs);
+        }
+    }
+
+    /** Sends what is due, and returns when to call again at the latest. */
+    long poll(long nowNs) {
+        boolean silent = silentSinceNs != NOT_WAITING;
+        if (silent && nowNs - silentSinceNs >= SILENCE_NS) {
+            handshake.start(nowNs);
+        }
+        if (nowNs >= handshake.dueNs()) {
+            handshake.poll(handshake.isChallenged() && offerRegion(), nowNs);
+        }
+        if (session == null) {
+            return handshake.dueNs();
+        }
+        long gapNs = silent && nowNs - silentSinceNs < SILENCE_NS ? MAX_PROBE_GAP_NS : KEEP_ALIVE_NS;
+        probe(gapNs, nowNs);
+        if (pipe != null && pipe != udp) {
+            pipe.flush(nowNs);
+        }
+        udp.flush(nowNs);
+        long nextProbeNs = probedNs + (probedNs == nowNs ? MAX_PROBE_GAP_NS : gapNs);
+        return Math.min(Math.min(handshake.dueNs(), udp.dueNs()), nextProbeNs);
+    }
+
+    void close() {
+        if (session != null) {
+            wire.begin(new ByeEncoder()).session(session.id());
+            session.send(wire, socket);
+        }
+        withdrawOffer();
+        dropRegion();
+        session = null;
+        pipe = null;
+    }
+
+    private void adopt(Session opened, long nowNs) {
+        dropRegion();
+        session = opened;
+        udp = new UdpPipe(opened, wire, socket, out, in, true);
+        pipe = via == Via.SHM ? null : udp;
+        if (handshake.sharesMemory() && offered != null && offeredAttempt == opened.attempt()) {
+            region = offered;
+            offered = null;
+            pipe = MemoryPipe.asking(region.buffer(), windowBytes);
+        }
+        withdrawOffer();
+        silentSinceNs = NOT_WAITING;
+        probedNs = nowNs;
+    }
+
+    /** A node is on this host if its term buffers are. */
+    private boolean offerRegion() {
+        if (via != Via.UDP && offeredAttempt != handshake.attempt()) {
+            withdrawOffer();
+            offeredAttempt = handshake.attempt();
+            try (Memory.Region stream = memory.open(streamName, false)) {
+                int bytes = MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes));
+                offered = stream == null ? null : memory.create(offeredName(), bytes);
+            }
+        }
+        return offered != null;
+    }
+
+    private String offeredName() {
+        return Session.regionName(handshake.id(), offeredAttempt);
+    }
+
+    private void withdrawOffer() {
+        if (offered != null) {
+            memory.remove(offeredName());
+            offered.close();
+            offered = null;
+        }
+    }
+
+    private void dropRegion() {
+        if (region != null) {
+            region.close();
+            region = null;
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.kestrel.client;
+
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import io.kestrel.log.TermBuffers;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The term buffers of whichever node or relay on this host is current, mapped read-only. */
+final class LocalStream implements AutoCloseable {
+    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final Memory memory;
+    private final List<String> names;
+    private final int marginBytes;
+
+    private Memory.Region region;
+    private TermBuffers terms;
+    private long retryDueNs = Long.MIN_VALUE;
+
+    LocalStream(Memory memory, List<Long> feeds, Geometry geometry) {
+        this.memory = memory;
+        this.names = feeds.stream().map(Cluster::streamName).toList();
+        this.marginBytes = geometry.segmentBytes();
+    }
+
+    /** Null unless attached. */
+    TermBuffers terms() {
+        return terms;
+    }
+
+    /** Looks, now and then, for buffers that hold the position (any, if negative) and are not about to lose it. */
+    boolean tryAttach(long position, long nowNs) {
+        if (nowNs < retryDueNs) {
+            return false;
+        }
+        retryDueNs = nowNs + RETRY_NS;
+        for (String name : names) {
+            region = memory.open(name, false);
+            terms = region == null ? null : TermBuffers.attach(region.buffer());
+            if (terms != null && terms.isCurrent(nowNs) && (position < 0 || holdsSafely(position))) {
+                retryDueNs = Long.MIN_VALUE;
+                return true;
+            }
+            close();
+        }
+        return false;
+    }
+
+    @Override
+    public void close() {
+        if (region != null) {
+            region.close();
+        }
+        region = null;
+        terms = null;
+    }
+
+    private boolean holdsSafely(long position) {
+        return position >= terms.floor() && terms.commit() - position <= marginBytes;
+    }
+}

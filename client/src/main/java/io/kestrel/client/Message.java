@@ -1,0 +1,60 @@
+package io.kestrel.client;
+
+import io.kestrel.log.Batch;
+import org.agrona.DirectBuffer;
+
+/** A view of one delivered message. It and its bytes are valid only during the handler's call. */
+public final class Message {
+    private final Batch batch;
+    long number;
+
+    Message(Batch batch) {
+        this.batch = batch;
+    }
+
+    public long position() {
+        return batch.framePosition();
+    }
+
+    /** Where a subscriber that has handled this message resumes. */
+    public long nextPosition() {
+        return batch.frameEnd();
+    }
+
+    /** Its place among the stream's messages, counted from 1. */
+    public long number() {
+        return number;
+    }
+
+    public int client() {
+        return batch.client();
+    }
+
+    public long seq() {
+        return batch.seq();
+    }
+
+    /** When the leader sequenced it, in nanoseconds since 1970. It never goes back along the stream. */
+    public long timeNs() {
+        return batch.timeNs();
+    }
+
+    public DirectBuffer buffer() {
+        return batch.buffer();
+    }
+
+    public int offset() {
+        return batch.payloadOffset();
+    }
+
+    public int length() {
+        return batch.payloadBytes();
+    }
+
+    /** A copy of the payload. */
+    public byte[] bytes() {
+        byte[] bytes = new byte[length()];
+        buffer().getBytes(offset(), bytes);
+        return bytes;
+    }
+}

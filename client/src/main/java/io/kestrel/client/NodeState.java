@@ -1,0 +1,35 @@
+package io.kestrel.client;
+
+import io.kestrel.log.Counter;
+import java.util.Map;
+
+/**
+ * What one node says of itself.
+ *
+ * @param leader the node that it follows, or -1
+ * @param oldest the oldest position that it can serve
+ * @param behindBytes how far it trails the leader's commit position
+ * @param catchUpNs how long that should take to make up; 0 if it is not catching up or cannot tell
+ * @param confirmed it leads, and a majority confirmed so after the inquiry: nothing beyond {@code commit} had been
+ *     acknowledged before then
+ */
+public record NodeState(
+        int node,
+        Role role,
+        int epoch,
+        int leader,
+        long commit,
+        long durable,
+        long oldest,
+        long behindBytes,
+        long catchUpNs,
+        boolean confirmed,
+        Map<Counter, Long> counters) {
+    /** The order is part of the wire format. */
+    public enum Role {
+        LEADER,
+        FOLLOWER,
+        CANDIDATE,
+        RECOVERING
+    }
+}

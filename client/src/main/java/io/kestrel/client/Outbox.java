@@ -1,0 +1,124 @@
+package io.kestrel.client;
+
+import io.kestrel.log.Ring;
+import io.kestrel.transport.Pipe;
+import io.kestrel.transport.Request;
+
+/** A connection's requests, in order, from when they are accepted until a leader has answered them. */
+final class Outbox {
+    private static final int DEADLINE = 0;
+    private static final int OWNER = 8;
+    private static final int IS_NEW = 12;
+    private static final int ENTRY_HEADER_BYTES = 16;
+
+    /** Messages leave this much free, so that what must follow an answer always fits. */
+    private static final int RESERVE_BYTES = 2 * (ENTRY_HEADER_BYTES + Request.HEADER_BYTES);
+
+    private final Ring ring;
+
+    private long head;
+    private long tail;
+    /** Entries before this have been written to the present leader. */
+    private long sent;
+    /** Entries before this have been written to an earlier one too. */
+    private long sentBefore;
+    /** Entries before this have been reported as unknown. */
+    private long givenUp;
+
+    Outbox(Ring ring) {
+        this.ring = ring;
+    }
+
+    Ring ring() {
+        return ring;
+    }
+
+    boolean isEmpty() {
+        return head == tail;
+    }
+
+    boolean awaitsAnswer() {
+        return head < sent;
+    }
+
+    boolean hasUnsent() {
+        return sent < tail;
+    }
+
+    /** Returns where the caller writes the request, or -1 if there is no room. */
+    long add(int owner, boolean isNew, int payloadBytes, long deadlineNs) {
+        int bytes = ENTRY_HEADER_BYTES + Request.bytes(payloadBytes);
+        if (tail + bytes + (payloadBytes > 0 ? RESERVE_BYTES : 0) - head > ring.capacity()) {
+            return -1;
+        }
+        ring.putLong(tail + DEADLINE, deadlineNs);
+        ring.putInt(tail + OWNER, owner);
+        ring.putInt(tail + IS_NEW, isNew ? 1 : 0);
+        tail += bytes;
+        return tail - bytes + ENTRY_HEADER_BYTES;
+    }
+
+    /** Writes as many unsent requests as the pipe takes, and returns how many. */
+    int sendInto(Pipe pipe) {
+        int count = 0;
+        for (int room = pipe.writable(); sent < tail; count++) {
+            int bytes = requestBytes(sent);
+            if (bytes > room) {
+                break;
+            }
+            pipe.out().put(pipe.written(), ring, sent + ENTRY_HEADER_BYTES, bytes);
+            pipe.write(bytes);
+            room -= bytes;
+            sent += ENTRY_HEADER_BYTES + bytes;
+        }
+        return count;
+    }
+
+    void resendAll() {
+        sentBefore = Math.max(sentBefore, sent);
+        sent = head;
+    }
+
+    /** The oldest request. */
+    long first() {
+        return head + ENTRY_HEADER_BYTES;
+    }
+
+    int owner(long request) {
+        return ring.getInt(request - ENTRY_HEADER_BYTES + OWNER);
+    }
+
+    /** Whether no process had used the request's number before. */
+    boolean isNew(long request) {
+        return ring.getInt(request - ENTRY_HEADER_BYTES + IS_NEW) != 0;
+    }
+
+    boolean firstWasSentOnce() {
+        return head >= sentBefore;
+    }
+
+    boolean firstWasGivenUp() {
+        return head < givenUp;
+    }
+
+    void removeFirst() {
+        head += ENTRY_HEADER_BYTES + requestBytes(head);
+        givenUp = Math.max(givenUp, head);
+    }
+
+    /** The deadline of the oldest request that has not been given up. */
+    long deadlineNs() {
+        return givenUp == tail ? Long.MAX_VALUE : ring.getLong(givenUp + DEADLINE);
+    }
+
+    /** Marks that request as reported, and returns it. It is still sent. */
+    long giveUp() {
+        long request = givenUp + ENTRY_HEADER_BYTES;
+        givenUp = request + requestBytes(givenUp);
+        return request;
+    }
+
+    private int requestBytes(long entry) {
+        return Request.bytes(Request.payloadBytes(ring, entry + ENTRY_HEADER_BYTES));
+    }
+}

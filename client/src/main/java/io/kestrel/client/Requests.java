@@ -1,0 +1,175 @@
+package io.kestrel.client;
+
+import io.kestrel.log.Frame;
+import io.kestrel.log.Ring;
+import io.kestrel.transport.Answer;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Request;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.DirectBuffer;
+
+/** Turns a connection's offers into requests, and the leader's answers into outcomes. */
+final class Requests {
+    private static final int NO_OWNER = -1;
+
+    final Outbox outbox;
+    private final Ring ring;
+    private final Host host;
+    private final Grant grant;
+    private final long timeoutNs;
+    private final List<Publisher> publishers = new ArrayList<>();
+    private final Queue<CompletableFuture<Void>> commands = new ArrayDeque<>();
+
+    Requests(Host host, Grant grant, Connection.Options options) {
+        this.host = host;
+        this.grant = grant;
+        this.timeoutNs = options.timeoutNs();
+        this.ring = new Ring(host.memory().allocate(options.outboxBytes()));
+        this.outbox = new Outbox(ring);
+    }
+
+    boolean isEmpty() {
+        return outbox.isEmpty();
+    }
+
+    long deadlineNs() {
+        return outbox.deadlineNs();
+    }
+
+    Publisher open(Connection connection, int client, boolean twin, Publisher.Listener listener) {
+        if (client < 0 || !grant.mayPublishAs(client)) {
+            throw new KestrelException(
+                    "This key may not publish as client " + client + "; make one that may with `kestrel key add`.");
+        }
+        long token = twin ? Request.TWIN_TOKEN : host.random().nextLong() | Long.MIN_VALUE;
+        Publisher publisher = new Publisher(connection, publishers.size(), client, token, listener);
+        addControl(publisher.index, Request.OPEN, client, 0, token);
+        publishers.add(publisher);
+        return publisher;
+    }
+
+    CompletableFuture<Void> command(int type, int client, long seq) {
+        if (grant.role() != Grant.Role.ADMIN) {
+            throw new KestrelException("This needs an admin key; pass the operator's with --key.");
+        }
+        addControl(NO_OWNER, type, client, seq, 0);
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        commands.add(done);
+        return done;
+    }
+
+    boolean add(Publisher owner, int type, long seq, boolean isNew, DirectBuffer buffer, int offset, int length) {
+        long at = outbox.add(owner.index, isNew, length, newDeadlineNs());
+        if (at < 0) {
+            return false;
+        }
+        Request.putHeader(ring, at, type, owner.client(), seq, owner.token, length);
+        ring.put(at + Request.HEADER_BYTES, buffer, offset, length);
+        return true;
+    }
+
+    void onAnswer(Answer kind, int count, long value) {
+        long position = value;
+        for (int i = 0; i < count && outbox.awaitsAnswer(); i++) {
+            long at = outbox.first();
+            int type = Request.type(ring, at);
+            if (type == Request.MESSAGE) {
+                int frameBytes = Frame.bytes(Request.payloadBytes(ring, at));
+                settleMessage(at, kind, position);
+                position += frameBytes;
+            } else if (type == Request.OPEN) {
+                settleOpen(publishers.get(outbox.owner(at)), kind, value);
+            } else {
+                settleCommand(kind);
+            }
+        }
+    }
+
+    int expire(long nowNs) {
+        return giveUpBefore(nowNs, Failure.TIMED_OUT);
+    }
+
+    void close() {
+        publishers.forEach(publisher -> publisher.end(Publisher.State.CLOSED));
+        giveUpBefore(Long.MAX_VALUE - 1, Failure.CLOSED);
+        commands.forEach(done -> done.cancel(false));
+    }
+
+    private void settleMessage(long at, Answer kind, long position) {
+        Publisher publisher = publishers.get(outbox.owner(at));
+        long seq = Request.seq(ring, at);
+        boolean isNew = outbox.isNew(at);
+        boolean reported = outbox.firstWasGivenUp();
+        // Only then has the leader seen the one copy that there is.
+        boolean onlyCopy = isNew && outbox.firstWasSentOnce();
+        outbox.removeFirst();
+        Failure failure = switch (kind) {
+            case SEQUENCED, DUPLICATE, EXPIRED -> null;
+            case CONFLICT -> Failure.CONFLICT;
+            case FENCED -> Failure.FENCED;
+            case FULL -> onlyCopy ? Failure.FULL : Failure.UNSETTLED;
+            case GAP -> onlyCopy ? Failure.AFTER_GAP : Failure.UNSETTLED;
+            default -> throw new IllegalStateException("a message was answered with " + kind);
+        };
+        if (failure == Failure.FENCED) {
+            publisher.end(Publisher.State.FENCED);
+        }
+        publisher.onAnswered(seq, failure == null || failure == Failure.CONFLICT);
+        if (reported) {
+            return;
+        }
+        if (failure == null) {
+            boolean duplicate = kind != Answer.SEQUENCED && !isNew;
+            publisher.listener.onSequenced(seq, kind == Answer.EXPIRED ? Publisher.EXPIRED : position, duplicate);
+        } else {
+            publisher.listener.onFailed(seq, failure);
+        }
+    }
+
+    /** Naming the fence that it replaces keeps a dead process's delayed request from fencing its successor. */
+    private void settleOpen(Publisher publisher, Answer kind, long value) {
+        outbox.removeFirst();
+        switch (kind) {
+            case OPENED -> publisher.onOpened(value);
+            case RACED -> addControl(publisher.index, Request.OPEN, publisher.client(), value, publisher.token);
+            default -> publisher.end(Publisher.State.REFUSED);
+        }
+    }
+
+    private void settleCommand(Answer kind) {
+        outbox.removeFirst();
+        if (kind == Answer.DONE) {
+            commands.remove().complete(null);
+        } else {
+            commands.remove().completeExceptionally(new KestrelException("The cluster has no room to record that."));
+        }
+    }
+
+    private void addControl(int owner, int type, int client, long seq, long token) {
+        long at = outbox.add(owner, false, 0, newDeadlineNs());
+        if (at < 0) {
+            throw new KestrelException("Too much is unanswered on this connection; poll it, then try again.");
+        }
+        Request.putHeader(ring, at, type, client, seq, token, 0);
+    }
+
+    private long newDeadlineNs() {
+        return host.clock().nanoTime() + Math.min(timeoutNs, Long.MAX_VALUE / 4);
+    }
+
+    private int giveUpBefore(long nowNs, Failure failure) {
+        int count = 0;
+        for (; outbox.deadlineNs() <= nowNs; count++) {
+            long at = outbox.giveUp();
+            if (Request.type(ring, at) == Request.MESSAGE) {
+                publishers.get(outbox.owner(at)).listener.onFailed(Request.seq(ring, at), failure);
+            }
+        }
+        return count;
+    }
+}

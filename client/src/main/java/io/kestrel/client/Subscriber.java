@@ -1,0 +1,359 @@
+package io.kestrel.client;
+
+import io.kestrel.log.Batch;
+import io.kestrel.log.Chain;
+import io.kestrel.log.Frame;
+import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Place;
+import io.kestrel.log.Ring;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Rejection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * Reads the stream, with no gap, repeat or reordering: from shared memory when a node or relay on this host has what
+ * comes next, and otherwise over UDP, from memory or from the archive. It never slows a publisher.
+ *
+ * <pre>{@code
+ * Subscriber subscriber = new Subscriber(host, network, cluster, key, From.START, Subscriber.Options.DEFAULTS);
+ * while (running) {
+ *     if (subscriber.poll(message -> handle(message.position(), message.bytes())) == 0) {
+ *         network.await(subscriber.patienceNs());
+ *     }
+ * }
+ * }</pre>
+ */
+public final class Subscriber implements AutoCloseable {
+    private static final int COPY_BYTES = 32 << 10;
+    private static final int POLL_BYTES = 256 << 10;
+    private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
+    private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long AHEAD_IS_FINAL_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_RELAYS = 3;
+
+    /** Called from within {@link #poll}. It may close the subscriber, after which it is called no more. */
+    @FunctionalInterface
+    public interface Handler {
+        void onMessage(Message message);
+
+        /** What comes next has left memory, and will be read from the archive. */
+        default void onFellBehind(long position) {}
+
+        /** After falling behind, the subscriber is live again. */
+        default void onCaughtUp(long position) {}
+    }
+
+    /** @param feeds the only feeds to read from, such as {@link Cluster#feedAddress}; if empty, the cluster's */
+    public record Options(Via via, List<Long> feeds) {
+        public static final Options DEFAULTS = new Options(Via.AUTO, List.of());
+    }
+
+    private final NanoClock clock;
+    private final Geometry geometry;
+    private final From from;
+    private final Via via;
+    private final Supplier<Upstream> upstreams;
+    private final LocalStream local;
+    private final Ring ring;
+    private final Chain chain;
+    private final Message message;
+
+    private Upstream upstream;
+    private boolean located;
+    private long seekDueNs = Long.MIN_VALUE;
+    private long aheadSinceNs = Long.MAX_VALUE;
+    /** Everything before this has been handled or was not wanted. */
+    private long position;
+
+    private boolean inBatch;
+    private boolean live;
+    private boolean behind;
+    private long liveAt = Long.MAX_VALUE;
+    private long busyNs;
+    private boolean closed;
+
+    public Subscriber(Host host, Network network, Cluster cluster, Key key, From from, Options options) {
+        if (!key.grant().maySubscribe()) {
+            throw new KestrelException("This key may not subscribe; make one that may with `kestrel key add`.");
+        }
+        List<Long> feeds = options.feeds().isEmpty() ? cluster.feeds(MAX_RELAYS, host.random()) : options.feeds();
+        List<Long> anyFeed = options.feeds().isEmpty() ? cluster.feeds(Integer.MAX_VALUE, host.random()) : feeds;
+        boolean wantsRelay = feeds.stream().anyMatch(cluster.relays()::contains);
+        this.clock = host.clock();
+        this.geometry = cluster.settings().geometry();
+        this.from = from;
+        this.via = options.via();
+        this.upstreams = () -> new Upstream(host, network, cluster.settings(), key, feeds, wantsRelay);
+        this.local = new LocalStream(host.memory(), via == Via.UDP ? List.of() : anyFeed, geometry);
+        this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
+        this.chain = new Chain(geometry);
+        this.message = new Message(chain.batch());
+    }
+
+    /**
+     * Delivers a bounded number of messages, and returns 0 if there was nothing to do. If the handler throws, the next
+     * poll goes on with the message after.
+     *
+     * @throws KestrelException if the starting place is not in the stream, or the next position is no longer kept
+     */
+    public int poll(Handler handler) {
+        if (closed) {
+            return 0;
+        }
+        long nowNs = clock.nanoTime();
+        int work;
+        if (!located) {
+            work = locate(nowNs);
+        } else if (inBatch) {
+            deliver(handler);
+            work = 1;
+        } else {
+            work = local.terms() != null ? pollMemory(handler, nowNs) : pollUpstream(handler, nowNs);
+        }
+        busyNs = work > 0 ? nowNs : busyNs;
+        return work;
+    }
+
+    /** Whether the starting place has been found, so that {@link #position} means something. */
+    public boolean isLocated() {
+        return located;
+    }
+
+    /** Every message before this has been delivered. A new subscriber can resume here. */
+    public long position() {
+        return position;
+    }
+
+    /** How the stream is being read at present. */
+    public Via via() {
+        return local.terms() != null ? Via.SHM : Via.UDP;
+    }
+
+    /** What a source has claimed to be wrong with this subscriber, if any has: a hint for an error message. */
+    public Optional<Rejection> rejection() {
+        return upstream == null ? Optional.empty() : upstream.rejection();
+    }
+
+    /** How long the owner may sleep in {@link Network#await}. Nothing wakes a reader of shared memory, so it naps. */
+    public long patienceNs() {
+        long nowNs = clock.nanoTime();
+        if (local.terms() != null) {
+            return Math.clamp((nowNs - busyNs) / 8, MIN_NAP_NS, MAX_NAP_NS);
+        }
+        long dueNs = upstream == null ? Long.MAX_VALUE : upstream.dueNs();
+        return dueNs <= nowNs ? 0 : Math.min(RETRY_NS, dueNs - Math.max(nowNs, dueNs - RETRY_NS));
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            local.close();
+            if (upstream != null) {
+                upstream.close();
+            }
+        }
+    }
+
+    private int locate(long nowNs) {
+        if (from.kind() == From.Kind.LIVE && local.tryAttach(-1, nowNs)) {
+            start(Place.at(local.terms().commit()));
+            stopUpstream();
+            return 1;
+        }
+        if (from.kind() == From.Kind.LIVE && via == Via.SHM) {
+            return 0;
+        }
+        if (nowNs >= seekDueNs) {
+            seekDueNs = Long.MAX_VALUE;
+            upstream().seek(from, nowNs);
+        }
+        upstream.poll(0, nowNs);
+        Place place = upstream.place();
+        if (place == null || seekDueNs != Long.MAX_VALUE) {
+            return 0;
+        }
+        switch (place.result()) {
+            case FOUND -> {
+                start(place);
+                upstream.follow(ring, place.batch(), nowNs);
+            }
+            case AHEAD -> retryAhead(place, nowNs);
+            case EXPIRED -> throw expired(place.position());
+            case NOT_A_MESSAGE, UNAVAILABLE ->
+                throw new KestrelException("Position " + from.value()
+                        + " is not the start of a message; use one that an acknowledgment or a delivery named.");
+        }
+        return 1;
+    }
+
+    /** A follower may hear of a commit a moment after the publisher has. */
+    private void retryAhead(Place place, long nowNs) {
+        aheadSinceNs = Math.min(aheadSinceNs, nowNs);
+        seekDueNs = nowNs + RETRY_NS;
+        if (nowNs - aheadSinceNs >= AHEAD_IS_FINAL_NS) {
+            throw new KestrelException("That is past the end of the stream, which is at position " + place.position()
+                    + "; start at or before it.");
+        }
+    }
+
+    private void start(Place place) {
+        located = true;
+        live = from.kind() == From.Kind.LIVE;
+        position = place.position();
+        chain.startAt(place.batch());
+    }
+
+    private int pollMemory(Handler handler, long nowNs) {
+        TermBuffers terms = local.terms();
+        long start = chain.position();
+        long commit = terms.commit();
+        if (commit <= start) {
+            if (!terms.isCurrent(nowNs)) {
+                leaveMemory(nowNs);
+            }
+            return 0;
+        }
+        long available = Math.min(commit, geometry.strideEnd(start)) - start;
+        int copied = 0;
+        Chain.Link link = Chain.Link.INCOMPLETE;
+        while (link == Chain.Link.INCOMPLETE && copied < available) {
+            int bytes = (int) Math.min(available - copied, Math.max(COPY_BYTES, copied));
+            boolean intact = terms.copy(start + copied, ring.buffer(), copied, bytes);
+            copied += bytes;
+            link = intact ? chain.extend(ring.buffer(), 0, copied) : Chain.Link.BROKEN;
+        }
+        if (link != Chain.Link.JOINED) {
+            boolean lapped = start < terms.floor();
+            leaveMemory(nowNs);
+            if (lapped) {
+                fallBehind(handler);
+            }
+            return 1;
+        }
+        int batches = 0;
+        for (; link == Chain.Link.JOINED && !closed; batches++) {
+            beginBatch(handler);
+            int offset = (int) (chain.position() - start);
+            link = closed ? link : chain.extend(ring.buffer(), offset, copied - offset);
+        }
+        noteProgress(handler, commit);
+        return batches;
+    }
+
+    private void leaveMemory(long nowNs) {
+        local.close();
+        if (!local.tryAttach(chain.position(), nowNs)) {
+            upstream().follow(ring, chain.position(), nowNs);
+        }
+    }
+
+    private int pollUpstream(Handler handler, long nowNs) {
+        if (via != Via.UDP && local.tryAttach(chain.position(), nowNs)) {
+            stopUpstream();
+            return 1;
+        }
+        long start = chain.position();
+        int work = upstream.poll(start + ring.capacity(), nowNs);
+        while (!closed && chain.position() - start < POLL_BYTES && chain.position() < upstream.received()) {
+            long at = chain.position();
+            if (live && upstream.cameFromArchive(at)) {
+                fallBehind(handler);
+                return 1;
+            }
+            Chain.Link link = chain.extend(ring.buffer(), ring.offset(at), upstream.received() - at);
+            if (link == Chain.Link.BROKEN) {
+                upstream.distrust(at, nowNs);
+            }
+            if (link != Chain.Link.JOINED) {
+                break;
+            }
+            beginBatch(handler);
+            work++;
+        }
+        if (!closed && upstream.isCurrent() && !upstream.cameFromArchive(chain.position() - 1)) {
+            noteProgress(handler, upstream.commit());
+        }
+        if (!closed && work == 0 && upstream.expiredBefore() >= 0) {
+            throw expired(upstream.expiredBefore());
+        }
+        return work;
+    }
+
+    private void beginBatch(Handler handler) {
+        message.number = chain.batch().messagesBefore();
+        inBatch = true;
+        deliver(handler);
+    }
+
+    private void deliver(Handler handler) {
+        Batch batch = chain.batch();
+        boolean tooEarly = from.kind() == From.Kind.TIME && batch.timeNs() < from.value();
+        while (!closed && batch.nextFrame()) {
+            if (batch.type() == Frame.MESSAGE) {
+                message.number++;
+                if (batch.framePosition() >= position && !tooEarly) {
+                    position = batch.frameEnd();
+                    handler.onMessage(message);
+                }
+            }
+        }
+        if (!closed) {
+            inBatch = false;
+            position = Math.max(position, batch.end());
+        }
+    }
+
+    private void fallBehind(Handler handler) {
+        live = false;
+        liveAt = Long.MAX_VALUE;
+        if (!behind) {
+            behind = true;
+            handler.onFellBehind(position);
+        }
+    }
+
+    /** It is live once it has read, from memory, all that was committed when it came back to memory. */
+    private void noteProgress(Handler handler, long commit) {
+        if (live || closed) {
+            return;
+        }
+        liveAt = Math.min(liveAt, commit);
+        if (position >= liveAt) {
+            live = true;
+            if (behind) {
+                behind = false;
+                handler.onCaughtUp(position);
+            }
+        }
+    }
+
+    private Upstream upstream() {
+        if (upstream == null) {
+            upstream = upstreams.get();
+        }
+        return upstream;
+    }
+
+    /** Closed rather than stopped: a socket that nobody reads would keep its thread awake. */
+    private void stopUpstream() {
+        if (upstream != null) {
+            upstream.close();
+            upstream = null;
+        }
+    }
+
+    private static KestrelException expired(long oldest) {
+        return new KestrelException(
+                "That part of the stream has expired; the oldest position kept is " + oldest + ", so start there.");
+    }
+}

@@ -1,0 +1,113 @@
+package io.kestrel.client;
+
+import io.kestrel.log.Counter;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Seal;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.InquiryEncoder;
+import io.kestrel.transport.wire.StateDecoder;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+
+/** Asks every node for its state, again and again until closed. Only answers to this survey's own inquiry count. */
+public final class Survey implements AutoCloseable {
+    /** How long the owner may sleep between polls. */
+    public static final long PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final NanoClock clock;
+    private final Cluster cluster;
+    private final Key key;
+    private final Seal seal;
+    private final Socket socket;
+    private final Wire wire;
+    private final long nonce;
+    private final StateDecoder decoder = new StateDecoder();
+    private final NodeState[] states;
+
+    private long dueNs = Long.MIN_VALUE;
+    private NodeState confirmed;
+
+    public Survey(Host host, Network network, Cluster cluster, Key key) {
+        this.clock = host.clock();
+        this.cluster = cluster;
+        this.key = key;
+        this.seal = new Seal(key.write());
+        this.socket = network.open(0);
+        this.wire = new Wire(cluster.settings().datagramBytes());
+        this.nonce = host.random().nextLong();
+        this.states = new NodeState[cluster.size()];
+    }
+
+    public int poll() {
+        int work = socket.receive(this::onDatagram);
+        long nowNs = clock.nanoTime();
+        if (nowNs >= dueNs) {
+            dueNs = nowNs + PATIENCE_NS;
+            Grant grant = key.grant();
+            wire.begin(new InquiryEncoder())
+                    .clusterId(key.clusterId())
+                    .nonce(nonce)
+                    .keyId(grant.keyId())
+                    .role(grant.role().ordinal())
+                    .firstClient(grant.firstClient())
+                    .lastClient(grant.lastClient());
+            cluster.nodes().forEach(node -> wire.send(socket, node, seal));
+            socket.flush();
+        }
+        return work;
+    }
+
+    /** The node's latest answer. */
+    public Optional<NodeState> state(int node) {
+        return Optional.ofNullable(states[node]);
+    }
+
+    /** The answer of a leader that a majority confirmed after this survey began. */
+    public Optional<NodeState> confirmedLeader() {
+        return Optional.ofNullable(confirmed);
+    }
+
+    @Override
+    public void close() {
+        socket.close();
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        if (wire.open(buffer, offset, length) != StateDecoder.TEMPLATE_ID
+                || !wire.read(decoder)
+                || decoder.nonce() != nonce
+                || !wire.bears(seal)) {
+            return;
+        }
+        Map<Counter, Long> counters = new java.util.EnumMap<>(Counter.class);
+        for (Counter counter : Counter.values()) {
+            if (wire.restBytes() >= Long.BYTES) {
+                counters.put(counter, wire.in().getLong(wire.restOffset()));
+                wire.skip(Long.BYTES);
+            }
+        }
+        NodeState state = new NodeState(
+                decoder.node(),
+                NodeState.Role.values()[decoder.role()],
+                decoder.epoch(),
+                decoder.leader(),
+                decoder.commit(),
+                decoder.durable(),
+                decoder.oldest(),
+                decoder.behindBytes(),
+                decoder.catchUpNs(),
+                decoder.confirmed() != 0,
+                counters);
+        states[state.node()] = state;
+        if (state.confirmed() && (confirmed == null || state.epoch() >= confirmed.epoch())) {
+            confirmed = state;
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package io.kestrel.log;
+
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.EpochNanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Lays frames out in the term buffers, closes them into batches, and starts each segment with a checkpoint. */
+public final class Appender {
+    /** Supplies the checkpoints. */
+    public interface Checkpoints {
+        int checkpointBytes();
+
+        void writeCheckpoint(MutableDirectBuffer buffer, int offset);
+    }
+
+    private final Geometry geometry;
+    private final TermBuffers terms;
+    private final UnsafeBuffer buffer;
+    private final Chain chain;
+    private final Checkpoints checkpoints;
+    private final EpochNanoClock wallClock;
+    private final int epoch;
+
+    /** The end of the open batch; the chain's own position if none is open. */
+    private long next;
+
+    private int messages;
+
+    public Appender(
+            Geometry geometry,
+            TermBuffers terms,
+            Chain chain,
+            Checkpoints checkpoints,
+            EpochNanoClock wallClock,
+            int epoch) {
+        this.geometry = geometry;
+        this.terms = terms;
+        this.buffer = terms.ring().buffer();
+        this.chain = chain;
+        this.checkpoints = checkpoints;
+        this.wallClock = wallClock;
+        this.epoch = epoch;
+        this.next = chain.position();
+    }
+
+    /** Writes a frame's header and returns its position. The caller then fills in {@link #payloadOffset}. */
+    public long claim(int type, int client, long seq, int payloadBytes) {
+        int bytes = Frame.bytes(payloadBytes);
+        if (next == chain.position() || next + bytes > geometry.strideEnd(chain.position())) {
+            makeRoom(bytes);
+        }
+        messages += type == Frame.MESSAGE ? 1 : 0;
+        return place(type, client, seq, payloadBytes);
+    }
+
+    public UnsafeBuffer buffer() {
+        return buffer;
+    }
+
+    public int payloadOffset(long framePosition) {
+        return terms.ring().offset(framePosition) + Frame.HEADER_BYTES;
+    }
+
+    /** The end of the last frame claimed. */
+    public long position() {
+        return next;
+    }
+
+    /** Closes the open batch, if there is one. */
+    public void flush() {
+        if (next != chain.position()) {
+            close(geometry.strideEnd(chain.position()) - next < Batch.HEADER_BYTES);
+        }
+    }
+
+    private void makeRoom(int frameBytes) {
+        while (true) {
+            if (next == chain.position()) {
+                open();
+            }
+            if (next + frameBytes <= geometry.strideEnd(chain.position())) {
+                return;
+            }
+            close(true);
+        }
+    }
+
+    private void open() {
+        terms.reserve(geometry.strideEnd(next));
+        boolean startsSegment = next == geometry.segmentStart(next);
+        next += Batch.HEADER_BYTES;
+        if (startsSegment) {
+            long position = place(Frame.CHECKPOINT, 0, 0, checkpoints.checkpointBytes());
+            checkpoints.writeCheckpoint(buffer, payloadOffset(position));
+        }
+    }
+
+    private long place(int type, int client, long seq, int payloadBytes) {
+        long position = next;
+        Frame.putHeader(buffer, terms.ring().offset(position), type, client, seq, payloadBytes);
+        next += Frame.bytes(payloadBytes);
+        return position;
+    }
+
+    private void close(boolean padToStrideEnd) {
+        long start = chain.position();
+        int padding = padToStrideEnd ? (int) (geometry.strideEnd(start) - next) : 0;
+        if (padding > 0) {
+            buffer.setMemory(terms.ring().offset(next), padding, (byte) 0);
+            next += padding;
+        }
+        chain.seal(buffer, terms.ring().offset(start), (int) (next - start), epoch, wallClock.nanoTime(), messages);
+        messages = 0;
+    }
+}

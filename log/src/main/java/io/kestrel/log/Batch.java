@@ -1,0 +1,113 @@
+package io.kestrel.log;
+
+import org.agrona.DirectBuffer;
+
+/**
+ * A view of one batch, and a cursor over its frames. A batch names its own position, so that the valid old batches of
+ * a recycled segment are not mistaken for new ones, and its predecessor's checksum, so that a rewritten tail is not
+ * joined to the remains of the old one. Zeros after the last frame are padding.
+ */
+public final class Batch {
+    public static final int HEADER_BYTES = 40;
+
+    static final int CRC = 0;
+    static final int LENGTH = 4;
+    static final int POSITION = 8;
+    static final int PREVIOUS_CRC = 16;
+    static final int EPOCH = 20;
+    static final int TIME = 24;
+    static final int MESSAGES_BEFORE = 32;
+
+    private DirectBuffer buffer;
+    private int offset;
+    private int end;
+    private long position;
+    private int frame;
+    private int nextFrame;
+    private int word;
+
+    /** Looks at a batch that has been verified, from before its first frame. */
+    public Batch wrap(DirectBuffer newBuffer, int newOffset) {
+        buffer = newBuffer;
+        offset = newOffset;
+        end = offset + buffer.getInt(offset + LENGTH);
+        position = buffer.getLong(offset + POSITION);
+        nextFrame = offset + HEADER_BYTES;
+        return this;
+    }
+
+    public long position() {
+        return position;
+    }
+
+    public int length() {
+        return end - offset;
+    }
+
+    public long end() {
+        return position + length();
+    }
+
+    public int crc() {
+        return buffer.getInt(offset + CRC);
+    }
+
+    public int previousCrc() {
+        return buffer.getInt(offset + PREVIOUS_CRC);
+    }
+
+    public int epoch() {
+        return buffer.getInt(offset + EPOCH);
+    }
+
+    public long timeNs() {
+        return buffer.getLong(offset + TIME);
+    }
+
+    public long messagesBefore() {
+        return buffer.getLong(offset + MESSAGES_BEFORE);
+    }
+
+    /** Moves to the next frame, if there is one. */
+    public boolean nextFrame() {
+        if (nextFrame >= end || (word = buffer.getInt(nextFrame)) == 0) {
+            return false;
+        }
+        frame = nextFrame;
+        nextFrame += Frame.bytes(payloadBytes());
+        return true;
+    }
+
+    public int type() {
+        return Frame.typeOf(word);
+    }
+
+    public int client() {
+        return Frame.client(buffer, frame);
+    }
+
+    public long seq() {
+        return Frame.seq(buffer, frame);
+    }
+
+    public long framePosition() {
+        return position + frame - offset;
+    }
+
+    /** Where the current frame ends; before the first, where the header does. */
+    public long frameEnd() {
+        return position + nextFrame - offset;
+    }
+
+    public DirectBuffer buffer() {
+        return buffer;
+    }
+
+    public int payloadOffset() {
+        return frame + Frame.HEADER_BYTES;
+    }
+
+    public int payloadBytes() {
+        return Frame.payloadBytesOf(word);
+    }
+}

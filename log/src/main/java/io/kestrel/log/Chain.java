@@ -1,0 +1,130 @@
+package io.kestrel.log;
+
+import java.util.zip.CRC32C;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** The end of a run of verified batches, and the only way to extend it. It belongs to one thread. */
+public final class Chain {
+    /** What {@link #extend} found. */
+    public enum Link {
+        JOINED,
+        INCOMPLETE,
+        BROKEN
+    }
+
+    private static final int SCRATCH_BYTES = 4096;
+
+    private final Geometry geometry;
+    private final CRC32C crc32c = new CRC32C();
+    private final byte[] scratch = new byte[SCRATCH_BYTES];
+    private final Batch batch = new Batch();
+
+    private long position;
+    private boolean anchored;
+    private int crc;
+    private long timeNs;
+    private long messages;
+
+    public Chain(Geometry geometry) {
+        this.geometry = geometry;
+    }
+
+    /** Starts at a batch whose predecessor is not known. */
+    public void startAt(long start) {
+        position = start;
+        anchored = false;
+        crc = 0;
+        messages = 0;
+    }
+
+    /** Goes back to just before a batch that this chain has passed. Time stays, as it must never go back. */
+    public void rewindTo(Batch first) {
+        position = first.position();
+        crc = first.previousCrc();
+        messages = first.messagesBefore();
+    }
+
+    /** Verifies the batch that should be at {@link #position}, and moves past it. It is then in {@link #batch}. */
+    public Link extend(DirectBuffer buffer, int offset, long availableBytes) {
+        if (availableBytes < Batch.HEADER_BYTES) {
+            return Link.INCOMPLETE;
+        }
+        int length = buffer.getInt(offset + Batch.LENGTH);
+        long left = geometry.strideEnd(position) - position - length;
+        if (length < Batch.HEADER_BYTES
+                || length % Frame.ALIGNMENT != 0
+                || (left != 0 && left < Batch.HEADER_BYTES)
+                || buffer.getLong(offset + Batch.POSITION) != position
+                || (anchored && buffer.getInt(offset + Batch.PREVIOUS_CRC) != crc)) {
+            return Link.BROKEN;
+        }
+        if (availableBytes < length) {
+            return Link.INCOMPLETE;
+        }
+        if (checksum(buffer, offset, length) != buffer.getInt(offset + Batch.CRC)) {
+            return Link.BROKEN;
+        }
+        int count = countMessages(buffer, offset);
+        if (count < 0) {
+            return Link.BROKEN;
+        }
+        pass(buffer, offset, count);
+        return Link.JOINED;
+    }
+
+    /** Completes the header of a batch that this process has just filled, and moves past it. */
+    void seal(MutableDirectBuffer buffer, int offset, int length, int epoch, long nowNs, int count) {
+        buffer.putInt(offset + Batch.LENGTH, length);
+        buffer.putLong(offset + Batch.POSITION, position);
+        buffer.putInt(offset + Batch.PREVIOUS_CRC, crc);
+        buffer.putInt(offset + Batch.EPOCH, epoch);
+        buffer.putLong(offset + Batch.TIME, Math.max(timeNs, nowNs));
+        buffer.putLong(offset + Batch.MESSAGES_BEFORE, messages);
+        buffer.putInt(offset + Batch.CRC, checksum(buffer, offset, length));
+        pass(buffer, offset, count);
+    }
+
+    public long position() {
+        return position;
+    }
+
+    /** How many messages the stream holds before {@link #position}. */
+    public long messages() {
+        return messages;
+    }
+
+    /** The batch that was passed last, before its first frame. */
+    public Batch batch() {
+        return batch;
+    }
+
+    private void pass(DirectBuffer buffer, int offset, int count) {
+        batch.wrap(buffer, offset);
+        position = batch.end();
+        anchored = true;
+        crc = batch.crc();
+        timeNs = Math.max(timeNs, batch.timeNs());
+        messages = batch.messagesBefore() + count;
+    }
+
+    /** Negative if a frame runs past the end of the batch. */
+    private int countMessages(DirectBuffer buffer, int offset) {
+        int count = 0;
+        batch.wrap(buffer, offset);
+        while (batch.nextFrame()) {
+            count += batch.type() == Frame.MESSAGE ? 1 : 0;
+        }
+        return batch.frameEnd() <= batch.end() ? count : -1;
+    }
+
+    private int checksum(DirectBuffer buffer, int offset, int length) {
+        crc32c.reset();
+        for (int at = Batch.LENGTH; at < length; at += SCRATCH_BYTES) {
+            int bytes = Math.min(SCRATCH_BYTES, length - at);
+            buffer.getBytes(offset + at, scratch, 0, bytes);
+            crc32c.update(scratch, 0, bytes);
+        }
+        return (int) crc32c.getValue();
+    }
+}

@@ -1,0 +1,68 @@
+package io.kestrel.log;
+
+import org.agrona.BitUtil;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * The layout of one message or record: type and payload length, client, sequence number, payload, and zeros up to a
+ * multiple of 8 bytes.
+ */
+public final class Frame {
+    public static final int HEADER_BYTES = 16;
+    public static final int ALIGNMENT = 8;
+
+    /** A client's message: the only type that subscribers see. */
+    public static final int MESSAGE = 1;
+    /** Carries nothing. Its commit shows that a majority followed this leader after it was appended. */
+    public static final int MARKER = 2;
+    /** Hands a client ID to a new publisher. */
+    public static final int FENCE = 3;
+    /** All that is derived from the log before this segment. */
+    public static final int CHECKPOINT = 4;
+    /** Withdraws the key whose ID is in the sequence number's place. */
+    public static final int REVOCATION = 5;
+
+    private static final int CLIENT = 4;
+    private static final int SEQ = 8;
+    private static final int LENGTH_BITS = 24;
+
+    private Frame() {}
+
+    /** How much of the stream a frame with that payload takes. */
+    public static int bytes(int payloadBytes) {
+        return HEADER_BYTES + BitUtil.align(payloadBytes, ALIGNMENT);
+    }
+
+    public static int word(int type, int payloadBytes) {
+        return type << LENGTH_BITS | payloadBytes;
+    }
+
+    public static int typeOf(int word) {
+        return word >>> LENGTH_BITS;
+    }
+
+    public static int payloadBytesOf(int word) {
+        return word & (1 << LENGTH_BITS) - 1;
+    }
+
+    public static int payloadBytes(DirectBuffer buffer, int offset) {
+        return payloadBytesOf(buffer.getInt(offset));
+    }
+
+    static int client(DirectBuffer buffer, int offset) {
+        return buffer.getInt(offset + CLIENT);
+    }
+
+    static long seq(DirectBuffer buffer, int offset) {
+        return buffer.getLong(offset + SEQ);
+    }
+
+    /** Also zeroes the frame's last word, so the payload must be written afterwards. */
+    static void putHeader(MutableDirectBuffer buffer, int offset, int type, int client, long seq, int payloadBytes) {
+        buffer.putLong(offset + bytes(payloadBytes) - Long.BYTES, 0);
+        buffer.putInt(offset, word(type, payloadBytes));
+        buffer.putInt(offset + CLIENT, client);
+        buffer.putLong(offset + SEQ, seq);
+    }
+}

@@ -1,0 +1,36 @@
+package io.kestrel.log;
+
+import java.time.Instant;
+
+/** Where in the stream to start reading. */
+public record From(Kind kind, long value) {
+    /** The oldest message that is kept. */
+    public static final From START = new From(Kind.START, 0);
+
+    /** Whatever is committed next. */
+    public static final From LIVE = new From(Kind.LIVE, 0);
+
+    /** The order is part of the wire format. */
+    public enum Kind {
+        START,
+        LIVE,
+        POSITION,
+        TIME,
+        NUMBER
+    }
+
+    /** The start or the end of a message, or a position that the cluster reported. */
+    public static From position(long position) {
+        return new From(Kind.POSITION, position);
+    }
+
+    /** The first message stamped at or after that time. */
+    public static From time(Instant time) {
+        return new From(Kind.TIME, Instant.EPOCH.until(time, java.time.temporal.ChronoUnit.NANOS));
+    }
+
+    /** The stream's n-th message, counted from 1. */
+    public static From number(long number) {
+        return new From(Kind.NUMBER, number);
+    }
+}

@@ -1,0 +1,76 @@
+package io.kestrel.log;
+
+import org.agrona.BitUtil;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A power-of-two buffer addressed by ever-growing positions. Who may touch which part is its owner's business. */
+public final class Ring {
+    private final UnsafeBuffer buffer;
+    private final int mask;
+
+    public Ring(UnsafeBuffer buffer) {
+        if (!BitUtil.isPowerOfTwo(buffer.capacity())) {
+            throw new IllegalArgumentException("a ring's size must be a power of two: " + buffer.capacity());
+        }
+        this.buffer = buffer;
+        this.mask = buffer.capacity() - 1;
+    }
+
+    public int capacity() {
+        return mask + 1;
+    }
+
+    public UnsafeBuffer buffer() {
+        return buffer;
+    }
+
+    public int offset(long position) {
+        return (int) position & mask;
+    }
+
+    public int getInt(long position) {
+        return buffer.getInt(offset(position));
+    }
+
+    public long getLong(long position) {
+        return buffer.getLong(offset(position));
+    }
+
+    public void putInt(long position, int value) {
+        buffer.putInt(offset(position), value);
+    }
+
+    public void putLong(long position, long value) {
+        buffer.putLong(offset(position), value);
+    }
+
+    public void put(long position, DirectBuffer from, int at, int length) {
+        int first = beforeWrap(position, length);
+        buffer.putBytes(offset(position), from, at, first);
+        if (first < length) {
+            buffer.putBytes(0, from, at + first, length - first);
+        }
+    }
+
+    public void put(long position, Ring from, long fromPosition, int length) {
+        int first = from.beforeWrap(fromPosition, length);
+        put(position, from.buffer, from.offset(fromPosition), first);
+        if (first < length) {
+            put(position + first, from.buffer, 0, length - first);
+        }
+    }
+
+    public void get(long position, MutableDirectBuffer into, int at, int length) {
+        int first = beforeWrap(position, length);
+        into.putBytes(at, buffer, offset(position), first);
+        if (first < length) {
+            into.putBytes(at + first, buffer, 0, length - first);
+        }
+    }
+
+    private int beforeWrap(long position, int length) {
+        return Math.min(length, capacity() - offset(position));
+    }
+}

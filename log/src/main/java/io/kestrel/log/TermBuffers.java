@@ -1,0 +1,109 @@
+package io.kestrel.log;
+
+import java.lang.invoke.VarHandle;
+import org.agrona.BitUtil;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The recent end of the stream, in a shared region of rotating terms. One thread writes. Readers, in any process, are
+ * never waited for: they copy committed bytes and then check that the writer has not lapped them.
+ */
+public final class TermBuffers {
+    private static final int HEADER_BYTES = 4096;
+    private static final long MAGIC_AND_VERSION = 0x4B45_5354_5452_0001L;
+    private static final int MAGIC = 0;
+    private static final int TERM_BYTES = 8;
+    private static final int FLOOR = 128;
+    private static final int COMMIT = 256;
+    private static final int CURRENT_UNTIL = 384;
+
+    private final UnsafeBuffer header;
+    private final Ring ring;
+    private final int termBytes;
+
+    private TermBuffers(UnsafeBuffer region, int termBytes) {
+        this.header = new UnsafeBuffer(region, 0, HEADER_BYTES);
+        this.ring = new Ring(new UnsafeBuffer(region, HEADER_BYTES, region.capacity() - HEADER_BYTES));
+        this.termBytes = termBytes;
+    }
+
+    public static int regionBytes(int termBytes, int terms) {
+        return HEADER_BYTES + termBytes * terms;
+    }
+
+    /** Becomes the writer of a fresh region. */
+    public static TermBuffers create(UnsafeBuffer region, int termBytes) {
+        TermBuffers buffers = new TermBuffers(region, termBytes);
+        buffers.markCurrentUntil(Long.MIN_VALUE);
+        region.putInt(TERM_BYTES, termBytes);
+        region.putLongRelease(MAGIC, MAGIC_AND_VERSION);
+        return buffers;
+    }
+
+    /** Becomes a reader; returns null unless a writer of this version has set the region up. */
+    public static TermBuffers attach(UnsafeBuffer region) {
+        boolean ready = region.capacity() > HEADER_BYTES
+                && BitUtil.isPowerOfTwo(region.capacity() - HEADER_BYTES)
+                && region.getLongVolatile(MAGIC) == MAGIC_AND_VERSION;
+        return ready ? new TermBuffers(region, region.getInt(TERM_BYTES)) : null;
+    }
+
+    public Ring ring() {
+        return ring;
+    }
+
+    /** The oldest position that is still here. */
+    public long floor() {
+        return header.getLongVolatile(FLOOR);
+    }
+
+    /** Everything before this may be delivered. */
+    public long commit() {
+        return header.getLongVolatile(COMMIT);
+    }
+
+    /** Whether the writer is alive and was in touch with a leader moments ago, by this host's monotonic clock. */
+    public boolean isCurrent(long nowNs) {
+        return nowNs < header.getLongVolatile(CURRENT_UNTIL);
+    }
+
+    /** Returns false, leaving rubbish in {@code into}, if the bytes were overwritten before or during the copy. */
+    public boolean copy(long position, MutableDirectBuffer into, int at, int length) {
+        if (position < floor()) {
+            return false;
+        }
+        ring.get(position, into, at, length);
+        VarHandle.loadLoadFence();
+        return position >= floor();
+    }
+
+    /** How far the writer may go without overwriting the term that holds {@code needed}. */
+    public long limit(long needed) {
+        return (needed & -termBytes) + ring.capacity();
+    }
+
+    /** The writer calls this before it touches anything below {@code end}. */
+    public void reserve(long end) {
+        long floor = (end + termBytes - 1 & -termBytes) - ring.capacity();
+        if (floor > header.getLong(FLOOR)) {
+            header.putLongVolatile(FLOOR, floor);
+            VarHandle.storeStoreFence();
+        }
+    }
+
+    /** Forgets the contents. Nothing is deliverable until the next {@link #publish}. */
+    public void restartAt(long position) {
+        header.putLongVolatile(COMMIT, 0);
+        header.putLongVolatile(FLOOR, position);
+        VarHandle.storeStoreFence();
+    }
+
+    public void publish(long commit) {
+        header.putLongRelease(COMMIT, commit);
+    }
+
+    public void markCurrentUntil(long deadlineNs) {
+        header.putLongRelease(CURRENT_UNTIL, deadlineNs);
+    }
+}

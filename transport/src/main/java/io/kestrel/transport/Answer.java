@@ -1,0 +1,62 @@
+package io.kestrel.transport;
+
+import io.kestrel.log.Ring;
+
+/**
+ * What a lane writes into a pipe: a kind, how many consecutive requests it answers, and a value. All but the first two
+ * kinds are sent only once everything that they rest on is committed. The order is part of the wire format.
+ */
+public enum Answer {
+    /** Unasked: this node leads the epoch in the value. */
+    LEADING,
+    /** Answers from here on belong to the attempt in the value. */
+    BEGUN,
+    /** The messages are adjacent frames from the position in the value. */
+    SEQUENCED,
+    /** The same, but they were in the stream already. */
+    DUPLICATE,
+    /** The number is in the stream, but its message is no longer kept. */
+    EXPIRED,
+    /** The number is in the stream with other bytes. */
+    CONFLICT,
+    /** The number before it is not in the stream. */
+    GAP,
+    /** The archive or the client table has no room. */
+    FULL,
+    /** A newer publisher has the client ID. */
+    FENCED,
+    /** The leader must look in its archive first: begin again in a moment. */
+    AGAIN,
+    /** The client ID is this token's, and its last number is in the value. */
+    OPENED,
+    /** The fence's generation is the one in the value, not the one expected. */
+    RACED,
+    DONE;
+
+    public static final int BYTES = 16;
+
+    private static final Answer[] ALL = values();
+
+    /** The size of the ring for answers that goes with a ring for requests. */
+    public static int ringBytes(int requestRingBytes) {
+        return requestRingBytes / 4;
+    }
+
+    public static Answer kind(Ring ring, long at) {
+        return ALL[Math.floorMod(ring.getInt(at), ALL.length)];
+    }
+
+    public static int count(Ring ring, long at) {
+        return ring.getInt(at + 4);
+    }
+
+    public static long value(Ring ring, long at) {
+        return ring.getLong(at + 8);
+    }
+
+    public void put(Ring ring, long at, int count, long value) {
+        ring.putInt(at, ordinal());
+        ring.putInt(at + 4, count);
+        ring.putLong(at + 8, value);
+    }
+}

@@ -1,0 +1,27 @@
+package io.kestrel.transport;
+
+/** A token bucket of bytes. It may be overdrawn, so that a caller need not know a size in advance. */
+public final class Budget {
+    private final double bytesPerNs;
+    private final long burstBytes;
+
+    private double bytes;
+    private long refilledNs;
+
+    public Budget(long bytesPerSecond, long burstBytes, long nowNs) {
+        this.bytesPerNs = bytesPerSecond / 1e9;
+        this.burstBytes = burstBytes;
+        this.bytes = (double) burstBytes;
+        this.refilledNs = nowNs;
+    }
+
+    public int available(long nowNs) {
+        bytes = Math.min((double) burstBytes, bytes + (nowNs - refilledNs) * bytesPerNs);
+        refilledNs = nowNs;
+        return (int) Math.max(0, bytes);
+    }
+
+    public void spend(long spentBytes) {
+        bytes -= (double) spentBytes;
+    }
+}

@@ -1,0 +1,20 @@
+package io.kestrel.transport;
+
+import java.util.concurrent.TimeUnit;
+
+/** What a feed and its readers agree on besides the schema. */
+public final class Feeds {
+    /** The source was in touch with a leader moments ago, and has what that leader had committed. */
+    public static final int CURRENT = 1;
+    /** The source leads, so readers should spare it. */
+    public static final int LEADING = 2;
+    /** The source cannot read what this reader needs next. */
+    public static final int STUCK = 4;
+    /** The source is a relay. */
+    public static final int RELAY = 8;
+
+    /** A feed forgets a reader, and a lane a connection, after this much silence. */
+    public static final long SESSION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+    private Feeds() {}
+}

@@ -1,0 +1,121 @@
+package io.kestrel.transport;
+
+import io.kestrel.transport.wire.ChallengeEncoder;
+import io.kestrel.transport.wire.HelloDecoder;
+import io.kestrel.transport.wire.RejectEncoder;
+import io.kestrel.transport.wire.WelcomeEncoder;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * The server's half of the handshake. It keeps nothing until a client has shown both its key and, by returning a
+ * cookie, that it receives at its address; and it never sends more than it was sent.
+ */
+public final class Gate {
+    private static final long COOKIE_PERIOD_NS = TimeUnit.SECONDS.toNanos(4);
+
+    /** The server behind the gate. */
+    public interface Sessions {
+        /** Null if the grant is welcome here. */
+        Rejection screen(Grant grant);
+
+        /** The port on which a new client should go on. */
+        int assignPort();
+
+        Session find(long id);
+
+        /** Replaces any session with that ID. Returns false if there is no room. */
+        boolean admit(Session session, boolean offersSharedMemory, long nowNs);
+
+        boolean sharesMemory(long id);
+    }
+
+    private final long clusterId;
+    private final Secret root;
+    private final Secret cookies;
+    private final RandomGenerator random;
+    private final Wire wire;
+    private final Socket socket;
+    private final Sessions sessions;
+    private final HelloDecoder hello = new HelloDecoder();
+
+    /** {@code cookies} is a secret of this process, shared by the gates that hand clients to each other. */
+    public Gate(
+            long clusterId,
+            Secret root,
+            Secret cookies,
+            RandomGenerator random,
+            Wire wire,
+            Socket socket,
+            Sessions sessions) {
+        this.clusterId = clusterId;
+        this.root = root;
+        this.cookies = cookies;
+        this.random = random;
+        this.wire = wire;
+        this.socket = socket;
+        this.sessions = sessions;
+    }
+
+    /** Takes the open datagram. Returns false if it is malformed or forged. */
+    public boolean onHello(long from, long nowNs) {
+        Grant grant = wire.read(hello)
+                ? Grant.decode(hello.keyId(), hello.role(), hello.firstClient(), hello.lastClient())
+                : null;
+        if (grant == null) {
+            return false;
+        }
+        Secret proof = Key.proof(root, grant);
+        Seal seal = new Seal(proof);
+        if (hello.clusterId() != clusterId || !wire.bears(seal)) {
+            reject(from, hello.clusterId() != clusterId ? Rejection.OTHER_CLUSTER : Rejection.BAD_KEY);
+            return false;
+        }
+        Rejection rejection = sessions.screen(grant);
+        long period = Math.floorDiv(nowNs, COOKIE_PERIOD_NS);
+        if (rejection != null) {
+            reject(from, rejection);
+        } else if (hello.cookie() == cookie(from, period) || hello.cookie() == cookie(from, period - 1)) {
+            welcome(from, grant, proof, seal, nowNs);
+        } else {
+            wire.begin(new ChallengeEncoder())
+                    .session(hello.session())
+                    .cookie(cookie(from, period))
+                    .attempt(hello.attempt())
+                    .port(sessions.assignPort());
+            wire.send(socket, from, seal);
+        }
+        return true;
+    }
+
+    private void welcome(long from, Grant grant, Secret proof, Seal seal, long nowNs) {
+        Session session = sessions.find(hello.session());
+        if (session != null && (!session.grant().equals(grant) || session.attempt() > hello.attempt())) {
+            return;
+        }
+        if (session == null || session.attempt() < hello.attempt()) {
+            session = Session.of(hello.session(), hello.attempt(), random.nextLong(), grant, from, proof);
+            if (!sessions.admit(session, hello.shared() != 0, nowNs)) {
+                reject(from, Rejection.FULL);
+                return;
+            }
+        }
+        wire.begin(new WelcomeEncoder())
+                .session(session.id())
+                .nonce(session.nonce())
+                .attempt(session.attempt())
+                .shared(Wire.flag(sessions.sharesMemory(session.id())));
+        wire.send(socket, from, seal);
+    }
+
+    private long cookie(long from, long period) {
+        return cookies.derive("cookie", from, period, hello.session(), hello.attempt())
+                .firstWord();
+    }
+
+    /** Its tag means nothing: one made with the claimed grant's secret would hand a stranger a sample. */
+    private void reject(long from, Rejection rejection) {
+        wire.begin(new RejectEncoder()).session(hello.session()).reason(rejection.ordinal());
+        wire.send(socket, from, new Seal(cookies.derive("reject")));
+    }
+}

@@ -1,0 +1,142 @@
+package io.kestrel.transport;
+
+import io.kestrel.transport.wire.ChallengeDecoder;
+import io.kestrel.transport.wire.HelloEncoder;
+import io.kestrel.transport.wire.RejectDecoder;
+import io.kestrel.transport.wire.WelcomeDecoder;
+import java.util.concurrent.TimeUnit;
+
+/** The client's half of the handshake with one server. It can be run again whenever a session falls silent. */
+public final class Handshake {
+    private static final long FIRST_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(160);
+    private static final int TRIES_PER_COOKIE = 6;
+    private static final Rejection[] REJECTIONS = Rejection.values();
+
+    private final long id;
+    private final Key key;
+    private final Secret proof;
+    private final Seal seal;
+    private final long server;
+    private final Wire wire;
+    private final Socket socket;
+    private final HelloEncoder hello = new HelloEncoder();
+    private final ChallengeDecoder challenge = new ChallengeDecoder();
+    private final WelcomeDecoder welcome = new WelcomeDecoder();
+    private final RejectDecoder reject = new RejectDecoder();
+
+    private boolean running;
+    private int attempt;
+    private long cookie;
+    private long target;
+    private int tries;
+    private long dueNs;
+    private Rejection rejection;
+
+    public Handshake(long id, Key key, Secret proof, long server, Wire wire, Socket socket) {
+        this.id = id;
+        this.key = key;
+        this.proof = proof;
+        this.seal = new Seal(proof);
+        this.server = server;
+        this.wire = wire;
+        this.socket = socket;
+    }
+
+    public long id() {
+        return id;
+    }
+
+    public int attempt() {
+        return attempt;
+    }
+
+    /** Does nothing if it is running already. */
+    public void start(long nowNs) {
+        if (!running) {
+            running = true;
+            attempt++;
+            cookie = 0;
+            target = server;
+            tries = 0;
+            dueNs = nowNs;
+        }
+    }
+
+    /** The old session has spoken after all. Once a cookie has gone back it is too late: the server replaces it. */
+    public void abandon() {
+        running &= cookie != 0;
+    }
+
+    /** Whether the server has answered, and the next Hello will open the session. */
+    public boolean isChallenged() {
+        return running && cookie != 0;
+    }
+
+    public long dueNs() {
+        return running ? dueNs : Long.MAX_VALUE;
+    }
+
+    /** What the server last claimed to be wrong, or null. Anyone could have sent it. */
+    public Rejection rejection() {
+        return rejection;
+    }
+
+    public void poll(boolean offersSharedMemory, long nowNs) {
+        if (nowNs < dueNs()) {
+            return;
+        }
+        if (cookie != 0 && tries >= TRIES_PER_COOKIE) {
+            running = false;
+            start(nowNs);
+        }
+        Grant grant = key.grant();
+        wire.begin(hello)
+                .clusterId(key.clusterId())
+                .session(id)
+                .cookie(cookie)
+                .keyId(grant.keyId())
+                .role(grant.role().ordinal())
+                .firstClient(grant.firstClient())
+                .lastClient(grant.lastClient())
+                .attempt(attempt)
+                .shared(Wire.flag(offersSharedMemory));
+        wire.send(socket, target, seal);
+        dueNs = nowNs + Math.min(MAX_RETRY_NS, FIRST_RETRY_NS << Math.min(tries++, TRIES_PER_COOKIE));
+    }
+
+    /** Takes the open datagram, and returns the new session if it completes the handshake. */
+    public Session onDatagram(int type, long nowNs) {
+        if (!running) {
+            return null;
+        }
+        if (type == RejectDecoder.TEMPLATE_ID && wire.read(reject)) {
+            rejection = REJECTIONS[Math.floorMod(reject.reason(), REJECTIONS.length)];
+        } else if (type == ChallengeDecoder.TEMPLATE_ID && cookie == 0 && wire.read(challenge)) {
+            if (challenge.attempt() == attempt && wire.bears(seal)) {
+                cookie = challenge.cookie();
+                target = Address.withPort(server, challenge.port() & 0xFFFF);
+                tries = 0;
+                dueNs = nowNs;
+            }
+        } else if (type == WelcomeDecoder.TEMPLATE_ID && wire.read(welcome)) {
+            if (welcome.attempt() == attempt && wire.bears(seal)) {
+                running = false;
+                rejection = null;
+                return Session.of(id, attempt, welcome.nonce(), key.grant(), target, proof);
+            }
+        }
+        return null;
+    }
+
+    /** Just after {@link #onDatagram} has returned a session: whether the server took up the shared memory. */
+    public boolean sharesMemory() {
+        return welcome.shared() != 0;
+    }
+
+    public static boolean handles(int type) {
+        return type == ChallengeDecoder.TEMPLATE_ID
+                || type == WelcomeDecoder.TEMPLATE_ID
+                || type == RejectDecoder.TEMPLATE_ID;
+    }
+}

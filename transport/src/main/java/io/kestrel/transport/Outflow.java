@@ -1,0 +1,158 @@
+package io.kestrel.transport;
+
+/**
+ * The sending end of a stream of byte ranges, for one receiver: what may be sent, and what must be sent again.
+ *
+ * <p>The congestion window shrinks only when more than a sixteenth of a round had to be repaired. A full queue loses
+ * far more than that; a merely lossy link far less, and halving on every loss would starve it.
+ */
+public final class Outflow {
+    private static final int MIN_WINDOW_BYTES = 8 << 10;
+    private static final int FIRST_WINDOW_BYTES = 256 << 10;
+    private static final int MAX_WINDOW_BYTES = 4 << 20;
+    private static final int MAX_REPAIRS = 32;
+    private static final int TOLERATED_LOSS_SHIFT = 4;
+
+    /** Puts the stream on the wire. */
+    @FunctionalInterface
+    public interface Source {
+        /** Sends from that position, at most that much; returns how much, or 0 if it is not at hand. */
+        int send(long position, int maxBytes);
+    }
+
+    private final long[] repairFrom = new long[MAX_REPAIRS];
+    private final long[] repairTo = new long[MAX_REPAIRS];
+
+    private int repairCount;
+    private long acknowledged;
+    private long sent;
+    private long limit;
+    private int windowBytes = FIRST_WINDOW_BYTES;
+    private boolean sawCongestion;
+    private boolean windowWasFull;
+    private long roundStart;
+    private long roundEnd;
+    private long roundRepairBytes;
+
+    public void restartAt(long position) {
+        repairCount = 0;
+        acknowledged = position;
+        sent = position;
+        limit = position;
+        roundStart = position;
+        roundEnd = position + windowBytes;
+        roundRepairBytes = 0;
+    }
+
+    public long sent() {
+        return sent;
+    }
+
+    public long acknowledged() {
+        return acknowledged;
+    }
+
+    /** The receiver has everything before {@code received}, and room for {@code roomBytes} more. */
+    public void onStatus(long received, int roomBytes) {
+        limit = Math.max(limit, received + roomBytes);
+        if (received > acknowledged) {
+            acknowledged = received;
+            sent = Math.max(sent, received);
+            if (acknowledged >= roundEnd) {
+                endRound();
+            }
+        }
+    }
+
+    /** Takes that many gaps from the datagram. A gap that is already waiting to be repaired is merged with it. */
+    public void onGaps(Wire wire, int count) {
+        for (int i = 0; i < count && wire.restBytes() >= Inflow.GAP_BYTES; i++) {
+            int at = wire.restOffset();
+            onGap(wire.in().getLong(at), wire.in().getLong(at + Long.BYTES));
+            wire.skip(Inflow.GAP_BYTES);
+        }
+    }
+
+    public boolean needsRepair() {
+        return repairCount > 0;
+    }
+
+    /** Sends up to about {@code budgetBytes} of repairs, and returns how many bytes went. */
+    public int repair(int budgetBytes, Source source) {
+        int total = 0;
+        while (repairCount > 0 && total < budgetBytes) {
+            long from = Math.max(repairFrom[0], acknowledged);
+            long to = Math.min(repairTo[0], acknowledged + windowBytes);
+            if (from >= to) {
+                repairCount--;
+                System.arraycopy(repairFrom, 1, repairFrom, 0, repairCount);
+                System.arraycopy(repairTo, 1, repairTo, 0, repairCount);
+                continue;
+            }
+            int bytes = source.send(from, (int) Math.min(to - from, budgetBytes));
+            if (bytes == 0) {
+                break;
+            }
+            repairFrom[0] = from + bytes;
+            total += bytes;
+        }
+        roundRepairBytes += total;
+        return total;
+    }
+
+    /** How much of the stream before {@code available} the windows let out now. */
+    public int sendable(long available) {
+        long congestionLimit = acknowledged + windowBytes;
+        windowWasFull |= congestionLimit < available;
+        return (int) Math.max(0, Math.min(Math.min(available, limit), congestionLimit) - sent);
+    }
+
+    /** Sends up to {@code budgetBytes} of new data, and returns how many bytes went. */
+    public int advance(long available, int budgetBytes, Source source) {
+        int wanted = Math.min(sendable(available), budgetBytes);
+        int total = 0;
+        while (total < wanted) {
+            int bytes = source.send(sent, wanted - total);
+            if (bytes == 0) {
+                break;
+            }
+            sent += bytes;
+            total += bytes;
+        }
+        return total;
+    }
+
+    private void onGap(long gapFrom, long gapTo) {
+        long from = Math.max(gapFrom, acknowledged);
+        long to = Math.min(gapTo, sent);
+        if (from >= to) {
+            return;
+        }
+        for (int i = 0; i < repairCount; i++) {
+            if (from <= repairTo[i] && to >= repairFrom[i]) {
+                repairFrom[i] = Math.min(repairFrom[i], from);
+                repairTo[i] = Math.max(repairTo[i], to);
+                return;
+            }
+        }
+        if (repairCount < MAX_REPAIRS) {
+            repairFrom[repairCount] = from;
+            repairTo[repairCount++] = to;
+        }
+    }
+
+    private void endRound() {
+        long roundBytes = acknowledged - roundStart;
+        if (roundRepairBytes > roundBytes >> TOLERATED_LOSS_SHIFT) {
+            sawCongestion = true;
+            boolean severe = roundRepairBytes > roundBytes / 4;
+            windowBytes = Math.max(MIN_WINDOW_BYTES, severe ? windowBytes / 2 : windowBytes - windowBytes / 4);
+        } else if (windowWasFull) {
+            windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + (sawCongestion ? windowBytes / 8 : windowBytes));
+        }
+        windowWasFull = false;
+        roundRepairBytes = 0;
+        roundStart = acknowledged;
+        roundEnd = Math.max(sent, acknowledged + Math.max(windowBytes, 8 * MIN_WINDOW_BYTES));
+    }
+}

@@ -1,0 +1,50 @@
+package io.kestrel.transport;
+
+import io.kestrel.log.Ring;
+
+/**
+ * One end of a reliable two-way stream of bytes, over UDP or through memory. Its owner writes into {@link #out} at
+ * {@link #written} and reads from {@link #in} at {@link #consumed}, and then says how much.
+ */
+public abstract sealed class Pipe permits MemoryPipe, UdpPipe {
+    private final Ring out;
+    private final Ring in;
+    private long written;
+    private long consumed;
+
+    Pipe(Ring out, Ring in) {
+        this.out = out;
+        this.in = in;
+    }
+
+    public final Ring out() {
+        return out;
+    }
+
+    public final Ring in() {
+        return in;
+    }
+
+    public final long written() {
+        return written;
+    }
+
+    public final long consumed() {
+        return consumed;
+    }
+
+    public final void write(int bytes) {
+        written += bytes;
+    }
+
+    public final void consume(int bytes) {
+        consumed += bytes;
+    }
+
+    public abstract int writable();
+
+    public abstract int readable();
+
+    /** Lets the other end know what was written and consumed. Returns whether anything was sent. */
+    public abstract boolean flush(long nowNs);
+}

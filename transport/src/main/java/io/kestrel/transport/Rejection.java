@@ -1,0 +1,19 @@
+package io.kestrel.transport;
+
+/** Why a handshake failed. The order is part of the wire format. */
+public enum Rejection {
+    OTHER_CLUSTER("it belongs to another cluster; check the cluster file"),
+    BAD_KEY("it does not accept this key; pass a key of this cluster with the right role"),
+    REVOKED("this key has been revoked; ask the operator for a new one"),
+    FULL("it has no room for another session; close some, or raise max_sessions");
+
+    private final String advice;
+
+    Rejection(String advice) {
+        this.advice = advice;
+    }
+
+    public String advice() {
+        return advice;
+    }
+}

@@ -1,0 +1,62 @@
+package io.kestrel.transport;
+
+import io.kestrel.log.Frame;
+import io.kestrel.log.Ring;
+import org.agrona.BitUtil;
+
+/**
+ * The layout of what a connection writes into its pipe: a frame's header, the publisher's token, and the payload padded
+ * to 8 bytes. Every request gets exactly one {@link Answer}, in order.
+ */
+public final class Request {
+    public static final int HEADER_BYTES = 24;
+
+    /** Starts afresh with the leader of the epoch in {@code client}; {@code seq} numbers the attempt. */
+    public static final int BEGIN = 1;
+
+    public static final int MESSAGE = 2;
+    /** Takes over a client ID, if its fence is still the generation in {@code seq} or is this token's already. */
+    public static final int OPEN = 3;
+    /** Hands leadership to the node in {@code client} (any, if negative), if the epoch is still that in {@code seq}. */
+    public static final int STEP_DOWN = 4;
+    /** Revokes the key in {@code seq}. */
+    public static final int REVOKE = 5;
+
+    /** The token that twin publishers share, so that neither fences the other. */
+    public static final long TWIN_TOKEN = 1;
+
+    private Request() {}
+
+    public static int bytes(int payloadBytes) {
+        return HEADER_BYTES + BitUtil.align(payloadBytes, Frame.ALIGNMENT);
+    }
+
+    /** Also zeroes the request's last word, so the payload must be written afterwards. */
+    public static void putHeader(Ring ring, long at, int type, int client, long seq, long token, int payloadBytes) {
+        ring.putLong(at + bytes(payloadBytes) - Long.BYTES, 0);
+        ring.putInt(at, Frame.word(type, payloadBytes));
+        ring.putInt(at + 4, client);
+        ring.putLong(at + 8, seq);
+        ring.putLong(at + 16, token);
+    }
+
+    public static int type(Ring ring, long at) {
+        return Frame.typeOf(ring.getInt(at));
+    }
+
+    public static int payloadBytes(Ring ring, long at) {
+        return Frame.payloadBytesOf(ring.getInt(at));
+    }
+
+    public static int client(Ring ring, long at) {
+        return ring.getInt(at + 4);
+    }
+
+    public static long seq(Ring ring, long at) {
+        return ring.getLong(at + 8);
+    }
+
+    public static long token(Ring ring, long at) {
+        return ring.getLong(at + 16);
+    }
+}

@@ -1,0 +1,26 @@
+package io.kestrel.transport;
+
+import java.util.HexFormat;
+
+/**
+ * What a handshake leaves at both ends.
+ *
+ * @param id chosen at random by the client, and kept when it shakes hands again with a higher {@code attempt}
+ * @param nonce chosen by the server, so that no earlier session's datagrams bear this one's seal
+ * @param address the other end
+ */
+public record Session(long id, int attempt, long nonce, Grant grant, long address, Seal seal) {
+    static Session of(long id, int attempt, long nonce, Grant grant, long address, Secret proof) {
+        return new Session(id, attempt, nonce, grant, address, new Seal(proof.derive("session", id, attempt, nonce)));
+    }
+
+    /** The name of the shared-memory region through which a client on the same host offers to talk. */
+    public static String regionName(long id, int attempt) {
+        return HexFormat.of().toHexDigits(id) + "-" + attempt + ".pipe";
+    }
+
+    /** Seals and sends the datagram that has been begun. */
+    public void send(Wire wire, Socket socket) {
+        wire.send(socket, address, seal);
+    }
+}

@@ -1,0 +1,136 @@
+package io.kestrel.transport;
+
+import io.kestrel.log.Ring;
+import io.kestrel.transport.wire.PieceDecoder;
+import io.kestrel.transport.wire.PieceEncoder;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A pipe over UDP. Every datagram carries its sender's progress in both directions, so no separate acknowledgments are
+ * needed. Only the asking end keeps timers: when it waits too long it probes, and the reply reveals losses either way.
+ */
+public final class UdpPipe extends Pipe implements Outflow.Source {
+    private static final int FROM_ASKER = 1;
+    private static final int PROBE = 2;
+    private static final int BURST_BYTES = 64 << 10;
+
+    private final Session session;
+    private final Wire wire;
+    private final Socket socket;
+    private final int direction;
+    private final int fullBytes;
+    private final Outflow outflow = new Outflow();
+    private final Inflow inflow = new Inflow();
+    private final PieceEncoder encoder = new PieceEncoder();
+    private final PieceDecoder decoder = new PieceDecoder();
+
+    private boolean replyOwed;
+    private boolean probeOwed;
+    private long toldConsumed;
+    private int paceToAskUs;
+    private long paceNs;
+    private long nextSendNs = Long.MIN_VALUE;
+    private long nowNs;
+
+    public UdpPipe(Session session, Wire wire, Socket socket, Ring out, Ring in, boolean asks) {
+        super(out, in);
+        this.session = session;
+        this.wire = wire;
+        this.socket = socket;
+        this.direction = asks ? FROM_ASKER : 0;
+        wire.begin(encoder);
+        this.fullBytes = wire.room();
+        outflow.onStatus(0, out.capacity());
+    }
+
+    @Override
+    public int writable() {
+        return (int) (outflow.acknowledged() + out().capacity() - written());
+    }
+
+    @Override
+    public int readable() {
+        return (int) (inflow.received() - consumed());
+    }
+
+    /** Takes the open datagram, whose seal has been checked. Returns false if it is malformed. */
+    public boolean onPiece(long atNs) {
+        if (!wire.read(decoder) || (decoder.flags() & FROM_ASKER) == direction || decoder.received() > outflow.sent()) {
+            return false;
+        }
+        outflow.onStatus(decoder.received(), decoder.window());
+        outflow.onGaps(wire, decoder.gaps());
+        long limit = consumed() + in().capacity();
+        if (wire.restBytes() > 0) {
+            inflow.accept(decoder.position(), wire.in(), wire.restOffset(), wire.restBytes(), in(), limit, atNs);
+        } else {
+            inflow.onSent(Math.min(decoder.position(), limit), atNs);
+        }
+        replyOwed |= (decoder.flags() & PROBE) != 0;
+        paceNs = TimeUnit.MICROSECONDS.toNanos(decoder.paceUs());
+        return true;
+    }
+
+    /** Asks the other end to answer at once. */
+    public void probe() {
+        probeOwed = true;
+    }
+
+    /** Asks the other end to leave this long between datagrams that are not full. */
+    public void askForPace(int paceUs) {
+        paceToAskUs = paceUs;
+    }
+
+    /** When {@link #flush} next has something to do without further input. */
+    public long dueNs() {
+        long dueNs = outflow.sendable(written()) > 0 ? nextSendNs : Long.MAX_VALUE;
+        return outflow.needsRepair() ? Long.MIN_VALUE : Math.min(dueNs, inflow.nakDueNs());
+    }
+
+    /** Whether one {@link #flush} was not enough. */
+    public boolean hasBacklog() {
+        return outflow.needsRepair() || outflow.sendable(written()) > 0;
+    }
+
+    @Override
+    public boolean flush(long atNs) {
+        nowNs = atNs;
+        int bytes = outflow.needsRepair() ? outflow.repair(BURST_BYTES, this) : 0;
+        int waiting = outflow.sendable(written());
+        if (waiting > 0 && (atNs >= nextSendNs || waiting >= fullBytes)) {
+            int whole = atNs >= nextSendNs ? waiting : waiting - waiting % fullBytes;
+            bytes += outflow.advance(written(), Math.min(whole, BURST_BYTES), this);
+            nextSendNs = atNs + paceNs;
+        }
+        boolean windowOpened = consumed() - toldConsumed >= in().capacity() / 4;
+        if (replyOwed || probeOwed || windowOpened || atNs >= inflow.nakDueNs()) {
+            int flags = direction | (probeOwed ? PROBE : 0);
+            replyOwed = false;
+            probeOwed = false;
+            begin(outflow.sent(), flags).gaps((byte) inflow.writeGaps(wire, atNs));
+            session.send(wire, socket);
+            return true;
+        }
+        return bytes > 0;
+    }
+
+    @Override
+    public int send(long position, int maxBytes) {
+        begin(position, direction).gaps((byte) inflow.writeGaps(wire, nowNs));
+        int bytes = Math.min(maxBytes, wire.room());
+        out().get(position, wire.out(), wire.extend(bytes), bytes);
+        session.send(wire, socket);
+        return bytes;
+    }
+
+    private PieceEncoder begin(long position, int flags) {
+        toldConsumed = consumed();
+        return wire.begin(encoder)
+                .session(session.id())
+                .position(position)
+                .received(inflow.received())
+                .window(in().capacity() - readable())
+                .paceUs((short) paceToAskUs)
+                .flags((byte) flags);
+    }
+}

@@ -1,0 +1,130 @@
+package io.kestrel.transport;
+
+import io.kestrel.transport.wire.MessageHeaderDecoder;
+import io.kestrel.transport.wire.MessageHeaderEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** One thread's means of writing and reading datagrams: header, block, trailing bytes, tag. */
+public final class Wire {
+    public static final int HEADER_BYTES = MessageHeaderEncoder.ENCODED_LENGTH;
+    public static final int MALFORMED = -1;
+
+    private static final int SCRATCH_SLACK_BYTES = 1024;
+
+    private final int datagramBytes;
+    private final UnsafeBuffer out;
+    private final UnsafeBuffer scratch;
+    private final MessageHeaderEncoder headerOut = new MessageHeaderEncoder();
+    private final MessageHeaderDecoder headerIn = new MessageHeaderDecoder();
+
+    private int outBytes;
+    private DirectBuffer in;
+    private int inOffset;
+    private int inBytes;
+    private int restOffset;
+
+    public Wire(int datagramBytes) {
+        this.datagramBytes = datagramBytes;
+        this.out = new UnsafeBuffer(new byte[datagramBytes]);
+        this.scratch = new UnsafeBuffer(new byte[datagramBytes + datagramBytes / 2 + SCRATCH_SLACK_BYTES]);
+    }
+
+    public static byte flag(boolean value) {
+        return (byte) (value ? 1 : 0);
+    }
+
+    /** Starts a datagram. The caller fills in the block, may {@link #extend} it, and then sends it. */
+    public <E extends MessageEncoderFlyweight> E begin(E encoder) {
+        headerOut
+                .wrap(out, 0)
+                .blockLength(encoder.sbeBlockLength())
+                .templateId(encoder.sbeTemplateId())
+                .schemaId(MessageHeaderEncoder.SCHEMA_ID)
+                .version(MessageHeaderEncoder.SCHEMA_VERSION);
+        encoder.wrap(out, HEADER_BYTES);
+        outBytes = HEADER_BYTES + encoder.sbeBlockLength();
+        return encoder;
+    }
+
+    /** How many trailing bytes still fit. */
+    public int room() {
+        return datagramBytes - Seal.TAG_BYTES - outBytes;
+    }
+
+    /** Adds trailing bytes, and returns the place in {@link #out} at which the caller writes them. */
+    public int extend(int bytes) {
+        outBytes += bytes;
+        return outBytes - bytes;
+    }
+
+    public UnsafeBuffer out() {
+        return out;
+    }
+
+    /** Tags the datagram and returns its whole length. */
+    public int finish(Seal seal) {
+        seal.tag(out, 0, outBytes, scratch);
+        out.putLong(outBytes, scratch.getLong(0));
+        out.putLong(outBytes + Long.BYTES, scratch.getLong(Long.BYTES));
+        return outBytes + Seal.TAG_BYTES;
+    }
+
+    public void send(Socket socket, long to, Seal seal) {
+        socket.send(to, out, 0, finish(seal));
+    }
+
+    /** Starts reading a datagram, and returns its template ID, or {@link #MALFORMED}. */
+    public int open(DirectBuffer buffer, int offset, int length) {
+        if (length < HEADER_BYTES + Long.BYTES + Seal.TAG_BYTES || length > datagramBytes) {
+            return MALFORMED;
+        }
+        headerIn.wrap(buffer, offset);
+        if (headerIn.schemaId() != MessageHeaderDecoder.SCHEMA_ID
+                || headerIn.version() != MessageHeaderDecoder.SCHEMA_VERSION) {
+            return MALFORMED;
+        }
+        in = buffer;
+        inOffset = offset;
+        inBytes = length - Seal.TAG_BYTES;
+        return headerIn.templateId();
+    }
+
+    /** The first word of the block, which in a session's datagrams says whose seal it should bear. */
+    public long session() {
+        return in.getLong(inOffset + HEADER_BYTES);
+    }
+
+    /** Points the decoder at the block; false if the datagram is too short for it. */
+    public boolean read(MessageDecoderFlyweight decoder) {
+        int blockBytes = decoder.sbeBlockLength();
+        restOffset = inOffset + HEADER_BYTES + blockBytes;
+        decoder.wrap(in, inOffset + HEADER_BYTES, blockBytes, MessageHeaderDecoder.SCHEMA_VERSION);
+        return restBytes() >= 0;
+    }
+
+    public boolean bears(Seal seal) {
+        seal.tag(in, inOffset, inBytes, scratch);
+        int tag = inOffset + inBytes;
+        return (scratch.getLong(0) ^ in.getLong(tag) | scratch.getLong(Long.BYTES) ^ in.getLong(tag + Long.BYTES)) == 0;
+    }
+
+    public DirectBuffer in() {
+        return in;
+    }
+
+    /** Where the trailing bytes that have not been skipped start in {@link #in}. */
+    public int restOffset() {
+        return restOffset;
+    }
+
+    public int restBytes() {
+        return inOffset + inBytes - restOffset;
+    }
+
+    public void skip(int bytes) {
+        restOffset += bytes;
+    }
+}
