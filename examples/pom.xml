@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-server</artifactId>
+      <artifactId>kestrel-client</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -174,6 +174,10 @@ public final class Connection implements AutoCloseable {
         }
     }
 
+    boolean hasRoomToOpen() {
+        return requests.outbox.hasRoomForControl();
+    }
+
     boolean enqueue(Publisher owner, int type, long seq, boolean isNew, DirectBuffer buffer, int offset, int length) {
         touch();
         return requests.add(owner, type, seq, isNew, buffer, offset, length);

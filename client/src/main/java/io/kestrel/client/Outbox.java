@@ -45,6 +45,10 @@ final class Outbox {
         return sent < tail;
     }
 
+    boolean hasRoomForControl() {
+        return tail + ENTRY_HEADER_BYTES + Request.bytes(0) - head <= ring.capacity();
+    }
+
     /** Returns where the caller writes the request, or -1 if there is no room. */
     long add(int owner, boolean isNew, int payloadBytes, long deadlineNs) {
         int bytes = ENTRY_HEADER_BYTES + Request.bytes(payloadBytes);

@@ -1,0 +1,71 @@
+package io.kestrel.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Publishes as one client ID. Any number of threads may use it; messages are sequenced in the order of the calls.
+ *
+ * <pre>{@code
+ * Gateway orders = kestrel.gateway(12);
+ * switch (orders.publish(order)) {
+ *     case Outcome.Sequenced done -> confirm(done.position());
+ *     case Outcome.Refused no -> reject(no.reason());
+ *     case Outcome.Unknown maybe -> retryLater(maybe.seq(), order); // with orders.publish(seq, order)
+ * }
+ * }</pre>
+ *
+ * <p>Every message has its outcome within the timeout. One whose outcome is unknown is still being resent, so later
+ * messages can follow it. A message has 1 byte to 64 KiB; any other is refused and takes no number.
+ */
+public final class Gateway {
+    private final Dispatcher dispatcher;
+    private final Dispatch dispatch;
+
+    Gateway(Dispatcher dispatcher, Dispatch dispatch) {
+        this.dispatcher = dispatcher;
+        this.dispatch = dispatch;
+    }
+
+    public int client() {
+        return dispatch.client;
+    }
+
+    /**
+     * The highest number known to be in the stream, an earlier process's included; 0 for a new client. A restarted
+     * gateway resumes after it. The first call waits for the cluster.
+     *
+     * @throws KestrelException if the cluster does not confirm this gateway within the timeout
+     */
+    public long lastSequenced() {
+        dispatcher.awaitOpen(dispatch);
+        return dispatch.lastSequenced();
+    }
+
+    /** Publishes under the next number, and waits for the outcome. */
+    public Outcome publish(byte[] bytes) {
+        dispatcher.requireMayBlock();
+        return publishAsync(bytes).join();
+    }
+
+    /** Publishes under a number from 1 upward, and waits. A number that is in the stream gets its first position. */
+    public Outcome publish(long seq, byte[] bytes) {
+        dispatcher.requireMayBlock();
+        return publishAsync(seq, bytes).join();
+    }
+
+    /**
+     * Copies the message, and waits only if too much is unanswered already. The future never fails. It is completed on
+     * the connection's thread, so what depends on it must not block.
+     */
+    public CompletableFuture<Outcome> publishAsync(byte[] bytes) {
+        return dispatcher.submit(dispatch, Outcome.NO_SEQ, bytes);
+    }
+
+    /** As {@link #publishAsync(byte[])}, under a number from 1 upward. */
+    public CompletableFuture<Outcome> publishAsync(long seq, byte[] bytes) {
+        if (seq < 1) {
+            throw new IllegalArgumentException("Sequence numbers start at 1.");
+        }
+        return dispatcher.submit(dispatch, seq, bytes);
+    }
+}

@@ -1,0 +1,143 @@
+package io.kestrel.client;
+
+import io.kestrel.client.os.ClusterFile;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.client.os.KeyFile;
+import io.kestrel.log.From;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.os.WorkerThread;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The plain form of the client, for ordinary threaded code. All of its gateways share one connection and one thread.
+ * It finds the leader, resends after a fail-over and resumes subscriptions by itself.
+ *
+ * <pre>{@code
+ * try (Kestrel kestrel = Kestrel.connect(Path.of("cluster.toml"))) {
+ *     Outcome outcome = kestrel.gateway(12).publish("buy 100".getBytes(UTF_8));
+ *     for (Delivery message : kestrel.subscribe(From.START)) {
+ *         System.out.println(message.position() + " " + new String(message.bytes(), UTF_8));
+ *     }
+ * }
+ * }</pre>
+ *
+ * <p>The JVM needs {@code --add-opens java.base/jdk.internal.misc=ALL-UNNAMED}, {@code --add-opens
+ * java.base/java.util.zip=ALL-UNNAMED} and {@code --enable-native-access=ALL-UNNAMED}.
+ */
+public final class Kestrel implements AutoCloseable {
+    /** @param timeout how long a message may wait for its outcome, and a subscription for its starting place */
+    public record Options(Via via, Duration timeout) {
+        public static final Options DEFAULTS = new Options(Via.AUTO, Duration.ofSeconds(5));
+
+        long timeoutNs() {
+            return Math.min(TimeUnit.NANOSECONDS.convert(timeout), Long.MAX_VALUE / 4);
+        }
+    }
+
+    private final Cluster cluster;
+    private final Key key;
+    private final Options options;
+    private final Host host;
+    private final List<Subscription> subscriptions = new ArrayList<>();
+    private Dispatcher dispatcher;
+    private WorkerThread thread;
+    private boolean closed;
+
+    private Kestrel(Cluster cluster, Key key, Options options) {
+        this.cluster = cluster;
+        this.key = key;
+        this.options = options;
+        this.host = Hosts.of(cluster);
+    }
+
+    /** Connects with the operator's key, which lies beside the cluster file. */
+    public static Kestrel connect(Path clusterFile) {
+        return connect(clusterFile, clusterFile.resolveSibling(KeyFile.OPERATOR));
+    }
+
+    public static Kestrel connect(Path clusterFile, Path keyFile) {
+        return connect(ClusterFile.read(clusterFile), KeyFile.read(keyFile), Options.DEFAULTS);
+    }
+
+    /** Returns at once: the cluster need not be up yet. */
+    public static Kestrel connect(Cluster cluster, Key key, Options options) {
+        if (key.clusterId() != cluster.id()) {
+            throw new KestrelException("This key is another cluster's; use one that was made for this cluster.");
+        }
+        return new Kestrel(cluster, key, options);
+    }
+
+    /** Takes over a client ID. Any earlier gateway of it, in any process, is fenced. */
+    public Gateway gateway(int client) {
+        return open(client, false);
+    }
+
+    /**
+     * Shares a client ID with twins that publish the same bytes under the same explicit numbers, so that the stream
+     * holds one of each for as long as any twin lives.
+     */
+    public Gateway twin(int client) {
+        return open(client, true);
+    }
+
+    /**
+     * Waits until the starting place has been found.
+     *
+     * @throws KestrelException if it is not in the stream, or nothing answers within the timeout
+     */
+    public Subscription subscribe(From from) {
+        Subscription subscription;
+        synchronized (this) {
+            requireOpen();
+            subscriptions.removeIf(Subscription::isClosed);
+            subscription = new Subscription(host, cluster, key, from, options);
+            subscriptions.add(subscription);
+        }
+        subscription.locate();
+        return subscription;
+    }
+
+    /** Ends every gateway and subscription without waiting. Whatever is unanswered is reported as unknown. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            if (closed) {
+                return;
+            }
+            if (dispatcher != null) {
+                dispatcher.requireMayBlock();
+            }
+            closed = true;
+        }
+        subscriptions.forEach(Subscription::close);
+        if (dispatcher != null) {
+            thread.close();
+            dispatcher.end(Failure.CLOSED.reason());
+        }
+    }
+
+    private synchronized Gateway open(int client, boolean twin) {
+        requireOpen();
+        if (client < 0 || !key.grant().mayPublishAs(client)) {
+            throw new KestrelException(
+                    "This key may not publish as client " + client + "; make one that may with `kestrel key add`.");
+        }
+        if (dispatcher == null) {
+            Dispatcher started = new Dispatcher(host, cluster, key, options);
+            thread = WorkerThread.start(started, 0, e -> started.end("the client failed (" + e + "); connect again"));
+            dispatcher = started;
+        }
+        return new Gateway(dispatcher, dispatcher.open(client, twin));
+    }
+
+    private void requireOpen() {
+        if (closed) {
+            throw new IllegalStateException("this client is closed");
+        }
+    }
+}

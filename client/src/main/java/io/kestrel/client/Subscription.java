@@ -1,0 +1,162 @@
+package io.kestrel.client;
+
+import io.kestrel.log.From;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Rejection;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * The stream, in order and with no gap or repeat, for one thread to read. Reading slowly never slows a publisher: what
+ * has left memory comes from the archive instead, and {@link #isBehind} says so.
+ *
+ * <pre>{@code
+ * try (Subscription orders = kestrel.subscribe(From.position(saved))) {
+ *     for (Delivery order : orders) {
+ *         match(order.bytes());
+ *         saved = order.nextPosition();
+ *     }
+ * }
+ * }</pre>
+ */
+public final class Subscription implements Iterable<Delivery>, AutoCloseable {
+    private static final Duration FOREVER = Duration.ofNanos(Long.MAX_VALUE);
+
+    private final NanoClock clock;
+    private final Network network;
+    private final Subscriber subscriber;
+    private final long timeoutNs;
+    private final Queue<Delivery> ready = new ArrayDeque<>();
+    private final Subscriber.Handler collector = new Collector();
+    /** Keeps {@link #close} from unmapping what the reader is using. */
+    private final ReentrantLock reading = new ReentrantLock();
+
+    private volatile boolean behind;
+    private volatile boolean closed;
+
+    Subscription(Host host, Cluster cluster, Key key, From from, Kestrel.Options options) {
+        this.clock = host.clock();
+        this.timeoutNs = options.timeoutNs();
+        this.network = host.networks().get();
+        try {
+            this.subscriber =
+                    new Subscriber(host, network, cluster, key, from, new Subscriber.Options(options.via(), List.of()));
+        } catch (RuntimeException e) {
+            network.close();
+            throw e;
+        }
+    }
+
+    /**
+     * Waits for the next message. Empty if none came in time, or if this was closed.
+     *
+     * @throws KestrelException if the next message is no longer kept, or the key has been revoked
+     */
+    public Optional<Delivery> next(Duration patience) {
+        reading.lock();
+        try {
+            pollUntil(() -> !ready.isEmpty(), TimeUnit.NANOSECONDS.convert(patience));
+            return closed ? Optional.empty() : Optional.ofNullable(ready.poll());
+        } finally {
+            reading.unlock();
+        }
+    }
+
+    /** Waits for each message in turn, and ends when this is closed. */
+    @Override
+    public Iterator<Delivery> iterator() {
+        return Stream.generate(() -> next(FOREVER))
+                .takeWhile(Optional::isPresent)
+                .map(Optional::orElseThrow)
+                .iterator();
+    }
+
+    /** Whether it was live, fell behind, and has not yet caught up. */
+    public boolean isBehind() {
+        return behind;
+    }
+
+    /** Any thread may close it, which ends the reader's wait. */
+    @Override
+    public void close() {
+        closed = true;
+        network.wake();
+        reading.lock();
+        try {
+            subscriber.close();
+            network.close();
+        } finally {
+            reading.unlock();
+        }
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void locate() {
+        reading.lock();
+        try {
+            pollUntil(subscriber::isLocated, timeoutNs);
+            if (!closed && !subscriber.isLocated()) {
+                throw subscriber
+                        .rejection()
+                        .map(Subscription::turnedAway)
+                        .orElseGet(() -> new KestrelException("No node or relay answered; check `kestrel status`."));
+            }
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        } finally {
+            reading.unlock();
+        }
+    }
+
+    private void pollUntil(BooleanSupplier condition, long patienceNs) {
+        long startNs = clock.nanoTime();
+        while (!closed && !condition.getAsBoolean()) {
+            if (subscriber.poll(collector) == 0) {
+                if (subscriber.rejection().orElse(null) == Rejection.REVOKED) {
+                    throw turnedAway(Rejection.REVOKED);
+                }
+                long leftNs = Math.max(0, patienceNs) - (clock.nanoTime() - startNs);
+                if (leftNs <= 0) {
+                    return;
+                }
+                network.await(Math.min(leftNs, subscriber.patienceNs()));
+            }
+        }
+    }
+
+    private static KestrelException turnedAway(Rejection why) {
+        return new KestrelException("A node turned this subscriber away, as " + why.advice() + ".");
+    }
+
+    private final class Collector implements Subscriber.Handler {
+        @Override
+        public void onMessage(Message m) {
+            ready.add(new Delivery(m.position(), m.nextPosition(), m.client(), m.seq(), m.timeNs(), m.bytes()));
+        }
+
+        @Override
+        public void onFellBehind(long position) {
+            behind = true;
+        }
+
+        @Override
+        public void onCaughtUp(long position) {
+            behind = false;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Small programs that use the client. */
+package io.kestrel.examples;
