@@ -1,14 +1,61 @@
 package io.kestrel.cli;
 
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.Endpoint;
+import io.kestrel.client.os.Quantities;
+import io.kestrel.log.From;
+import java.time.Duration;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 
-/** The entry point behind {@code ./kestrel}. */
-@Command(name = "kestrel", mixinStandardHelpOptions = true, description = "A sequenced log for an exchange.")
+/** The entry point behind {@code ./kestrel}. A verb reports failure by throwing a {@link KestrelException}. */
+@Command(
+        name = "kestrel",
+        description = "A sequenced log for an exchange.",
+        footer = {"", "Start with `kestrel dev`. Every verb has a --help of its own."},
+        subcommands = {
+            InitCommand.class,
+            PubCommand.class,
+            SubCommand.class,
+            StatusCommand.class,
+            StepDownCommand.class,
+            KeyCommand.class,
+        })
 public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean help;
+
     private Main() {}
 
     public static void main(String[] args) {
-        System.exit(new CommandLine(new Main()).execute(args));
+        CommandLine line = new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .registerConverter(Duration.class, converter(text -> Duration.ofNanos(Quantities.durationNs(text))))
+                .registerConverter(Endpoint.class, converter(Endpoint::parse))
+                .registerConverter(From.class, converter(SubCommand::parsePlace))
+                .setParameterExceptionHandler((e, _) -> Errors.reportUsage(e))
+                .setExecutionExceptionHandler((e, _, _) -> Errors.report(e));
+        Termination.exit(line.execute(args));
+    }
+
+    /** Makes a parser's complaint one of bad usage. */
+    static <T> ITypeConverter<T> converter(Function<String, T> parser) {
+        return text -> {
+            try {
+                return parser.apply(text);
+            } catch (KestrelException e) {
+                throw new TypeConversionException(e.getMessage());
+            }
+        };
     }
 }

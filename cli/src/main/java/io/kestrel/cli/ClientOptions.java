@@ -1,0 +1,23 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.os.KeyFile;
+import io.kestrel.transport.Key;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The mixin for {@code --cluster} and {@code --key}, for verbs that talk to a running cluster. */
+final class ClientOptions extends ClusterOption {
+    @Option(
+            names = "--key",
+            paramLabel = "FILE",
+            description = "The key. Default: " + KeyFile.OPERATOR + " beside the cluster file.")
+    Path keyFile;
+
+    Key key() {
+        return key(keyFile, KeyFile.OPERATOR);
+    }
+
+    Operator operator() {
+        return new Operator(cluster(), key());
+    }
+}

@@ -1,0 +1,125 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.KeyFile;
+import io.kestrel.transport.Grant;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "key",
+        description = "Manage who may do what.",
+        footer = {"", "Example:", "  kestrel key add --role publish --client 12 --out gateway-12.key"},
+        subcommands = {KeyCommand.Add.class, KeyCommand.Revoke.class})
+final class KeyCommand {
+    private KeyCommand() {}
+
+    @Command(
+            name = "add",
+            description = "Make a key. It works at once, and the cluster need not be running.",
+            footer = {"", "Example:", "  kestrel key add --role publish --client 12 --out gateway-12.key"})
+    static final class Add implements Runnable {
+        private static final Pattern RANGE = Pattern.compile("(\\d{1,10})(?:-(\\d{1,10}))?");
+
+        enum Role {
+            PUBLISH,
+            SUBSCRIBE,
+            RELAY,
+            ADMIN
+        }
+
+        @Mixin
+        ClusterOption cluster;
+
+        @Option(
+                names = "--key",
+                paramLabel = "FILE",
+                description = "The nodes' key, from which all others descend. Default: beside the cluster file.")
+        Path nodeKey;
+
+        @Option(names = "--role", required = true, description = "publish, subscribe, relay or admin.")
+        Role role;
+
+        @Option(
+                names = "--client",
+                paramLabel = "ID[-ID]",
+                description = "The client ID, or the range of them, that it may publish as. Default: any.")
+        String clients;
+
+        @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the key.")
+        Path out;
+
+        @Mixin
+        Output output;
+
+        @Override
+        public void run() {
+            Grant grant = grant();
+            if (Files.exists(out)) {
+                throw new KestrelException(out + " exists already; choose another --out.");
+            }
+            KeyFile.write(out, cluster.nodeKey(nodeKey).issue(grant));
+            String id = HexFormat.of().toHexDigits(grant.keyId());
+            output.print(
+                    "Wrote " + out + "; `kestrel key revoke " + id + "` withdraws it.",
+                    Output.object().put("id", id).put("key", out.toString()));
+        }
+
+        private Grant grant() {
+            if (clients != null && role != Role.PUBLISH && role != Role.ADMIN) {
+                throw new UsageException("A key of that role does not publish; leave --client out.");
+            }
+            Matcher range = RANGE.matcher(clients == null ? "0-" + Integer.MAX_VALUE : clients);
+            long first = range.matches() ? Long.parseLong(range.group(1)) : -1;
+            long last = first < 0 || range.group(2) == null ? first : Long.parseLong(range.group(2));
+            if (first < 0 || last < first || last > Integer.MAX_VALUE) {
+                throw new UsageException("'" + clients + "' is not a client ID; write one such as 12, or 100-199.");
+            }
+            return new Grant(new SecureRandom().nextLong(), Grant.Role.valueOf(role.name()), (int) first, (int) last);
+        }
+    }
+
+    @Command(
+            name = "revoke",
+            description = "Withdraw a key for good, on every node and relay. Needs an admin key and a majority.",
+            footer = {"", "Example:", "  kestrel key revoke gateway-12.key"})
+    static final class Revoke implements Runnable {
+        @Mixin
+        ClientOptions client;
+
+        @Parameters(paramLabel = "FILE|ID", description = "The key to revoke, or the ID that `key add` printed.")
+        String target;
+
+        @Option(names = "--timeout", defaultValue = "5s", description = "Default: ${DEFAULT-VALUE}.")
+        Duration timeout;
+
+        @Mixin
+        Output output;
+
+        @Override
+        public void run() {
+            long keyId = target.matches("\\p{XDigit}{16}")
+                    ? HexFormat.fromHexDigitsToLong(target)
+                    : client.key(Path.of(target), null).grant().keyId();
+            if (keyId == 0) {
+                throw new KestrelException("The nodes' key cannot be revoked; if it has leaked, start a new cluster.");
+            }
+            if (keyId == client.key().grant().keyId()) {
+                throw new KestrelException(
+                        "A key cannot revoke itself; make another admin key, and pass it with --key.");
+            }
+            client.operator().command(connection -> connection.revoke(keyId), timeout);
+            String id = HexFormat.of().toHexDigits(keyId);
+            output.print("Revoked key " + id + ".", Output.object().put("revoked", id));
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Connection;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.NodeState;
+import io.kestrel.client.Survey;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Asks a running cluster about itself and gives it commands, and waits for the answers. */
+final class Operator {
+    private final Cluster cluster;
+    private final Key key;
+    private final Host host;
+
+    /** What the nodes said to one inquiry. */
+    record Answers(List<Optional<NodeState>> nodes, Optional<NodeState> leader) {
+        boolean isComplete() {
+            return nodes.stream().allMatch(Optional::isPresent);
+        }
+
+        List<NodeState> inGoodStanding() {
+            return nodes.stream()
+                    .flatMap(Optional::stream)
+                    .filter(state -> state.role() != NodeState.Role.RECOVERING)
+                    .toList();
+        }
+    }
+
+    Operator(Cluster cluster, Key key) {
+        this.cluster = cluster;
+        this.key = key;
+        this.host = Hosts.of(cluster);
+    }
+
+    /** Asks until the answers are enough or the time is up. */
+    Answers survey(Predicate<Answers> enough, Duration limit) {
+        try (Network network = host.networks().get();
+                Survey survey = new Survey(host, network, cluster, key)) {
+            survey.poll();
+            for (Deadline deadline = new Deadline(limit); ; network.await(Survey.PATIENCE_NS)) {
+                boolean last = deadline.hasPassed();
+                survey.poll();
+                Answers answers = new Answers(
+                        IntStream.range(0, cluster.size())
+                                .mapToObj(survey::state)
+                                .toList(),
+                        survey.confirmedLeader());
+                if (last || enough.test(answers)) {
+                    return answers;
+                }
+            }
+        }
+    }
+
+    /** A leader that a majority confirmed after this call began. */
+    NodeState requireLeader(Duration limit) {
+        Answers answers = survey(some -> some.leader().isPresent(), limit);
+        boolean silent = answers.nodes().stream().allMatch(Optional::isEmpty);
+        return answers.leader()
+                .orElseThrow(() -> new KestrelException(
+                        silent
+                                ? "No node answered; check that the cluster runs and that this key is still valid."
+                                : "The cluster has no leader that a majority confirms; see `kestrel status`."));
+    }
+
+    /** Sends one of {@link Connection}'s commands, and waits until the leader has done it. */
+    void command(Function<Connection, CompletableFuture<Void>> command, Duration limit) {
+        try (Network network = host.networks().get();
+                Connection connection = new Connection(host, network, cluster, key, Connection.Options.DEFAULTS)) {
+            CompletableFuture<Void> done = command.apply(connection);
+            for (Deadline deadline = new Deadline(limit); !done.isDone() && !deadline.hasPassed(); ) {
+                if (connection.poll() == 0) {
+                    network.await(Math.min(connection.patienceNs(), Survey.PATIENCE_NS));
+                }
+            }
+            if (!done.isDone()) {
+                throw new KestrelException(connection
+                        .rejection()
+                        .map(why -> "A node turned this away, as " + why.advice() + ".")
+                        .orElse("No majority confirmed that in time; check `kestrel status`, then try again."));
+            }
+            if (done.isCompletedExceptionally()) {
+                throw new KestrelException(done.exceptionNow().getMessage(), done.exceptionNow());
+            }
+        }
+    }
+}

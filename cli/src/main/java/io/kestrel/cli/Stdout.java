@@ -1,0 +1,80 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.log.os.LibcFunction;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Standard output for verbs that print millions of lines: bytes in a buffer, and a failure that is not swallowed. */
+final class Stdout {
+    private static final int FLUSH_BYTES = 64 << 10;
+    private static final int POLL_DESCRIPTOR = 0;
+    private static final int POLL_BYTES = 8;
+    private static final LibcFunction POLL = LibcFunction.named("poll");
+
+    private final OutputStream out = new FileOutputStream(FileDescriptor.out);
+    private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer(2 * FLUSH_BYTES);
+    private final UnsafeBuffer pollRequest = new UnsafeBuffer(ByteBuffer.allocateDirect(POLL_BYTES));
+    private int length;
+    private boolean abandoned;
+
+    Stdout ascii(String text) {
+        length += buffer.putStringWithoutLengthAscii(length, text);
+        return this;
+    }
+
+    Stdout number(long value) {
+        buffer.checkLimit(length + 32);
+        length += buffer.putLongAscii(length, value);
+        return this;
+    }
+
+    Stdout bytes(byte[] bytes) {
+        buffer.putBytes(length, bytes);
+        length += bytes.length;
+        return this;
+    }
+
+    Stdout character(int character) {
+        buffer.putByte(length++, (byte) character);
+        return this;
+    }
+
+    void endLine() {
+        character('\n');
+        if (length >= FLUSH_BYTES) {
+            flush();
+        }
+    }
+
+    void flush() {
+        try {
+            if (length > 0 && !abandoned) {
+                out.write(buffer.byteArray(), 0, length);
+            }
+        } catch (IOException e) {
+            if (!checkAbandoned()) {
+                throw new KestrelException(
+                        "Cannot write the output (" + e.getMessage() + "); redirect it elsewhere.", e);
+            }
+        }
+        length = 0;
+    }
+
+    /** Whether the pipe's reader is known to have gone. What is printed after that is dropped. */
+    boolean isAbandoned() {
+        return abandoned;
+    }
+
+    /** Asks the system, so that it shows even with nothing to write. With no events requested, only errors count. */
+    boolean checkAbandoned() {
+        pollRequest.putInt(POLL_DESCRIPTOR, 1);
+        abandoned |= POLL.call(pollRequest.addressOffset(), 1, 0) > 0;
+        return abandoned;
+    }
+}

@@ -1,0 +1,96 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.Message;
+import io.kestrel.client.Subscriber;
+import io.kestrel.log.From;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import org.agrona.collections.IntHashSet;
+
+/** Prints the messages that {@code sub} was asked for, and knows where they end. */
+final class StreamPrinter implements Subscriber.Handler {
+    private final Stdout out;
+    private final boolean json;
+    private final IntHashSet clients = new IntHashSet();
+    private final long endTimeNs;
+    private long endPosition;
+
+    /** With no clients, it prints every client's. {@code to} may be null. */
+    StreamPrinter(Stdout out, boolean json, List<Integer> clients, From to) {
+        this.out = out;
+        this.json = json;
+        this.clients.addAll(clients);
+        this.endTimeNs = to != null && to.kind() == From.Kind.TIME ? to.value() : Long.MAX_VALUE;
+        this.endPosition = to != null && to.kind() == From.Kind.POSITION ? to.value() : Long.MAX_VALUE;
+    }
+
+    void stopBefore(long position) {
+        endPosition = Math.min(endPosition, position);
+    }
+
+    boolean isDone(Subscriber subscriber) {
+        return subscriber.isLocated() && subscriber.position() >= endPosition;
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        if (message.timeNs() >= endTimeNs) {
+            stopBefore(message.position());
+        }
+        if (message.position() < endPosition && (clients.isEmpty() || clients.contains(message.client()))) {
+            if (json) {
+                printJson(message);
+            } else {
+                printText(message);
+            }
+            out.endLine();
+        }
+    }
+
+    @Override
+    public void onFellBehind(long position) {
+        printEvent("fell-behind", position);
+    }
+
+    @Override
+    public void onCaughtUp(long position) {
+        printEvent("caught-up", position);
+    }
+
+    private void printJson(Message message) {
+        out.ascii("{\"position\":").number(message.position());
+        out.ascii(",\"client\":").number(message.client());
+        out.ascii(",\"seq\":").number(message.seq());
+        out.ascii(",\"time\":").number(message.timeNs());
+        out.ascii(",\"payload\":\"").bytes(Base64.getEncoder().encode(message.bytes()));
+        out.ascii("\"}");
+    }
+
+    /** A payload is anyone's bytes, so none but printable ASCII reaches a terminal as it is. */
+    private void printText(Message message) {
+        out.number(message.position()).character(' ');
+        out.ascii(Instant.ofEpochSecond(0, message.timeNs()).toString());
+        out.ascii(" client ").number(message.client());
+        out.ascii(" seq ").number(message.seq()).character(' ');
+        for (int i = 0; i < message.length(); i++) {
+            byte next = message.buffer().getByte(message.offset() + i);
+            if (next >= ' ' && next <= '~' && next != '\\') {
+                out.character(next);
+            } else {
+                out.ascii("\\x").character(HexFormat.of().toHighHexDigit(next));
+                out.character(HexFormat.of().toLowHexDigit(next));
+            }
+        }
+    }
+
+    private void printEvent(String event, long position) {
+        if (json) {
+            out.ascii("{\"event\":\"" + event + "\",\"position\":" + position + "}")
+                    .endLine();
+        } else {
+            Errors.say(event.replace('-', ' ') + " at position " + position);
+        }
+    }
+}

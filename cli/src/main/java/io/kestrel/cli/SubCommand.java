@@ -1,0 +1,175 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.client.os.Endpoint;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.log.From;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Rejection;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "sub",
+        description = "Print the stream.",
+        footer = {
+            "",
+            "As text, each line has the position, time, client, number and escaped payload.",
+            "",
+            "Examples:",
+            "  kestrel sub --from start --to-end",
+            "  kestrel sub --from 2027-01-04T09:30:00Z --client 12 --json"
+        })
+final class SubCommand implements Runnable {
+    private static final Duration LEADER_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration SOURCE_PATIENCE = Duration.ofSeconds(15);
+    private static final Duration LOOK_AROUND = Duration.ofMillis(200);
+    /** How far the leader's clock may trail this host's without {@code --to TIME} stopping early. */
+    private static final long CLOCK_MARGIN_NS = TimeUnit.SECONDS.toNanos(1);
+
+    @Mixin
+    ClientOptions options;
+
+    @Option(
+            names = "--from",
+            defaultValue = "live",
+            paramLabel = "start|live|POSITION|ISO-TIME",
+            description = "Where to start. Default: ${DEFAULT-VALUE}.")
+    From from;
+
+    @Option(names = "--to", paramLabel = "POSITION|ISO-TIME", description = "Stop just before that.")
+    From to;
+
+    @Option(names = "--to-end", description = "Stop at what was committed at the start; exit 1 if no leader can tell.")
+    boolean toEnd;
+
+    @Option(names = "--node", paramLabel = "N", description = "Read from that node only.")
+    Integer node;
+
+    @Option(names = "--relay", paramLabel = "HOST:PORT", description = "Read from that relay only.")
+    Endpoint relay;
+
+    @Option(names = "--client", paramLabel = "ID", description = "Print only that client's messages. Repeatable.")
+    List<Integer> clients = new ArrayList<>();
+
+    @Option(names = "--via", defaultValue = "auto", description = "shm, udp, or auto (the default).")
+    Via via;
+
+    @Option(
+            names = "--timeout",
+            description = "How long --to-end waits for a leader (default 5s), and then for each message (15s).")
+    Duration timeout;
+
+    @Mixin
+    Output output;
+
+    static From parsePlace(String text) {
+        try {
+            return switch (text) {
+                case "start" -> From.START;
+                case "live" -> From.LIVE;
+                default ->
+                    text.matches("\\d+")
+                            ? From.position(Long.parseLong(text))
+                            : From.time(OffsetDateTime.parse(text).toInstant());
+            };
+        } catch (DateTimeException | ArithmeticException | NumberFormatException e) {
+            throw new KestrelException(
+                    "'" + text + "' is not a place in the stream; write start, live, a position, or a time such as"
+                            + " 2027-01-04T09:30:00Z.",
+                    e);
+        }
+    }
+
+    @Override
+    public void run() {
+        if (From.START.equals(to) || From.LIVE.equals(to)) {
+            throw new UsageException("--to takes a position or a time; to stop at the end, use --to-end.");
+        }
+        Subscriber.Options sources = new Subscriber.Options(via, feeds());
+        Host host = Hosts.of(options.cluster());
+        Stdout out = new Stdout();
+        StreamPrinter printer = new StreamPrinter(out, output.json, clients, to);
+        try (Network network = host.networks().get();
+                Subscriber subscriber =
+                        new Subscriber(host, network, options.cluster(), options.key(), from, sources)) {
+            if (toEnd) {
+                Duration patience = Objects.requireNonNullElse(timeout, LEADER_PATIENCE);
+                printer.stopBefore(options.operator().requireLeader(patience).commit());
+            }
+            follow(host, network, subscriber, printer, out);
+        } finally {
+            out.flush();
+        }
+    }
+
+    private List<Long> feeds() {
+        List<Long> feeds = new ArrayList<>();
+        if (node != null) {
+            feeds.add(options.cluster().feedAddress(options.node("--node", node)));
+        }
+        if (relay != null) {
+            feeds.add(relay.resolve());
+        }
+        return feeds;
+    }
+
+    private void follow(Host host, Network network, Subscriber subscriber, StreamPrinter printer, Stdout out) {
+        Duration patience = Objects.requireNonNullElse(timeout, SOURCE_PATIENCE);
+        Deadline stalled = new Deadline(patience);
+        Deadline lookAround = new Deadline(LOOK_AROUND);
+        long reached = -1;
+        while (!printer.isDone(subscriber) && !out.isAbandoned()) {
+            if (subscriber.poll(printer) > 0) {
+                continue;
+            }
+            out.flush();
+            if (lookAround.hasPassed() && !out.checkAbandoned()) {
+                if (subscriber.isLocated() && subscriber.position() > reached) {
+                    reached = subscriber.position();
+                    stalled = new Deadline(patience);
+                } else {
+                    requireHope(subscriber, stalled.hasPassed());
+                    settleEndTime(host, printer);
+                }
+                lookAround = new Deadline(LOOK_AROUND);
+            }
+            network.await(subscriber.patienceNs());
+        }
+    }
+
+    /** A quiet stream is no failure, unless more is known to be in it. */
+    private void requireHope(Subscriber subscriber, boolean stalled) {
+        Rejection rejection = subscriber.rejection().orElse(null);
+        boolean hopeless = stalled && (toEnd || !subscriber.isLocated());
+        if (rejection == Rejection.REVOKED || rejection == Rejection.BAD_KEY || (hopeless && rejection != null)) {
+            throw new KestrelException("A node turned this subscriber away, as " + rejection.advice() + ".");
+        }
+        if (hopeless) {
+            throw new KestrelException("No node or relay supplied the stream in time; check `kestrel status`.");
+        }
+    }
+
+    /** A quiet stream has no later message to show that a time has passed, so the leader is asked where it ends. */
+    private void settleEndTime(Host host, StreamPrinter printer) {
+        boolean passed =
+                to != null && to.kind() == From.Kind.TIME && host.wallClock().nanoTime() - CLOCK_MARGIN_NS > to.value();
+        if (passed) {
+            options.operator()
+                    .survey(answers -> answers.leader().isPresent(), LOOK_AROUND)
+                    .leader()
+                    .ifPresent(leader -> printer.stopBefore(leader.commit()));
+        }
+    }
+}
