@@ -6,6 +6,7 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.os.ImpairedNetwork;
+import io.kestrel.transport.os.IsolationSwitch;
 import io.kestrel.transport.os.UdpNetwork;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -22,9 +23,10 @@ public final class Hosts {
         SecureRandom random = new SecureRandom();
         NanoClock clock = System::nanoTime;
         Impairment impairment = cluster.settings().impairment();
-        Supplier<Network> networks = impairment.equals(Impairment.NONE)
-                ? UdpNetwork::new
-                : () -> new ImpairedNetwork(new UdpNetwork(), impairment, clock, random.nextLong());
+        Supplier<Network> links = links(impairment.isolationSwitch());
+        Supplier<Network> networks = impairment.touchesDatagrams()
+                ? () -> new ImpairedNetwork(links.get(), impairment, clock, random.nextLong())
+                : links;
         return new Host(
                 clock,
                 new WallClock(clock, InstantSource.system()),
@@ -37,5 +39,13 @@ public final class Hosts {
     public static Path sharedMemoryFolder(Cluster cluster) {
         return Path.of(
                 cluster.settings().sharedMemory(), "kestrel-" + HexFormat.of().toHexDigits(cluster.id()));
+    }
+
+    private static Supplier<Network> links(String switchFile) {
+        if (switchFile.isEmpty()) {
+            return UdpNetwork::new;
+        }
+        IsolationSwitch isolation = IsolationSwitch.watch(Path.of(switchFile));
+        return () -> isolation.guard(new UdpNetwork());
     }
 }

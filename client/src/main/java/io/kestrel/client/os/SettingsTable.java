@@ -49,6 +49,7 @@ final class SettingsTable {
         all.put("reordering", String.valueOf(impairment.reordering()));
         all.put("delay", Quantities.formatDuration(impairment.delayNs()));
         all.put("jitter", Quantities.formatDuration(impairment.jitterNs()));
+        all.put("isolation_switch", impairment.isolationSwitch());
         return all;
     }
 
@@ -94,7 +95,8 @@ final class SettingsTable {
                         read("duplication", Quantities::share),
                         read("reordering", Quantities::share),
                         duration("delay", 0, MINUTE_NS),
-                        duration("jitter", 0, MINUTE_NS)));
+                        duration("jitter", 0, MINUTE_NS),
+                        values.get("isolation_switch")));
     }
 
     private long size(String name, long min, long max) {
