@@ -25,6 +25,7 @@ import picocli.CommandLine.TypeConversionException;
             StatusCommand.class,
             StepDownCommand.class,
             KeyCommand.class,
+            BenchCommand.class,
         })
 public final class Main {
     @Option(

@@ -1,0 +1,58 @@
+package io.kestrel.bench;
+
+import io.kestrel.client.NodeState;
+import io.kestrel.client.Survey;
+import io.kestrel.log.Counter;
+import io.kestrel.transport.Network;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** What the nodes said of themselves at one moment. Those that did not answer are left out. */
+record Census(Optional<NodeState> leader, List<NodeState> nodes) {
+    /** Asks until the answers are enough, or the time is up. */
+    static Census take(Rig rig, long timeoutNs, Predicate<Census> enough) {
+        long deadlineNs = System.nanoTime() + timeoutNs;
+        try (Network network = rig.host().networks().get();
+                Survey survey = new Survey(rig.host(), network, rig.cluster(), rig.key())) {
+            while (true) {
+                survey.poll();
+                List<NodeState> nodes = IntStream.range(0, rig.cluster().size())
+                        .mapToObj(survey::state)
+                        .flatMap(Optional::stream)
+                        .toList();
+                Census census = new Census(survey.confirmedLeader(), nodes);
+                if (enough.test(census) || System.nanoTime() - deadlineNs >= 0) {
+                    return census;
+                }
+                network.await(Survey.PATIENCE_NS);
+            }
+        }
+    }
+
+    boolean hasLeaderAnd(int answers) {
+        return leader.isPresent() && nodes.size() >= answers;
+    }
+
+    List<Integer> followers() {
+        return nodes.stream()
+                .filter(node -> node.role() == NodeState.Role.FOLLOWER)
+                .map(NodeState::node)
+                .toList();
+    }
+
+    /** The leader's; without one, the highest known. */
+    int epoch() {
+        return leader.map(NodeState::epoch)
+                .orElse(nodes.stream().mapToInt(NodeState::epoch).max().orElse(0));
+    }
+
+    /** 0 if the node did not answer. */
+    long count(int node, Counter counter) {
+        return nodes.stream()
+                .filter(state -> state.node() == node)
+                .mapToLong(state -> state.counters().getOrDefault(counter, 0L))
+                .sum();
+    }
+}

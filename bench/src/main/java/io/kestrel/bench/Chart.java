@@ -1,0 +1,116 @@
+package io.kestrel.bench;
+
+import java.text.DecimalFormat;
+import java.text.DecimalFormatSymbols;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.function.DoubleFunction;
+import java.util.stream.IntStream;
+
+/** A line chart as inline SVG. */
+final class Chart {
+    private static final int WIDTH = 960;
+    private static final int HEIGHT = 300;
+    private static final int LEFT = 76;
+    private static final int RIGHT = WIDTH - 30;
+    private static final int TOP = 26;
+    private static final int BOTTOM = HEIGHT - 28;
+
+    /** A point whose {@code y} is NaN is left out. */
+    record Series(String name, String colour, double[] x, double[] y) {}
+
+    /** Runs from its first tick to {@code max}. */
+    record Axis(double[] ticks, double max, boolean logarithmic, DoubleFunction<String> label) {
+        static Axis linear(double max, DoubleFunction<String> label) {
+            double decade = Math.pow(10, Math.floor(Math.log10(max / 8)));
+            double step = decade * (max / decade > 50 ? 10 : max / decade > 20 ? 5 : 2);
+            double[] ticks = IntStream.rangeClosed(0, (int) (max / step + 1e-9))
+                    .mapToDouble(i -> i * step)
+                    .toArray();
+            return new Axis(ticks, max, false, label);
+        }
+
+        static Axis decades(double min, double max, DoubleFunction<String> label) {
+            int first = (int) Math.floor(Math.log10(min));
+            int last = Math.max(first + 1, (int) Math.ceil(Math.log10(max)));
+            double[] ticks = IntStream.rangeClosed(first, last)
+                    .mapToDouble(i -> Math.pow(10, i))
+                    .toArray();
+            return new Axis(ticks, Math.pow(10, last), true, label);
+        }
+
+        double share(double value) {
+            return logarithmic ? Math.log(value / ticks[0]) / Math.log(max / ticks[0]) : value / max;
+        }
+    }
+
+    private final Axis across;
+    private final Axis up;
+    private final StringBuilder svg = new StringBuilder();
+    private final StringBuilder legend = new StringBuilder();
+    private int marks;
+
+    Chart(Axis across, Axis up) {
+        this.across = across;
+        this.up = up;
+        for (double tick : across.ticks()) {
+            draw("<path class='grid' d='M%.1f %dV%d'/>", x(tick), TOP, BOTTOM);
+            draw(
+                    "<text x='%.1f' y='%d' text-anchor='middle'>%s</text>",
+                    x(tick), BOTTOM + 18, across.label().apply(tick));
+        }
+        for (double tick : up.ticks()) {
+            draw("<path class='grid' d='M%d %.1fH%d'/>", LEFT, y(tick), RIGHT);
+            draw(
+                    "<text x='%d' y='%.1f' text-anchor='end'>%s</text>",
+                    LEFT - 8, y(tick) + 4, up.label().apply(tick));
+        }
+    }
+
+    static String number(double value) {
+        return new DecimalFormat(value >= 100 ? "#,##0" : "0.###", DecimalFormatSymbols.getInstance(Locale.ROOT))
+                .format(value);
+    }
+
+    void plot(Series series) {
+        if (Arrays.stream(series.y()).allMatch(Double::isNaN)) {
+            return;
+        }
+        draw("<polyline stroke='%s' points='", series.colour());
+        for (int i = 0; i < series.x().length; i++) {
+            if (!Double.isNaN(series.y()[i])) {
+                draw("%.1f,%.1f ", x(series.x()[i]), y(series.y()[i]));
+            }
+        }
+        svg.append("'/>");
+        legend.append("<span><i style='background:%s'></i>%s</span>".formatted(series.colour(), series.name()));
+    }
+
+    /** Shades a stretch of the horizontal axis. Labels take turns on two lines, so that neighbours stay readable. */
+    void mark(double from, double to, String label) {
+        double width = Math.max(1.5, x(Math.min(to, across.max())) - x(from));
+        String anchor = across.share(from) > 0.8 ? "end" : "start";
+        draw("<rect class='fault' x='%.1f' y='%d' width='%.1f' height='%d'/>", x(from), TOP, width, BOTTOM - TOP);
+        draw(
+                "<text class='fault' x='%.1f' y='%d' text-anchor='%s'>%s</text>",
+                x(from), TOP - 4 - marks++ % 2 * 12, anchor, label);
+    }
+
+    String html(String title) {
+        return "<h2>%s</h2><p class='legend'>%s</p><svg viewBox='0 0 %d %d' role='img' aria-label='%s'>%s</svg>%n"
+                .formatted(title, legend, WIDTH, HEIGHT, title, svg);
+    }
+
+    private double x(double value) {
+        return LEFT + across.share(value) * (RIGHT - LEFT);
+    }
+
+    private double y(double value) {
+        return BOTTOM - up.share(value) * (BOTTOM - TOP);
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod")
+    private void draw(String format, Object... values) {
+        svg.append(String.format(Locale.ROOT, format, values));
+    }
+}

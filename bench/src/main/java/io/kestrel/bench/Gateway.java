@@ -1,0 +1,100 @@
+package io.kestrel.bench;
+
+import io.kestrel.client.Failure;
+import io.kestrel.client.Publisher;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One client: offers its arrivals, and books the answers. It belongs to its {@link Loader}'s thread. */
+final class Gateway implements Publisher.Listener, Comparable<Gateway> {
+    final Loader.Link link;
+    final Ledger ledger;
+    private final Loader loader;
+    private final Tally tally;
+    private final Arrivals arrivals;
+    private final Publisher publisher;
+
+    private long nextDueNs;
+    /** Its waiting has been booked up to here. */
+    private long bookedNs = Long.MIN_VALUE;
+
+    Gateway(Loader loader, Loader.Link link, Ledger ledger, Arrivals arrivals) {
+        this.loader = loader;
+        this.tally = loader.tally;
+        this.link = link;
+        this.ledger = ledger;
+        this.arrivals = arrivals;
+        this.nextDueNs = arrivals.dueNs();
+        this.publisher = link.connection.publisher(ledger.client, this);
+    }
+
+    long nextDueNs() {
+        return nextDueNs;
+    }
+
+    Publisher.State state() {
+        return publisher.state();
+    }
+
+    Publisher.Offer offer(Payloads payloads, UnsafeBuffer scratch) {
+        long seq = publisher.nextSeq();
+        int bytes = arrivals.bytes();
+        payloads.fill(scratch, bytes, ledger.client, seq, nextDueNs);
+        Publisher.Offer offer = publisher.offer(scratch, 0, bytes);
+        if (offer == Publisher.Offer.ACCEPTED) {
+            ledger.onOffered(seq, nextDueNs, Payloads.digest(scratch, 0, bytes));
+            advance();
+        }
+        return offer;
+    }
+
+    @Override
+    public void onSequenced(long seq, long position, boolean duplicate) {
+        long dueNs = ledger.onSequenced(seq, position, duplicate);
+        if (dueNs != Ledger.UNEXPECTED) {
+            long nowNs = loader.onAnswer();
+            bookWait(dueNs, nowNs, true);
+            tally.onSequenced(dueNs, nowNs);
+        }
+    }
+
+    @Override
+    public void onFailed(long seq, Failure failure) {
+        long dueNs = ledger.onFailed(seq, failure);
+        if (dueNs != Ledger.UNEXPECTED) {
+            long nowNs = loader.onAnswer();
+            bookWait(dueNs, nowNs, failure != Failure.CLOSED);
+            tally.latencies.record(dueNs, nowNs);
+            tally.refused += failure.isRefusal() ? 1 : 0;
+            tally.unknown += failure.isRefusal() ? 0 : 1;
+        }
+    }
+
+    /** What was never taken counts with the time that it has waited, or giving up would flatter the percentiles. */
+    void abandonBacklog(long nowNs) {
+        for (; nextDueNs != Arrivals.NEVER; advance()) {
+            bookWait(Math.min(nextDueNs, nowNs), nowNs, false);
+            tally.latencies.record(nextDueNs, nowNs);
+            tally.neverSent++;
+        }
+    }
+
+    @Override
+    public int compareTo(Gateway other) {
+        return Long.compare(nextDueNs, other.nextDueNs);
+    }
+
+    private void advance() {
+        arrivals.advance();
+        nextDueNs = arrivals.dueNs();
+    }
+
+    private void bookWait(long dueNs, long nowNs, boolean answered) {
+        if (nowNs != bookedNs) {
+            tally.silences.onWaited(Math.max(dueNs, bookedNs), nowNs);
+            bookedNs = nowNs;
+            if (answered) {
+                tally.silences.onAnswered(nowNs);
+            }
+        }
+    }
+}

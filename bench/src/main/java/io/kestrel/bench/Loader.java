@@ -1,0 +1,204 @@
+package io.kestrel.bench;
+
+import io.kestrel.client.Connection;
+import io.kestrel.client.Publisher;
+import io.kestrel.log.Geometry;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One thread's gateways. It offers whatever is due, sends it at once, and then takes the answers that have come. */
+final class Loader implements Worker {
+    private static final int MAX_OFFERS_PER_CYCLE = 512;
+    private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** A connection, and those of its gateways that it has pushed back. */
+    static final class Link {
+        final Connection connection;
+        final ArrayDeque<Gateway> blocked = new ArrayDeque<>();
+        boolean offeredTo;
+
+        Link(Connection connection) {
+            this.connection = connection;
+        }
+    }
+
+    final Tally tally;
+    private final String name;
+    private final Network network;
+    private final RunClock clock;
+    private final Payloads payloads;
+    private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Geometry.MAX_PAYLOAD_BYTES + Payloads.SLACK_BYTES]);
+    private final List<Gateway> gateways = new ArrayList<>();
+    private final PriorityQueue<Gateway> byDueTime = new PriorityQueue<>();
+    private final ArrayDeque<Link> offeredTo = new ArrayDeque<>();
+    private final AtomicLong answers = new AtomicLong();
+
+    private Link[] links = {};
+    private long systemNs;
+    private long answerNs;
+    private boolean answerTimeIsKnown;
+    private long accepted;
+    private long answered;
+    private int blocked;
+    private volatile boolean open;
+    private volatile boolean done;
+
+    Loader(String name, Network network, RunClock clock, Payloads payloads, Tally tally) {
+        this.name = name;
+        this.network = network;
+        this.clock = clock;
+        this.payloads = payloads;
+        this.tally = tally;
+    }
+
+    /** Before the thread starts. The connection must be on this loader's network. */
+    Link addLink(Connection connection) {
+        links = Arrays.copyOf(links, links.length + 1);
+        links[links.length - 1] = new Link(connection);
+        return links[links.length - 1];
+    }
+
+    /** Before the thread starts. */
+    void addGateway(Link link, Ledger ledger, Arrivals arrivals) {
+        Gateway gateway = new Gateway(this, link, ledger, arrivals);
+        gateways.add(gateway);
+        byDueTime.add(gateway);
+    }
+
+    @Override
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public int doWork() {
+        systemNs = System.nanoTime();
+        int work = offerWhatIsDue(clock.of(systemNs));
+        while (!offeredTo.isEmpty()) {
+            Link link = offeredTo.remove();
+            link.offeredTo = false;
+            work += poll(link);
+        }
+        network.select();
+        for (Link link : links) {
+            work += poll(link);
+        }
+        publishProgress();
+        return work;
+    }
+
+    @Override
+    public long patienceNs() {
+        long nowNs = clock.nowNs();
+        long patienceNs = Math.min(nextDueNs(), nowNs + MAX_SLEEP_NS) - nowNs;
+        for (int i = 0; i < links.length && patienceNs > 0; i++) {
+            patienceNs = Math.min(patienceNs, links[i].connection.patienceNs());
+        }
+        return Math.max(0, patienceNs);
+    }
+
+    /** Counts an answer, and returns when it came: the clock is read once for all that one poll brings. */
+    long onAnswer() {
+        answered++;
+        if (!answerTimeIsKnown) {
+            answerTimeIsKnown = true;
+            answerNs = clock.nowNs();
+        }
+        return answerNs;
+    }
+
+    /** Any thread: whether every gateway has its client ID. */
+    boolean isOpen() {
+        return open;
+    }
+
+    /** Any thread: whether every message has been offered and answered. */
+    boolean isDone() {
+        return done;
+    }
+
+    /** Any thread. */
+    long answers() {
+        return answers.getAcquire();
+    }
+
+    /** After the thread has ended: gives up on what is left. */
+    void close(Findings violations) {
+        answerTimeIsKnown = false;
+        for (Link link : links) {
+            link.connection.close();
+        }
+        network.close();
+        for (Gateway gateway : gateways) {
+            if (gateway.ledger.unanswered() > 0) {
+                violations.add("client " + gateway.ledger.client + " was never told the outcome of some messages");
+            }
+        }
+    }
+
+    /** After {@link #close}. */
+    void abandonBacklog() {
+        long nowNs = clock.nowNs();
+        gateways.forEach(gateway -> gateway.abandonBacklog(nowNs));
+    }
+
+    private int offerWhatIsDue(long nowNs) {
+        int offers = 0;
+        for (; offers < MAX_OFFERS_PER_CYCLE && nextDueNs() <= nowNs; offers++) {
+            Gateway gateway = byDueTime.remove();
+            Link link = gateway.link;
+            Publisher.Offer offer = gateway.offer(payloads, scratch);
+            if (offer == Publisher.Offer.ACCEPTED) {
+                accepted++;
+                byDueTime.add(gateway);
+                if (!link.offeredTo) {
+                    link.offeredTo = true;
+                    offeredTo.add(link);
+                }
+            } else if (offer != Publisher.Offer.ENDED) {
+                blocked++;
+                link.blocked.add(gateway);
+            }
+        }
+        return offers;
+    }
+
+    private int poll(Link link) {
+        answerTimeIsKnown = false;
+        int work = link.connection.poll(systemNs);
+        if (work > 0) {
+            systemNs = System.nanoTime();
+            for (; !link.blocked.isEmpty(); blocked--) {
+                byDueTime.add(link.blocked.remove());
+            }
+        }
+        return work;
+    }
+
+    private long nextDueNs() {
+        return byDueTime.isEmpty() ? Arrivals.NEVER : byDueTime.peek().nextDueNs();
+    }
+
+    private void publishProgress() {
+        answers.setRelease(answered);
+        if (!open) {
+            open = gateways.stream().allMatch(gateway -> gateway.state() == Publisher.State.OPEN);
+        }
+        if (nextDueNs() == Arrivals.NEVER && blocked == 0 && answered == accepted) {
+            done = true;
+        }
+    }
+}

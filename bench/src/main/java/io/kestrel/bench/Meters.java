@@ -1,0 +1,105 @@
+package io.kestrel.bench;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.client.NodeState;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+
+/** What the measured time cost the processes, and what the nodes counted. The leader is the one that led at its start. */
+final class Meters {
+    private static final long CENSUS_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long LAST_CENSUS_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Rig rig;
+    private final LocalCluster local;
+    private final Census before;
+    private final List<Program> firstProcesses;
+    private final List<Usage> nodes;
+    private final List<Usage> relays;
+    private final Usage own;
+    private final long collectionsBefore;
+    private long collections;
+
+    /** Waits for the end of the warm-up. {@code local} is null if the nodes are not the run's own. */
+    Meters(Rig rig, LocalCluster local, Census atStart) throws InterruptedException {
+        this.rig = rig;
+        this.local = local;
+        rig.clock().sleepUntil(-2 * CENSUS_NS);
+        Census fresh = rig.clock().nowNs() > -CENSUS_NS
+                ? atStart
+                : Census.take(
+                        rig,
+                        CENSUS_NS,
+                        census -> census.hasLeaderAnd(atStart.nodes().size()));
+        before = fresh.hasLeaderAnd(atStart.nodes().size()) ? fresh : atStart;
+        firstProcesses = local == null ? List.of() : local.nodes();
+        collectionsBefore = collectionsSoFar();
+        rig.clock().sleepUntil(0);
+        nodes = usages(firstProcesses);
+        relays = usages(local == null ? List.of() : local.relays());
+        own = new Usage(ProcessHandle.current().pid());
+    }
+
+    void sample() {
+        nodes.forEach(Usage::sample);
+        relays.forEach(Usage::sample);
+        own.sample();
+        collections = collectionsSoFar() - collectionsBefore;
+    }
+
+    /** Asks the nodes once more. */
+    void writeTo(ObjectNode json) {
+        int running = local == null
+                ? before.nodes().size()
+                : (int) local.nodes().stream().filter(Program::isAlive).count();
+        Census after = Census.take(rig, LAST_CENSUS_NS, census -> census.hasLeaderAnd(running));
+        int leader = before.leader().orElseThrow().node();
+        List<Usage> followers = new ArrayList<>(nodes);
+        Usage leading = nodes.isEmpty() ? null : followers.remove(leader);
+        json.put("elections", Math.max(0, after.epoch() - before.epoch()));
+        json.put("leader_cores", Result.rounded(leading == null ? Double.NaN : leading.cores(), 2));
+        json.put("leader_rss_mb", Result.rounded(leading == null ? Double.NaN : leading.peakResidentMb(), 0));
+        json.put("follower_cores", Result.rounded(busiest(followers), 2));
+        json.put("relay_cores", Result.rounded(busiest(relays), 2));
+        json.put("bench_cores", Result.rounded(own.cores(), 2));
+        json.put("bench_collections", collections);
+        json.put("first_leader", leader);
+        ArrayNode list = json.putArray("nodes");
+        after.nodes().forEach(node -> describe(node, list.addObject()));
+    }
+
+    private void describe(NodeState node, ObjectNode json) {
+        boolean restarted = local != null && local.nodes().get(node.node()) != firstProcesses.get(node.node());
+        json.put("id", node.node()).put("role", node.role().name().toLowerCase(Locale.ROOT));
+        ObjectNode counters = json.putObject("counters");
+        node.counters().forEach((counter, value) -> {
+            long change = value - (restarted ? 0 : before.count(node.node(), counter));
+            if (change != 0) {
+                counters.put(counter.name().toLowerCase(Locale.ROOT), change);
+            }
+        });
+    }
+
+    private static List<Usage> usages(List<Program> programs) {
+        return programs.stream().map(program -> new Usage(program.pid())).toList();
+    }
+
+    private static double busiest(List<Usage> usages) {
+        return usages.stream()
+                .mapToDouble(Usage::cores)
+                .filter(Double::isFinite)
+                .max()
+                .orElse(Double.NaN);
+    }
+
+    private static long collectionsSoFar() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+                .sum();
+    }
+}

@@ -1,0 +1,61 @@
+package io.kestrel.bench;
+
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Makes a run's messages, and the hashes by which they are checked. The bytes are pseudo-random from the run's seed, the
+ * client and the sequence number. The first word also hides the due time, from which a subscriber takes its latency.
+ */
+record Payloads(long seed) {
+    /** A buffer for {@link #fill} needs this much room beyond the message. */
+    static final int SLACK_BYTES = Long.BYTES;
+
+    private static final long GOLDEN = 0x9E3779B97F4A7C15L;
+
+    void fill(UnsafeBuffer buffer, int length, int client, long seq, long dueNs) {
+        long state = key(client, seq);
+        buffer.putLong(0, state ^ dueNs);
+        for (int at = Long.BYTES; at < length; at += Long.BYTES) {
+            state += GOLDEN;
+            buffer.putLong(at, mix(state));
+        }
+    }
+
+    static boolean carriesDueTime(int length) {
+        return length >= Long.BYTES;
+    }
+
+    long dueNs(DirectBuffer buffer, int offset, int client, long seq) {
+        return buffer.getLong(offset) ^ key(client, seq);
+    }
+
+    /** Covers every byte. The multiplications are independent of each other, so it costs about a cycle for four bytes. */
+    static long digest(DirectBuffer buffer, int offset, int length) {
+        long digest = length;
+        int at = 0;
+        for (; at + Long.BYTES <= length; at += Long.BYTES) {
+            digest = Long.rotateLeft(digest, 23) + buffer.getLong(offset + at) * GOLDEN;
+        }
+        for (; at < length; at++) {
+            digest = Long.rotateLeft(digest, 23) + buffer.getByte(offset + at) * GOLDEN;
+        }
+        return digest;
+    }
+
+    /** All that is known of one of a client's messages, as a term for a sum or a running hash. */
+    static long fingerprint(long seq, long position, long digest) {
+        return mix(digest + mix(seq * GOLDEN + position));
+    }
+
+    private long key(int client, long seq) {
+        return mix(mix(seed + client) + seq);
+    }
+
+    /** Stafford's 13th mixing function. */
+    private static long mix(long value) {
+        long z = (value ^ value >>> 30) * 0xBF58476D1CE4E5B9L;
+        z = (z ^ z >>> 27) * 0x94D049BB133111EBL;
+        return z ^ z >>> 31;
+    }
+}

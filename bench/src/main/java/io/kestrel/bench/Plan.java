@@ -1,0 +1,84 @@
+package io.kestrel.bench;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Via;
+import io.kestrel.transport.Key;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What to run.
+ *
+ * @param faults in any order; their times count from the end of the warm-up
+ */
+public record Plan(Target target, Load load, Audience audience, List<Fault> faults) {
+    /** The cluster under test. */
+    public sealed interface Target {}
+
+    /**
+     * A cluster that is started on this host and removed afterwards.
+     *
+     * @param parent where its folder goes; null for a temporary folder on disk
+     * @param logs where to keep the processes' logs; null to remove them too
+     */
+    public record Own(int nodes, int relays, Path parent, Map<String, String> settings, Path logs) implements Target {}
+
+    /** A cluster that is running already. */
+    public record Existing(Cluster cluster, Key key) implements Target {}
+
+    /**
+     * @param sockets how many connections the gateways share
+     * @param firstClient the client ID of the first gateway; the others follow
+     * @param runaway whether one more gateway sends as fast as it can
+     */
+    public record Load(Traffic traffic, int sockets, Via via, int firstClient, boolean runaway) {
+        int clients() {
+            return traffic.gateways() + (runaway ? 1 : 0);
+        }
+    }
+
+    /** Who reads the stream, and from where. */
+    public record Audience(int subscribers, Via via, Sources sources) {}
+
+    /** Either each subscriber chooses, or all read from one sender of that kind. */
+    public enum Sources {
+        ANY,
+        LEADER,
+        FOLLOWER,
+        RELAY
+    }
+
+    /** @throws KestrelException if the parts do not fit together */
+    public Plan {
+        faults = faults.stream().sorted(Comparator.comparingLong(Fault::atNs)).toList();
+        for (Fault fault : faults) {
+            require(fault.atNs() < load.traffic().durationNs(), fault + " comes after the end; raise --seconds.");
+            if (fault.kind().strikesNode()) {
+                require(target instanceof Own, fault + " needs nodes that bench has started; leave out --cluster.");
+            } else {
+                require(audience.subscribers() > 0, fault + " needs a subscriber; raise --subscribers.");
+            }
+            require(
+                    fault.kind() != Fault.Kind.DROP_FOR_ALL_SUBSCRIBERS || audience.via() == Via.UDP,
+                    fault + " needs datagrams to drop; use --via udp.");
+        }
+        int relays = switch (target) {
+            case Own own -> own.relays();
+            case Existing existing -> existing.cluster().relays().size();
+        };
+        require(audience.sources() != Sources.RELAY || relays > 0, "There is no relay to read from; add --relays 1.");
+    }
+
+    boolean has(Fault.Kind kind) {
+        return faults.stream().anyMatch(fault -> fault.kind() == kind);
+    }
+
+    private static void require(boolean condition, String complaint) {
+        if (!condition) {
+            throw new KestrelException(complaint);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package io.kestrel.bench;
+
+import io.kestrel.client.Connection;
+import io.kestrel.transport.os.WorkerThread;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.agrona.BitUtil;
+
+/** All the gateways: spread by weight over connections, and those over loader threads. */
+final class Publishers implements AutoCloseable {
+    /** At one datagram each way for every message, this keeps a loader idle nine tenths of the time. */
+    private static final double RATE_PER_LOADER = 12_500;
+
+    /** An outbox, and a ledger before it grows, holds this much of its traffic: a fail-over's worth. */
+    private static final double BUFFERED_SECONDS = 0.1;
+
+    private static final int REQUEST_OVERHEAD_BYTES = 48;
+    private static final int MIN_OUTBOX_BYTES = 256 << 10;
+    private static final int MAX_OUTBOX_BYTES = 16 << 20;
+
+    private final Rig rig;
+    private final List<Loader> loaders = new ArrayList<>();
+    private final List<Ledger> ledgers = new ArrayList<>();
+    private final List<WorkerThread> threads;
+    private Loader runaway;
+    private boolean closed;
+
+    Publishers(Rig rig) {
+        this.rig = rig;
+        Plan.Load load = rig.plan().load();
+        Traffic traffic = load.traffic();
+        List<Share> links = spread(traffic.gateways(), traffic::rate, load.sockets());
+        int threadCount = Math.clamp((long) Math.ceil(traffic.rate() / RATE_PER_LOADER), 1, Math.max(1, Rig.CORES / 3));
+        for (Share share : spread(links.size(), link -> links.get(link).weight, threadCount)) {
+            Loader loader = addLoader("loader-" + loaders.size());
+            for (int index : share.members) {
+                Loader.Link link = connect(loader, links.get(index).weight);
+                links.get(index)
+                        .members
+                        .forEach(g -> addGateway(loader, link, g, traffic.rate(g), traffic.arrivals(g)));
+            }
+        }
+        if (load.runaway()) {
+            runaway = addLoader("runaway");
+            double rate = traffic.rate(0);
+            addGateway(runaway, connect(runaway, rate), traffic.gateways(), rate, new Runaway(rig.clock(), traffic));
+        }
+        threads = loaders.stream().map(rig::start).toList();
+    }
+
+    int threads() {
+        return threads.size();
+    }
+
+    boolean areOpen() {
+        return loaders.stream().allMatch(Loader::isOpen);
+    }
+
+    boolean areDone() {
+        return loaders.stream().allMatch(Loader::isDone);
+    }
+
+    long answers() {
+        return loaders.stream().mapToLong(Loader::answers).sum();
+    }
+
+    /** Once closed. */
+    List<Ledger> ledgers() {
+        return ledgers;
+    }
+
+    /** Once closed: of all but the runaway. */
+    Tally tally() {
+        Tally all = new Tally(rig.plan());
+        for (Loader loader : loaders) {
+            if (loader != runaway) {
+                loader.abandonBacklog();
+                all.add(loader.tally);
+            }
+        }
+        return all;
+    }
+
+    /** Once closed. */
+    Optional<Tally> runawayTally() {
+        return Optional.ofNullable(runaway).map(loader -> loader.tally);
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            threads.forEach(WorkerThread::close);
+            loaders.forEach(loader -> loader.close(rig.violations()));
+        }
+    }
+
+    private Loader addLoader(String name) {
+        loaders.add(new Loader(name, rig.host().networks().get(), rig.clock(), rig.payloads(), new Tally(rig.plan())));
+        return loaders.getLast();
+    }
+
+    /** No message times out: it stays on the clock until it is answered or the run gives up. */
+    private Loader.Link connect(Loader loader, double rate) {
+        long wantedBytes = (long) (rate * BUFFERED_SECONDS * (rig.traffic().meanBytes() + REQUEST_OVERHEAD_BYTES));
+        int bytes = BitUtil.findNextPositivePowerOfTwo(Math.clamp(wantedBytes, MIN_OUTBOX_BYTES, MAX_OUTBOX_BYTES));
+        Connection.Options options = new Connection.Options(rig.plan().load().via(), Long.MAX_VALUE, bytes);
+        return loader.addLink(new Connection(rig.host(), loader.network(), rig.cluster(), rig.key(), options));
+    }
+
+    private void addGateway(Loader loader, Loader.Link link, int gateway, double rate, Arrivals arrivals) {
+        int expectedWaiting = Math.clamp((long) (rate * BUFFERED_SECONDS), 64, 1 << 16);
+        ledgers.add(new Ledger(rig.plan().load().firstClient() + gateway, expectedWaiting, rig.violations()));
+        loader.addGateway(link, ledgers.getLast(), arrivals);
+    }
+
+    /** Heaviest first, each to the share that is lightest so far. No share is left empty. */
+    private static List<Share> spread(int items, IntToDoubleFunction weight, int maxShares) {
+        List<Share> shares = IntStream.range(0, Math.min(items, maxShares))
+                .mapToObj(_ -> new Share())
+                .toList();
+        IntStream.range(0, items)
+                .boxed()
+                .sorted(Comparator.comparingDouble(item -> -weight.applyAsDouble(item)))
+                .forEachOrdered(item -> {
+                    Share lightest = Collections.min(shares, Comparator.comparingDouble(share -> share.weight));
+                    lightest.members.add(item);
+                    lightest.weight += weight.applyAsDouble(item);
+                });
+        return shares;
+    }
+
+    private static final class Share {
+        final List<Integer> members = new ArrayList<>();
+        double weight;
+    }
+}

@@ -1,0 +1,149 @@
+package io.kestrel.bench;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import org.HdrHistogram.Histogram;
+
+/** What a run found. A figure that it could not take is null. */
+public final class Result {
+    final Tally tally;
+    final Latencies deliveries;
+    final List<Saboteur.Strike> strikes;
+    private final ObjectNode json = JsonNodeFactory.instance.objectNode();
+    private final List<String> complaints = new ArrayList<>();
+
+    Result(
+            Rig rig,
+            Tally tally,
+            Publishers publishers,
+            Subscribers subscribers,
+            List<Saboteur.Strike> strikes,
+            Meters meters) {
+        this.tally = tally;
+        this.deliveries = subscribers.latencies();
+        this.strikes = strikes;
+        int complete = Verdict.completeSubscribers(publishers.ledgers(), subscribers.audits(), rig.violations());
+        long durationNs = rig.traffic().durationNs();
+        Histogram acks = tally.latencies.measured();
+        json.put("offered_per_s", Math.round(acks.getTotalCount() * 1e9 / durationNs));
+        json.put("sequenced_per_s", sequencedPerSecond(tally, durationNs));
+        json.put("unacknowledged", tally.unacknowledged());
+        json.put("violations", rig.violations().count());
+        putPercentiles(json.putObject("ack_us"), acks);
+        putPercentiles(json.putObject("delivery_us"), deliveries.measured());
+        json.put("longest_gap_ms", rounded(tally.silences.longestNs() / 1e6, 2));
+        putFaults();
+        json.put("fell_behind", subscribers.total(Reader::fellBehind));
+        json.put("caught_up", subscribers.total(Reader::caughtUp));
+        json.put("subscribers_complete", complete);
+        json.put("offered", acks.getTotalCount()).put("sequenced", tally.sequenced);
+        json.put("refused", tally.refused).put("unknown", tally.unknown);
+        publishers
+                .runawayTally()
+                .ifPresent(runaway -> json.put("runaway_per_s", sequencedPerSecond(runaway, durationNs)));
+        putWorkload(rig.plan());
+        meters.writeTo(json);
+        gatherComplaints(rig, complete);
+    }
+
+    /** Whether every message was acknowledged, every subscriber got all of them, and nothing else went wrong. */
+    public boolean passed() {
+        return complaints.isEmpty();
+    }
+
+    public List<String> complaints() {
+        return List.copyOf(complaints);
+    }
+
+    public ObjectNode json() {
+        return json;
+    }
+
+    /** For people. */
+    public String summary() {
+        return Summary.text(json);
+    }
+
+    /** A page that needs no other file. */
+    public String html() {
+        return new HtmlReport(this).page();
+    }
+
+    /** Null for NaN. */
+    static BigDecimal rounded(double value, int decimals) {
+        return Double.isNaN(value) ? null : BigDecimal.valueOf(value).setScale(decimals, RoundingMode.HALF_UP);
+    }
+
+    /** A backlog that took until after the end lowers the rate. */
+    private static long sequencedPerSecond(Tally of, long durationNs) {
+        return Math.round(of.sequenced * 1e9 / Math.max(durationNs, of.lastSequencedNs));
+    }
+
+    private static void putPercentiles(ObjectNode to, Histogram histogram) {
+        to.put("p50", microseconds(histogram, 50)).put("p99", microseconds(histogram, 99));
+        to.put("p999", microseconds(histogram, 99.9)).put("max", microseconds(histogram, 100));
+    }
+
+    private static BigDecimal microseconds(Histogram histogram, double percentile) {
+        return histogram.getTotalCount() == 0 ? null : rounded(histogram.getValueAtPercentile(percentile) / 1e3, 1);
+    }
+
+    private void putFaults() {
+        json.put(
+                "recovered_ms",
+                rounded(strikes.stream().mapToDouble(this::recoveredMs).max().orElse(Double.NaN), 0));
+        json.putObject("around_fault_p99_us")
+                .put("before", strikes.isEmpty() ? null : microseconds(tally.latencies.beforeFault(), 99))
+                .put("after", strikes.isEmpty() ? null : microseconds(tally.latencies.afterFault(), 99));
+        ArrayNode list = json.putArray("faults");
+        for (Saboteur.Strike strike : strikes) {
+            ObjectNode entry = list.addObject().put("fault", strike.fault().toString());
+            entry.put("at_ms", rounded(strike.atNs() / 1e6, 1)).put("recovered_ms", rounded(recoveredMs(strike), 0));
+            if (strike.node() >= 0) {
+                entry.put("node", strike.node());
+            }
+            if (strike.hole() != null) {
+                entry.put("subscribers_hit", strike.hole().socketsHit.get());
+                entry.put("subscribers_repaired", strike.hole().socketsRepaired.get());
+                entry.put(
+                        "slowest_repair_ms",
+                        rounded(strike.hole().slowestRepairNs.get() / 1e6, 2));
+            }
+        }
+    }
+
+    private double recoveredMs(Saboteur.Strike strike) {
+        OptionalLong recoveredNs = tally.latencies.recoveredNs(strike.atNs());
+        return recoveredNs.isPresent() ? recoveredNs.getAsLong() / 1e6 : Double.NaN;
+    }
+
+    private void putWorkload(Plan plan) {
+        Traffic traffic = plan.load().traffic();
+        json.put("seconds", rounded(traffic.durationNs() / 1e9, 3));
+        json.put("warmup_seconds", rounded(traffic.warmupNs() / 1e9, 3));
+        json.put("bytes", traffic.meanBytes()).put("gateways", traffic.gateways());
+        json.put("sockets", Math.min(traffic.gateways(), plan.load().sockets()));
+        json.put("subscribers", plan.audience().subscribers());
+        json.put("via", plan.audience().via().name().toLowerCase(Locale.ROOT));
+    }
+
+    private void gatherComplaints(Rig rig, int complete) {
+        rig.violations().first().forEach(violation -> complaints.add("violation: " + violation));
+        complaints.addAll(rig.mishaps().first());
+        if (tally.unacknowledged() > 0) {
+            complaints.add(tally.unacknowledged() + " messages were not acknowledged");
+        }
+        int incomplete = rig.plan().audience().subscribers() - complete;
+        if (incomplete > 0) {
+            complaints.add(incomplete + " subscribers did not get the whole stream");
+        }
+        complaints.forEach(json.putArray("complaints")::add);
+    }
+}

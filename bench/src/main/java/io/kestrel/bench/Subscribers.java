@@ -1,0 +1,113 @@
+package io.kestrel.bench;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.NodeState;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.From;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.os.WorkerThread;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** All the subscribers, on a bounded number of threads. If one is to stall, it has a thread to itself. */
+final class Subscribers implements AutoCloseable {
+    private static final double SHM_DELIVERIES_PER_READER = 4_000_000;
+    private static final double UDP_DELIVERIES_PER_READER = 200_000;
+
+    final CommonLoss commonLoss;
+    private final Rig rig;
+    private final List<Reader> readers = new ArrayList<>();
+    private final List<Audit> audits = new ArrayList<>();
+    private final List<WorkerThread> threads;
+    private boolean closed;
+
+    Subscribers(Rig rig, NodeState leader) {
+        this.rig = rig;
+        this.commonLoss = new CommonLoss(rig.cluster().settings().datagramBytes());
+        Plan plan = rig.plan();
+        int count = plan.audience().subscribers();
+        int alone = plan.has(Fault.Kind.STALL_SUBSCRIBER) ? 1 : 0;
+        int shared = sharedThreads(count - alone);
+        for (int i = 0; i < alone + shared; i++) {
+            Network plain = rig.host().networks().get();
+            Network network = plan.has(Fault.Kind.DROP_FOR_ALL_SUBSCRIBERS) ? commonLoss.afflict(plain) : plain;
+            readers.add(new Reader("reader-" + i, rig, network, leader.commit()));
+        }
+        Host real = rig.host();
+        Host host = new Host(
+                real.clock(),
+                real.wallClock(),
+                real.random(),
+                new SharedMappings(real.memory(), real.clock()),
+                real.networks());
+        Subscriber.Options options = new Subscriber.Options(plan.audience().via(), feeds(leader.node()));
+        for (int i = 0; i < count; i++) {
+            Reader reader = readers.get(i < alone ? 0 : alone + i % shared);
+            audits.add(new Audit(i, plan.load().firstClient(), plan.load().clients(), rig.violations()));
+            reader.add(
+                    new Subscriber(host, reader.network(), rig.cluster(), rig.key(), From.LIVE, options),
+                    audits.get(i));
+        }
+        threads = readers.stream().map(rig::start).toList();
+    }
+
+    int threads() {
+        return threads.size();
+    }
+
+    /** Negative until all have found the stream. */
+    long slowestPosition() {
+        return readers.stream().mapToLong(Reader::slowestPosition).min().orElse(Long.MAX_VALUE);
+    }
+
+    void stallOne(boolean on) {
+        readers.getFirst().stall(on);
+    }
+
+    /** Once closed. */
+    List<Audit> audits() {
+        return audits;
+    }
+
+    /** Once closed. */
+    Latencies latencies() {
+        Latencies all = new Latencies(rig.plan());
+        readers.forEach(reader -> all.add(reader.latencies));
+        return all;
+    }
+
+    /** Once closed. */
+    long total(ToLongFunction<Reader> count) {
+        return readers.stream().mapToLong(count).sum();
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            readers.forEach(reader -> reader.stall(false));
+            threads.forEach(WorkerThread::close);
+            readers.forEach(Reader::close);
+        }
+    }
+
+    private int sharedThreads(int subscribers) {
+        boolean udp = rig.plan().audience().via() == Via.UDP;
+        double wanted =
+                subscribers * rig.traffic().rate() / (udp ? UDP_DELIVERIES_PER_READER : SHM_DELIVERIES_PER_READER);
+        return Math.min(subscribers, Math.clamp((long) Math.ceil(wanted), 1, Math.max(1, Rig.CORES * 3 / 8)));
+    }
+
+    private List<Long> feeds(int leader) {
+        Cluster cluster = rig.cluster();
+        return switch (rig.plan().audience().sources()) {
+            case ANY -> List.of();
+            case LEADER -> List.of(cluster.feedAddress(leader));
+            case FOLLOWER -> List.of(cluster.feedAddress((leader + 1) % cluster.size()));
+            case RELAY -> List.of(cluster.relays().getFirst());
+        };
+    }
+}

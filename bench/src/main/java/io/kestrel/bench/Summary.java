@@ -1,0 +1,51 @@
+package io.kestrel.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** A result in words. Each line is a template over its JSON, and is left out if a figure that it needs is missing. */
+final class Summary {
+    private static final Pattern FIELD = Pattern.compile("\\{([\\w/]+)}");
+    private static final List<String> LINES = List.of(
+            "workload|{seconds} s after an unmeasured warm-up of {warmup_seconds} s; {bytes}-byte messages from {gateways} gateways on {sockets} sockets",
+            "rate|{offered_per_s} msg/s offered, {sequenced_per_s} sequenced",
+            "runaway|{runaway_per_s} msg/s more, not counted elsewhere",
+            "acknowledged|p50 {ack_us/p50} us, p99 {ack_us/p99} us, p99.9 {ack_us/p999} us, max {ack_us/max} us",
+            "delivered|p50 {delivery_us/p50} us, p99 {delivery_us/p99} us, p99.9 {delivery_us/p999} us, max {delivery_us/max} us",
+            "longest gap|{longest_gap_ms} ms, with {elections} elections",
+            "first fault|p99 {around_fault_p99_us/before} us in the second before, {around_fault_p99_us/after} us in the second after",
+            "recovered|after {recovered_ms} ms",
+            "subscribers|{subscribers_complete} of {subscribers} complete over {via}; fell behind {fell_behind} times",
+            "cost|leader {leader_cores} cores and {leader_rss_mb} MiB, follower {follower_cores} cores, bench {bench_cores} cores",
+            "checks|{violations} violations, {unacknowledged} unacknowledged");
+
+    private Summary() {}
+
+    static Map<String, String> rows(JsonNode json) {
+        Map<String, String> rows = new LinkedHashMap<>();
+        for (String line : LINES) {
+            String[] parts = line.split("\\|");
+            if (FIELD.matcher(line)
+                    .results()
+                    .allMatch(field -> !figure(json, field.group(1)).isEmpty())) {
+                rows.put(parts[0], FIELD.matcher(parts[1]).replaceAll(field -> figure(json, field.group(1))));
+            }
+        }
+        return rows;
+    }
+
+    static String text(JsonNode json) {
+        return rows(json).entrySet().stream()
+                .map(row -> "%-13s %s".formatted(row.getKey(), row.getValue()))
+                .collect(Collectors.joining("\n"));
+    }
+
+    private static String figure(JsonNode json, String path) {
+        JsonNode value = json.at("/" + path);
+        return value.isNumber() ? Chart.number(value.asDouble()) : value.isTextual() ? value.asText() : "";
+    }
+}
