@@ -18,8 +18,12 @@ public record Checkpoint(int version, int segmentBytes, long clusterId, long com
         }
         DirectBuffer buffer = batch.buffer();
         int at = batch.payloadOffset();
-        return new Checkpoint(
-                buffer.getInt(at), buffer.getInt(at + 4), buffer.getLong(at + 8), buffer.getLong(at + 16));
+        return new Checkpoint(buffer.getInt(at), buffer.getInt(at + 4), buffer.getLong(at + 8), commit(buffer, at));
+    }
+
+    /** How far the log was committed when the checkpoint with that payload was written. */
+    public static long commit(DirectBuffer buffer, int at) {
+        return buffer.getLong(at + 16);
     }
 
     public static void writeHead(MutableDirectBuffer buffer, int at, int segmentBytes, long clusterId, long commit) {

@@ -36,6 +36,10 @@ public final class Wire {
         return (byte) (value ? 1 : 0);
     }
 
+    public int datagramBytes() {
+        return datagramBytes;
+    }
+
     /** Starts a datagram. The caller fills in the block, may {@link #extend} it, and then sends it. */
     public <E extends MessageEncoderFlyweight> E begin(E encoder) {
         headerOut

@@ -1,0 +1,159 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import io.kestrel.log.Ring;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.BitUtil;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Makes the term buffers durable, as fast as the disk allows: each write takes all that has come since the last. One
+ * thread drives {@link #doWork}; the log's thread calls the rest. A failed write or sync is thrown, and stops the node.
+ */
+public final class DiskWriter implements AutoCloseable {
+    private static final int MAX_STRIDES_PER_WRITE = 2;
+    private static final long NOTHING = -1;
+
+    private final Segments segments;
+    private final Geometry geometry;
+    private final Ring ring;
+    private final NanoClock clock;
+    private final Counters counters;
+    private final Runnable onProgress;
+    private final int blockBytes;
+    /** Writing from a copy keeps the block's unused end zero, and its bytes still while the device reads them. */
+    private final UnsafeBuffer staging;
+
+    private final Queue<Runnable> orders = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger ordersLeft = new AtomicInteger();
+    private final AtomicLong target;
+    private final AtomicLong durable;
+
+    private Disk.File file;
+    private long fileSegment = NOTHING;
+    private long written = NOTHING;
+    private long startedNs;
+
+    public DiskWriter(
+            Segments segments,
+            Ring ring,
+            long end,
+            Memory memory,
+            NanoClock clock,
+            Counters counters,
+            Runnable onProgress) {
+        this.segments = segments;
+        this.geometry = segments.geometry();
+        this.ring = ring;
+        this.clock = clock;
+        this.counters = counters;
+        this.onProgress = onProgress;
+        this.blockBytes = segments.disk().blockBytes();
+        this.staging = memory.allocate(MAX_STRIDES_PER_WRITE * geometry.strideBytes());
+        this.target = new AtomicLong(end);
+        this.durable = new AtomicLong(end);
+    }
+
+    /** The log now ends at this batch's end. */
+    public void extendTo(long end) {
+        target.setRelease(end);
+    }
+
+    /** Always the end of a batch. After {@link #cutTo} or {@link #resetTo} it means nothing until {@link #isSettled}. */
+    public long durable() {
+        return durable.get();
+    }
+
+    /** Whether every order has been carried out. Until then the log must not grow, as a write may be in flight. */
+    public boolean isSettled() {
+        return ordersLeft.get() == 0;
+    }
+
+    public void cutTo(long end) {
+        target.set(end);
+        order(() -> durable.set(Math.min(durable.get(), end)));
+    }
+
+    public void resetTo(long segment) {
+        target.set(NOTHING);
+        order(() -> {
+            close();
+            segments.reset(segment);
+            durable.set(segment);
+        });
+    }
+
+    /** Runs a small write of the caller's on the disk's thread, after the orders before it. */
+    public void order(Runnable order) {
+        ordersLeft.incrementAndGet();
+        orders.add(order);
+    }
+
+    public int doWork() {
+        if (written != NOTHING) {
+            sync();
+            return 1;
+        }
+        Runnable order = orders.poll();
+        if (order != null) {
+            order.run();
+            ordersLeft.decrementAndGet();
+            onProgress.run();
+            return 1;
+        }
+        long from = durable.getPlain();
+        long to = target.get();
+        if (to <= from) {
+            return 0;
+        }
+        write(from, to);
+        return 1;
+    }
+
+    @Override
+    public void close() {
+        if (file != null) {
+            file.close();
+        }
+        file = null;
+        fileSegment = NOTHING;
+    }
+
+    /** The first block is written again with the same bytes in front, which is safe if sectors are atomic. */
+    private void write(long from, long available) {
+        long segment = geometry.segmentStart(from);
+        if (segment != fileSegment) {
+            close();
+            file = segments.openOrCreate(segment);
+            fileSegment = segment;
+        }
+        startedNs = clock.nanoTime();
+        long start = from & -blockBytes;
+        long limit = Math.min(segment + geometry.segmentBytes(), geometry.strideStart(from) + staging.capacity());
+        long to = Math.min(available, limit);
+        int bytes = (int) (to - start);
+        int padded = BitUtil.align(bytes, blockBytes);
+        ring.get(start, staging, 0, bytes);
+        if (padded > bytes) {
+            staging.setMemory(bytes, padded - bytes, (byte) 0);
+        }
+        file.write(start - segment, staging, 0, padded);
+        written = to;
+    }
+
+    private void sync() {
+        file.sync();
+        durable.set(written);
+        written = NOTHING;
+        onProgress.run();
+        counters.increment(Counter.SYNCS);
+        counters.add(Counter.SYNC_NS, clock.nanoTime() - startedNs);
+    }
+}

@@ -1,0 +1,210 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import java.io.UncheckedIOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The segment files of one node, each named by its first position. Files before {@link #oldest} wait to be recycled,
+ * and files beyond the log's end are spares. A name is durable before anything is written under it.
+ */
+public final class Segments implements Shelf {
+    private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
+    private static final String SUFFIX = ".segment";
+    private static final int NAME_DIGITS = 16;
+    private static final int MAX_DAMAGED = 1024;
+
+    private final Disk disk;
+    private final Geometry geometry;
+    private final Counters counters;
+    private final Slots startFile;
+    private final NavigableSet<Long> files = new TreeSet<>();
+    private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
+    private final boolean startWasRecorded;
+
+    private volatile long oldest;
+    private volatile int resets;
+
+    public Segments(Disk disk, Memory memory, Geometry geometry, Counters counters) {
+        this.disk = disk;
+        this.geometry = geometry;
+        this.counters = counters;
+        this.startFile = new Slots(disk, memory, "start", 1);
+        disk.syncFolder();
+        for (String name : disk.list()) {
+            String digits = name.substring(0, Math.min(name.length(), NAME_DIGITS));
+            if (name.equals(digits + SUFFIX) && digits.chars().allMatch(HexFormat::isHexDigit)) {
+                long position = HexFormat.fromHexDigitsToLong(digits);
+                if (position >= 0 && position == geometry.segmentStart(position)) {
+                    files.add(position);
+                }
+            }
+        }
+        long[] start = startFile.read();
+        this.startWasRecorded = start != null;
+        this.oldest = start != null ? start[0] : files.isEmpty() ? 0 : files.first();
+    }
+
+    public static String name(long segment) {
+        return HexFormat.of().toHexDigits(segment) + SUFFIX;
+    }
+
+    public Geometry geometry() {
+        return geometry;
+    }
+
+    @Override
+    public long oldest() {
+        return oldest;
+    }
+
+    @Override
+    public boolean read(long stride, UnsafeBuffer into) {
+        long segment = geometry.segmentStart(stride);
+        try (Disk.File file = disk.open(name(segment))) {
+            counters.add(Counter.ARCHIVE_BYTES_READ, geometry.strideBytes());
+            return file != null && file.read(stride - segment, into, 0, into.capacity()) == into.capacity();
+        } catch (UncheckedIOException e) {
+            LOG.warn("Cannot read {}: {}", name(segment), e.getMessage());
+            return false;
+        }
+    }
+
+    @Override
+    public void onDamage(long stride) {
+        if (damaged.size() < MAX_DAMAGED && damaged.add(stride)) {
+            counters.increment(Counter.DAMAGED_STRIDES);
+            LOG.warn("The archive is damaged at or after position {}; it will be repaired from a peer", stride);
+        }
+    }
+
+    /** The strides that wait to be repaired. */
+    public NavigableSet<Long> damaged() {
+        return damaged;
+    }
+
+    /** How often the log has been thrown away. What was begun before the last time must not touch the files. */
+    public int resets() {
+        return resets;
+    }
+
+    /** Puts verified, committed bytes in the place of a damaged stride. */
+    public synchronized void repair(long stride, UnsafeBuffer bytes, int expectedResets) {
+        if (resets == expectedResets && stride >= oldest) {
+            long segment = geometry.segmentStart(stride);
+            try (Disk.File file = openOrCreate(segment)) {
+                file.write(stride - segment, bytes, 0, geometry.strideBytes());
+                file.sync();
+            }
+            counters.increment(Counter.REPAIRED_STRIDES);
+            LOG.info("Repaired the archive at position {}", stride);
+        }
+        damaged.remove(stride);
+    }
+
+    /** Gives up everything before that segment. */
+    public synchronized void expireBefore(long segment, int expectedResets) {
+        if (resets == expectedResets && segment > oldest) {
+            startFile.write(segment);
+            oldest = segment;
+            damaged.headSet(segment).clear();
+        }
+    }
+
+    /** Deletes the log, so that it can be copied afresh from that segment on. */
+    synchronized void reset(long segment) {
+        resets++;
+        deleteAll(List.copyOf(files.descendingSet()));
+        startFile.write(segment);
+        oldest = segment;
+        damaged.clear();
+    }
+
+    synchronized void deleteAll(List<Long> segments) {
+        for (long segment : segments) {
+            disk.delete(name(segment));
+            files.remove(segment);
+        }
+        disk.syncFolder();
+    }
+
+    synchronized Disk.File openOrCreate(long segment) {
+        Disk.File file = files.contains(segment) ? disk.open(name(segment)) : null;
+        if (file == null) {
+            file = disk.create(name(segment), geometry.segmentBytes());
+            disk.syncFolder();
+            files.add(segment);
+        }
+        return file;
+    }
+
+    /** Gives a file the segment's name, unless the writer has got there first. */
+    synchronized boolean install(String file, long segment) {
+        if (files.contains(segment)) {
+            return false;
+        }
+        disk.rename(file, name(segment));
+        disk.syncFolder();
+        files.add(segment);
+        return true;
+    }
+
+    /** Turns an expired file into that segment's, if there is one. */
+    synchronized boolean recycleAs(long segment) {
+        if (!hasExpiredFile() || !install(name(files.first()), segment)) {
+            return false;
+        }
+        files.pollFirst();
+        counters.increment(Counter.SEGMENTS_RECYCLED);
+        return true;
+    }
+
+    /** Deletes an expired file if more than that many are waiting. */
+    synchronized boolean dropExpiredBeyond(int kept) {
+        boolean surplus = files.headSet(oldest).stream().skip(kept).findAny().isPresent();
+        if (surplus) {
+            disk.delete(name(files.pollFirst()));
+        }
+        return surplus;
+    }
+
+    synchronized boolean hasExpiredFile() {
+        return !files.isEmpty() && files.first() < oldest;
+    }
+
+    synchronized boolean has(long segment) {
+        return files.contains(segment);
+    }
+
+    synchronized long fileBytes() {
+        return (long) files.size() * geometry.segmentBytes();
+    }
+
+    /** The newest file at or before that position, or null. */
+    synchronized Long atOrBefore(long position) {
+        Long segment = files.floor(position);
+        return segment == null || segment < oldest ? null : segment;
+    }
+
+    boolean startWasRecorded() {
+        return startWasRecorded;
+    }
+
+    synchronized void recordStart() {
+        startFile.write(oldest);
+    }
+
+    Disk disk() {
+        return disk;
+    }
+}

@@ -1,0 +1,31 @@
+package io.kestrel.archive;
+
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Where the strides that have left memory are kept. Any thread may use it, and may be blocked by it. */
+public interface Shelf {
+    /** A relay's: it keeps nothing. */
+    Shelf NONE = new Shelf() {
+        @Override
+        public long oldest() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public boolean read(long stride, UnsafeBuffer into) {
+            return false;
+        }
+
+        @Override
+        public void onDamage(long stride) {}
+    };
+
+    /** The start of the oldest segment that is kept. It does not block. */
+    long oldest();
+
+    /** Fills the buffer with a whole stride, unverified. False if it is missing or unreadable. */
+    boolean read(long stride, UnsafeBuffer into);
+
+    /** The stride should have been here and intact, but was not. */
+    void onDamage(long stride);
+}

@@ -1,0 +1,83 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.Memory;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A file of a few numbers. It has two slots that are written in turn, so that a torn write leaves the last version. */
+public final class Slots {
+    private static final long MAGIC_AND_VERSION = 0x4B45_5354_534C_0001L;
+    private static final int SERIAL = 8;
+    private static final int VALUES = 16;
+
+    private final Disk disk;
+    private final String name;
+    private final int count;
+    private final UnsafeBuffer block;
+
+    private long serial;
+
+    public Slots(Disk disk, Memory memory, String name, int count) {
+        this.disk = disk;
+        this.name = name;
+        this.count = count;
+        this.block = memory.allocate(disk.blockBytes());
+    }
+
+    /** The latest intact version, which is durable when this returns; null if there is none. */
+    public long[] read() {
+        long[] latest = null;
+        try (Disk.File file = disk.open(name)) {
+            for (int slot = 0; file != null && slot < 2; slot++) {
+                int bytes = block.capacity();
+                if (file.read((long) slot * bytes, block, 0, bytes) == bytes && isIntact()) {
+                    if (latest == null || block.getLong(SERIAL) > serial) {
+                        serial = block.getLong(SERIAL);
+                        latest = new long[count];
+                        Arrays.setAll(latest, i -> block.getLong(VALUES + i * Long.BYTES));
+                    }
+                }
+            }
+            if (file != null) {
+                file.sync();
+            }
+        }
+        return latest;
+    }
+
+    /** Returns when the values are durable. Must follow {@link #read}. */
+    public void write(long... values) {
+        serial++;
+        block.setMemory(0, block.capacity(), (byte) 0);
+        block.putLong(0, MAGIC_AND_VERSION);
+        block.putLong(SERIAL, serial);
+        for (int i = 0; i < count; i++) {
+            block.putLong(VALUES + i * Long.BYTES, values[i]);
+        }
+        block.putInt(VALUES + count * Long.BYTES, checksum());
+        Disk.File existing = serial == 1 ? null : disk.open(name);
+        try (Disk.File file = existing != null ? existing : disk.create(name, 2L * block.capacity())) {
+            file.write(serial % 2 * block.capacity(), block, 0, block.capacity());
+            if (existing == null) {
+                file.write((serial + 1) % 2 * block.capacity(), block, 0, block.capacity());
+            }
+            file.sync();
+        }
+        if (existing == null) {
+            disk.syncFolder();
+        }
+    }
+
+    private boolean isIntact() {
+        return block.getLong(0) == MAGIC_AND_VERSION && block.getInt(VALUES + count * Long.BYTES) == checksum();
+    }
+
+    private int checksum() {
+        byte[] bytes = new byte[VALUES + count * Long.BYTES];
+        block.getBytes(0, bytes);
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue();
+    }
+}

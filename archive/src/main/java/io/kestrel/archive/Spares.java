@@ -1,0 +1,115 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.Memory;
+import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has the next segments' files ready before the writer needs them. A sync into blocks that were written before costs
+ * about half of one into fresh blocks, so an expired file is best, and one filled with zeros next. But filling doubles
+ * the disk's work, so a busy log gets files that are only reserved.
+ */
+public final class Spares implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Spares.class);
+    private static final String FILLING = "spare.partial";
+    private static final int CHUNK_BYTES = 256 << 10;
+    private static final long BUSY_BYTES_PER_SECOND = 40 << 20;
+    private static final long MIN_CHUNK_GAP_NS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long MAX_CHUNK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Segments segments;
+    private final Disk disk;
+    private final int segmentBytes;
+    private final Retention.Policy policy;
+    private final UnsafeBuffer zeros;
+
+    private Disk.File filling;
+    private int filledBytes;
+    private long dueNs = Long.MIN_VALUE;
+    private long sampledNs;
+    private long sampledDurable;
+    private long bytesPerSecond;
+
+    public Spares(Segments segments, Retention.Policy policy, Memory memory, long durable, long nowNs) {
+        this.segments = segments;
+        this.disk = segments.disk();
+        this.segmentBytes = segments.geometry().segmentBytes();
+        this.policy = policy;
+        this.zeros = memory.allocate(Math.min(CHUNK_BYTES, segmentBytes));
+        this.sampledDurable = durable;
+        this.sampledNs = nowNs;
+    }
+
+    /** Takes one step if it is due, and returns when to come back at the latest. */
+    public long prepare(long durable, long nowNs) {
+        if (nowNs - sampledNs >= SAMPLE_NS) {
+            bytesPerSecond = (long) ((durable - sampledDurable) * 1e9 / (nowNs - sampledNs));
+            sampledDurable = durable;
+            sampledNs = nowNs;
+        }
+        if (nowNs >= dueNs) {
+            try {
+                dueNs = nowNs + step(durable);
+            } catch (UncheckedIOException e) {
+                LOG.warn("Cannot prepare the next segment: {}", e.getMessage());
+                close();
+                dueNs = nowNs + RETRY_NS;
+            }
+        }
+        return dueNs;
+    }
+
+    @Override
+    public void close() {
+        if (filling != null) {
+            filling.close();
+            filling = null;
+        }
+    }
+
+    private long step(long durable) {
+        long current = segments.geometry().segmentStart(durable);
+        long last = current + (long) policy.spareSegments() * segmentBytes;
+        long wanted = current;
+        while (wanted <= last && segments.has(wanted)) {
+            wanted += segmentBytes;
+        }
+        if (wanted > last) {
+            return segments.dropExpiredBeyond(policy.spareSegments()) ? 0 : 2 * MAX_CHUNK_GAP_NS;
+        }
+        if (segments.recycleAs(wanted)) {
+            return 0;
+        }
+        boolean urgent = wanted > current && wanted - durable < segmentBytes / 2;
+        boolean affordable = segments.fileBytes() + segmentBytes <= policy.budgetBytes()
+                && (filling != null || disk.freeBytes() >= 2L * segmentBytes);
+        if (urgent && affordable) {
+            segments.openOrCreate(wanted).close();
+        } else if (affordable && bytesPerSecond < BUSY_BYTES_PER_SECOND) {
+            fill(wanted);
+            return bytesPerSecond == 0 ? MIN_CHUNK_GAP_NS : MAX_CHUNK_GAP_NS;
+        }
+        return 2 * MAX_CHUNK_GAP_NS;
+    }
+
+    private void fill(long segment) {
+        if (filling == null) {
+            filling = disk.create(FILLING, segmentBytes);
+            filledBytes = 0;
+        }
+        if (filledBytes < segmentBytes) {
+            filling.write(filledBytes, zeros, 0, zeros.capacity());
+            filledBytes += zeros.capacity();
+            return;
+        }
+        filling.sync();
+        if (segments.install(FILLING, segment)) {
+            close();
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.Chain;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.TermBuffers;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Reads the committed stream a stride at a time: from memory if it is there, and otherwise from the shelf. Nothing
+ * comes out that has not verified. It blocks, and belongs to one thread.
+ */
+public final class StreamReader {
+    /** The stride is no longer kept. */
+    public static final int EXPIRED = -1;
+    /** The stride cannot be read now. If it is damaged, the shelf has been told. */
+    public static final int UNREADABLE = -2;
+
+    private final TermBuffers terms;
+    private final Shelf shelf;
+    private final Geometry geometry;
+    private final Chain chain;
+
+    public StreamReader(TermBuffers terms, Shelf shelf, Geometry geometry) {
+        this.terms = terms;
+        this.shelf = shelf;
+        this.geometry = geometry;
+        this.chain = new Chain(geometry);
+    }
+
+    public Geometry geometry() {
+        return geometry;
+    }
+
+    public long oldest() {
+        return Math.min(shelf.oldest(), terms.floor());
+    }
+
+    public long commit() {
+        return terms.commit();
+    }
+
+    /** Returns how many of the stride's bytes are committed and now in the buffer, or a negative constant. */
+    public int read(long stride, UnsafeBuffer into) {
+        int bytes = (int) Math.min(geometry.strideBytes(), terms.commit() - stride);
+        if (bytes <= 0) {
+            return UNREADABLE;
+        }
+        if (terms.copy(stride, into, 0, bytes)) {
+            return verifies(stride, into, bytes) ? bytes : UNREADABLE;
+        }
+        if (stride >= shelf.oldest() && shelf.read(stride, into) && verifies(stride, into, geometry.strideBytes())) {
+            return geometry.strideBytes();
+        }
+        // It may have been recycled, or the whole log dropped, while it was being read.
+        if (stride < shelf.oldest()) {
+            return EXPIRED;
+        }
+        if (stride < terms.floor() && stride < terms.commit()) {
+            shelf.onDamage(stride);
+        }
+        return UNREADABLE;
+    }
+
+    /** Whether the buffer holds that many bytes of whole, chained batches from that position. */
+    public boolean verifies(long position, DirectBuffer buffer, int bytes) {
+        chain.startAt(position);
+        int offset = 0;
+        while (offset < bytes && chain.extend(buffer, offset, bytes - offset) == Chain.Link.JOINED) {
+            offset = (int) (chain.position() - position);
+        }
+        return offset == bytes;
+    }
+}

@@ -1,0 +1,350 @@
+package io.kestrel.consensus;
+
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/**
+ * Raft's elections, with a trial round first, for nodes whose disks may have forgotten.
+ *
+ * <p>A node that is not in good standing may have lost entries that it acknowledged, or a vote that it cast, so its
+ * vote counts toward no majority. A candidate wins with a majority in good standing, or with every node: then no log
+ * is ahead of its own and no node is in a later epoch, so it has whatever has survived anywhere.
+ *
+ * <p>A vote leaves, and a candidate leads, only once {@link #onSaved} has said that the ballot is on disk.
+ */
+public final class Election {
+    private static final int MAX_BACKOFF_SHIFT = 6;
+
+    /** What the election needs of its node. */
+    public interface Member {
+        LogEnd logEnd();
+
+        /** Starts to make the ballot durable; {@link #onSaved} follows when it, and no later one, is outstanding. */
+        void save(Ballot ballot);
+
+        void send(int to, Canvass canvass);
+
+        void send(int to, Vote vote);
+
+        /** The node no longer leads, or follows, whomever it did. */
+        void onLeaderless();
+
+        /** {@code everyone} holds each voter's incarnation if the election was unanimous, and is null otherwise. */
+        void onElected(long[] everyone);
+    }
+
+    /** The part that a node plays. */
+    public enum Phase {
+        FOLLOWER,
+        TRIAL,
+        CANDIDATE,
+        LEADER
+    }
+
+    private final int id;
+    private final int size;
+    private final long incarnation;
+    private final long timeoutNs;
+    private final RandomGenerator random;
+    private final Member member;
+    private final Counters counters;
+    private final Vote[] grants;
+
+    private Ballot ballot;
+    private boolean saved = true;
+    private boolean standing;
+    private boolean founder;
+    private boolean retired;
+    private Phase phase = Phase.FOLLOWER;
+    private int leader = Ballot.NOBODY;
+    private int lastLeader;
+    private long leaderHeardNs;
+    private int epochsWithoutLeader;
+    private long deadlineNs;
+    private long canvassDueNs;
+    private boolean hasYielded;
+    private Canvass voteOwed;
+
+    /** What a node knows when it starts. Only a founder may stand with an empty log. */
+    public record Start(int id, int size, long incarnation, Ballot ballot, boolean standing, boolean founder) {}
+
+    public Election(Start start, long timeoutNs, RandomGenerator random, Member member, Counters counters, long nowNs) {
+        this.id = start.id;
+        this.size = start.size;
+        this.incarnation = start.incarnation;
+        this.ballot = start.ballot;
+        this.standing = start.standing;
+        this.founder = start.founder;
+        this.timeoutNs = timeoutNs;
+        this.random = random;
+        this.member = member;
+        this.counters = counters;
+        this.grants = new Vote[size];
+        waitForLeader(nowNs);
+    }
+
+    public int epoch() {
+        return ballot.epoch();
+    }
+
+    public Phase phase() {
+        return phase;
+    }
+
+    /** The leader of this epoch, if it is known. */
+    public int leader() {
+        return leader;
+    }
+
+    public long incarnation() {
+        return incarnation;
+    }
+
+    public boolean hasStanding() {
+        return standing;
+    }
+
+    public void gainStanding() {
+        standing = true;
+    }
+
+    /** The node is about to stop, so it should not win again. */
+    public void retire() {
+        retired = true;
+    }
+
+    /** When {@link #tick} next has something to do. */
+    public long dueNs() {
+        return switch (phase) {
+            case LEADER -> Long.MAX_VALUE;
+            case FOLLOWER -> deadlineNs;
+            case TRIAL, CANDIDATE -> Math.min(deadlineNs, canvassDueNs);
+        };
+    }
+
+    public void tick(long nowNs) {
+        if (phase != Phase.LEADER && nowNs >= deadlineNs) {
+            if (saved && mayStand()) {
+                begin(Phase.TRIAL, nowNs);
+            } else {
+                deadlineNs = nowNs + timeoutNs;
+            }
+        }
+        if ((phase == Phase.TRIAL || phase == Phase.CANDIDATE) && nowNs >= canvassDueNs) {
+            canvass(nowNs);
+        }
+    }
+
+    /** This node was not running for that long, which says nothing about the others. */
+    public void onStall(long stallNs) {
+        deadlineNs += Math.min(stallNs, timeoutNs);
+    }
+
+    /** Any message shows its sender's epoch. */
+    public void onEpoch(int epoch, long nowNs) {
+        if (epoch > ballot.epoch()) {
+            enter(Ballot.blank(epoch));
+            if (phase != Phase.FOLLOWER) {
+                phase = Phase.FOLLOWER;
+                waitForLeader(nowNs);
+            }
+        }
+    }
+
+    /** The leader of this epoch has shown that it is alive. */
+    public void onLeader(int sender, long nowNs) {
+        if (phase == Phase.LEADER || (leader != Ballot.NOBODY && leader != sender)) {
+            throw new IllegalStateException("epoch " + epoch() + " has two leaders: " + leader + " and " + sender);
+        }
+        phase = Phase.FOLLOWER;
+        leader = sender;
+        lastLeader = sender;
+        leaderHeardNs = nowNs;
+        epochsWithoutLeader = 0;
+        waitForLeader(nowNs);
+    }
+
+    public void onCanvass(Canvass canvass, long nowNs) {
+        boolean upToDate = !canvass.log().isBehind(member.logEnd());
+        if (canvass.trial()) {
+            onTrial(canvass, upToDate, nowNs);
+            return;
+        }
+        onEpoch(canvass.epoch(), nowNs);
+        Ballot wanted = new Ballot(canvass.epoch(), canvass.candidate(), canvass.incarnation());
+        if (!upToDate || canvass.epoch() != epoch() || leader != Ballot.NOBODY || !wanted.covers(ballot)) {
+            answer(canvass, false);
+            return;
+        }
+        if (!wanted.equals(ballot)) {
+            save(wanted);
+            phase = Phase.FOLLOWER;
+            waitForLeader(nowNs);
+        }
+        if (saved) {
+            answer(canvass, true);
+        } else {
+            voteOwed = canvass;
+        }
+    }
+
+    public void onVote(Vote vote, long nowNs) {
+        boolean trial = phase == Phase.TRIAL;
+        boolean current = (trial || phase == Phase.CANDIDATE)
+                && vote.trial() == trial
+                && vote.askedEpoch() == askedEpoch()
+                && vote.candidateIncarnation() == incarnation;
+        if (current && vote.granted()) {
+            grants[vote.voter()] = vote;
+            tally(nowNs);
+        } else {
+            onEpoch(vote.epoch(), nowNs);
+        }
+    }
+
+    /** The leader has asked this node to succeed it, so there is no need for a trial. */
+    public void onTakeOver(long nowNs) {
+        if (standing && saved && mayStand()) {
+            begin(Phase.CANDIDATE, nowNs);
+        }
+    }
+
+    /** The ballot last handed to {@link Member#save} is on disk. The time that this took counts against nobody. */
+    public void onSaved(long nowNs) {
+        saved = true;
+        if (voteOwed != null) {
+            answer(voteOwed, true);
+            voteOwed = null;
+            waitForLeader(nowNs);
+        } else if (phase == Phase.CANDIDATE) {
+            waitForVotes(nowNs);
+            tally(nowNs);
+        }
+    }
+
+    /** The leader has lost touch with its majority. */
+    public void resign(long nowNs) {
+        phase = Phase.FOLLOWER;
+        leader = Ballot.NOBODY;
+        member.onLeaderless();
+        waitForLeader(nowNs);
+    }
+
+    private void onTrial(Canvass canvass, boolean upToDate, long nowNs) {
+        boolean leaderLives =
+                phase == Phase.LEADER || (leader != Ballot.NOBODY && nowNs - leaderHeardNs < timeoutNs * 3 / 4);
+        answer(canvass, upToDate && !leaderLives && canvass.epoch() > epoch());
+        if (phase == Phase.FOLLOWER && !leaderLives && leader != Ballot.NOBODY && !hasYielded) {
+            // Make way for a candidate that can win, or step in for one that cannot; but only once, or a node that
+            // can send but not receive would hold everybody back.
+            hasYielded = true;
+            deadlineNs = upToDate ? Math.max(deadlineNs, nowNs + timeoutNs / 8) : nowNs;
+        }
+    }
+
+    private boolean mayStand() {
+        return !retired && (founder || !member.logEnd().equals(LogEnd.EMPTY));
+    }
+
+    private void begin(Phase next, long nowNs) {
+        if (next == Phase.CANDIDATE) {
+            counters.increment(Counter.ELECTIONS_STARTED);
+            enter(new Ballot(epoch() + 1, id, incarnation));
+        }
+        phase = next;
+        Arrays.fill(grants, null);
+        waitForVotes(nowNs);
+        canvass(nowNs);
+    }
+
+    private void canvass(long nowNs) {
+        canvassDueNs = nowNs + timeoutNs / 8;
+        Canvass canvass = new Canvass(id, incarnation, askedEpoch(), member.logEnd(), phase == Phase.TRIAL);
+        for (int node = 0; node < size; node++) {
+            if (node != id && grants[node] == null) {
+                member.send(node, canvass);
+            }
+        }
+    }
+
+    private int askedEpoch() {
+        return phase == Phase.TRIAL ? epoch() + 1 : epoch();
+    }
+
+    private void tally(long nowNs) {
+        int all = 1;
+        int inStanding = standing ? 1 : 0;
+        long[] everyone = new long[size];
+        for (Vote grant : grants) {
+            if (grant != null) {
+                all++;
+                inStanding += grant.standing() ? 1 : 0;
+                everyone[grant.voter()] = grant.incarnation();
+            }
+        }
+        if (all < size && !(standing && inStanding > size / 2)) {
+            return;
+        }
+        if (phase == Phase.TRIAL) {
+            begin(Phase.CANDIDATE, nowNs);
+        } else if (saved) {
+            phase = Phase.LEADER;
+            leader = id;
+            lastLeader = id;
+            counters.increment(Counter.ELECTIONS_WON);
+            counters.add(Counter.UNANIMOUS_ELECTIONS, standing && inStanding > size / 2 ? 0 : 1);
+            member.onElected(all == size ? everyone : null);
+        }
+    }
+
+    /** How long things may take at present: longer with each epoch that has failed, as on a slow link. */
+    public long patienceNs() {
+        return timeoutNs << Math.clamp(epochsWithoutLeader - 1, 0, MAX_BACKOFF_SHIFT);
+    }
+
+    /** The leader has been confirmed by a majority. */
+    public void onEstablished() {
+        epochsWithoutLeader = 0;
+    }
+
+    private void enter(Ballot next) {
+        epochsWithoutLeader++;
+        leader = Ballot.NOBODY;
+        voteOwed = null;
+        member.onLeaderless();
+        save(next);
+    }
+
+    private void save(Ballot next) {
+        ballot = next;
+        saved = false;
+        member.save(next);
+    }
+
+    private void answer(Canvass canvass, boolean granted) {
+        member.send(
+                canvass.candidate(),
+                new Vote(
+                        id,
+                        incarnation,
+                        epoch(),
+                        standing,
+                        canvass.incarnation(),
+                        canvass.epoch(),
+                        canvass.trial(),
+                        granted));
+    }
+
+    /** Followers fall silent together, so they stand in turn, starting after the leader that they lost. */
+    private void waitForLeader(long nowNs) {
+        int turn = Math.floorMod(id - lastLeader - 1, size);
+        deadlineNs = nowNs + patienceNs() + turn * patienceNs() / 8 + random.nextLong(patienceNs() / 16 + 1);
+        hasYielded = false;
+    }
+
+    private void waitForVotes(long nowNs) {
+        deadlineNs = nowNs + patienceNs() / 2 + random.nextLong(patienceNs() / 2 + 1);
+    }
+}

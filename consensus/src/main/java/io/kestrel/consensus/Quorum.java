@@ -1,0 +1,174 @@
+package io.kestrel.consensus;
+
+/**
+ * What a leader knows of its followers in one epoch: how far the log is committed, whether a majority still follows,
+ * and when a recovering node may count again.
+ *
+ * <p>A recovering node is admitted at a marker that was appended after it was heard from, and committed without it. Any
+ * later leader must then hold that marker, so it stood after the node's restart, and no vote that the node has
+ * forgotten can have been for it. Once the node has synced that far it also has all that it ever acknowledged.
+ */
+public final class Quorum {
+    /** No position yet. */
+    public static final long UNSET = Long.MAX_VALUE;
+
+    private final int id;
+    private final Peer[] peers;
+    private final long[] sorted;
+    private final long[] unanimous;
+
+    private long markerEnd = UNSET;
+    private long commit = -1;
+
+    private static final class Peer {
+        long incarnation;
+        boolean standing;
+        long durable;
+        long echoNs = Long.MIN_VALUE;
+        long heardNs;
+        long rejoinAt = UNSET;
+    }
+
+    /** @param unanimous each voter's incarnation, if every node voted for this leader; otherwise null */
+    public Quorum(int id, int size, long[] unanimous, long firstDeadlineNs) {
+        this.id = id;
+        this.peers = new Peer[size];
+        this.sorted = new long[size];
+        this.unanimous = unanimous;
+        for (int node = 0; node < size; node++) {
+            peers[node] = new Peer();
+            peers[node].heardNs = firstDeadlineNs;
+        }
+    }
+
+    /**
+     * Takes a report of this epoch. Returns false if it comes from an earlier life of that node.
+     *
+     * @param durable 0 unless the node's log is known to match the leader's
+     * @param echoNs the leader's time on the latest heartbeat that the node has seen
+     */
+    public boolean onReport(int node, long incarnation, boolean standing, long durable, long echoNs, long nowNs) {
+        Peer peer = peers[node];
+        if (incarnation != peer.incarnation) {
+            if (echoNs <= peer.echoNs) {
+                return false;
+            }
+            peer.incarnation = incarnation;
+            peer.standing = false;
+            peer.durable = 0;
+            peer.rejoinAt = UNSET;
+        }
+        if (echoNs > peer.echoNs || durable > peer.durable) {
+            peer.heardNs = nowNs;
+        }
+        peer.standing |= standing;
+        peer.durable = Math.max(peer.durable, durable);
+        peer.echoNs = Math.max(peer.echoNs, echoNs);
+        return true;
+    }
+
+    public void onOwnProgress(boolean standing, long durable) {
+        peers[id].standing = standing;
+        peers[id].durable = durable;
+    }
+
+    public boolean needsMarker() {
+        boolean needed = markerEnd == UNSET;
+        for (int node = 0; node < peers.length; node++) {
+            needed |= awaitsMarker(node);
+        }
+        return needed;
+    }
+
+    public void onMarker(long end) {
+        markerEnd = Math.min(markerEnd, end);
+        for (int node = 0; node < peers.length; node++) {
+            if (awaitsMarker(node)) {
+                peers[node].rejoinAt = end;
+            }
+        }
+    }
+
+    /** Negative until a marker of this epoch is committed: an earlier epoch's entries are never committed by counting. */
+    public long commit() {
+        for (int node = 0; node < peers.length; node++) {
+            insert(node, peers[node].standing ? peers[node].durable : -1);
+        }
+        if (majority() >= markerEnd) {
+            commit = Math.max(commit, majority());
+        }
+        return commit;
+    }
+
+    /** The position by syncing which that node, in its present incarnation, gains good standing; or {@link #UNSET}. */
+    public long admitAt(int node) {
+        if (votedUnanimously(node)) {
+            return markerEnd;
+        }
+        return commit >= peers[node].rejoinAt ? peers[node].rejoinAt : UNSET;
+    }
+
+    /** A majority in good standing still followed this leader at or after the time returned. */
+    public long confirmedNs(long nowNs) {
+        for (int node = 0; node < peers.length; node++) {
+            insert(node, !peers[node].standing ? Long.MIN_VALUE : node == id ? nowNs : peers[node].echoNs);
+        }
+        return majority();
+    }
+
+    /** When the leader last heard from a majority that counts, or will count without a further commit. */
+    public long heardNs(long nowNs) {
+        for (int node = 0; node < peers.length; node++) {
+            Peer peer = peers[node];
+            boolean counts = peer.standing || peer.incarnation == 0 || admitAt(node) != UNSET;
+            insert(node, node == id ? Long.MAX_VALUE : counts ? Math.min(peer.heardNs, nowNs) : Long.MIN_VALUE);
+        }
+        return majority();
+    }
+
+    /** The leader was not listening for that long. */
+    public void onStall(long stallNs) {
+        for (Peer peer : peers) {
+            peer.heardNs += stallNs;
+        }
+    }
+
+    public long incarnation(int node) {
+        return peers[node].incarnation;
+    }
+
+    /** The follower in good standing that has synced most, of those heard since then; or {@link Ballot#NOBODY}. */
+    public int bestSuccessor(long heardSinceNs) {
+        int best = Ballot.NOBODY;
+        for (int node = 0; node < peers.length; node++) {
+            Peer peer = peers[node];
+            boolean fit = node != id && peer.standing && peer.heardNs >= heardSinceNs;
+            if (fit && (best == Ballot.NOBODY || peer.durable > peers[best].durable)) {
+                best = node;
+            }
+        }
+        return best;
+    }
+
+    private boolean votedUnanimously(int node) {
+        return unanimous != null && (node == id || unanimous[node] == peers[node].incarnation);
+    }
+
+    private boolean awaitsMarker(int node) {
+        Peer peer = peers[node];
+        return peer.incarnation != 0 && !peer.standing && peer.rejoinAt == UNSET && !votedUnanimously(node);
+    }
+
+    private void insert(int count, long value) {
+        int at = count;
+        for (; at > 0 && sorted[at - 1] < value; at--) {
+            sorted[at] = sorted[at - 1];
+        }
+        sorted[at] = value;
+    }
+
+    /** The greatest value that a majority has reached. */
+    private long majority() {
+        return sorted[peers.length / 2];
+    }
+}

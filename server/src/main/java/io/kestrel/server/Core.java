@@ -1,0 +1,298 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.Retention;
+import io.kestrel.consensus.Ballot;
+import io.kestrel.consensus.Canvass;
+import io.kestrel.consensus.Election;
+import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.Vote;
+import io.kestrel.log.Counter;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.Worker;
+import io.kestrel.transport.wire.CanvassDecoder;
+import io.kestrel.transport.wire.CanvassEncoder;
+import io.kestrel.transport.wire.HeartbeatDecoder;
+import io.kestrel.transport.wire.InquiryDecoder;
+import io.kestrel.transport.wire.MatchDecoder;
+import io.kestrel.transport.wire.ProbeDecoder;
+import io.kestrel.transport.wire.ReplicateDecoder;
+import io.kestrel.transport.wire.ReportDecoder;
+import io.kestrel.transport.wire.TakeOverDecoder;
+import io.kestrel.transport.wire.VoteDecoder;
+import io.kestrel.transport.wire.VoteEncoder;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+
+/** The one thread that owns the log: it talks to the other nodes, and is in turn their follower and their leader. */
+final class Core implements Worker, Election.Member {
+    private static final long VITALS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** What the core works with besides its socket. */
+    record Parts(Replica replica, Handoff[] handoffs, Recalls recalls, Retention retention, Vitals vitals) {}
+
+    private final Context node;
+    private final Network network;
+    private final Parts parts;
+    private final Replica replica;
+    private final Peers peers;
+    private final Wire wire;
+    private final Election election;
+    private final CatchUp catchUp;
+    private final Inquiries inquiries;
+    private final long timeoutNs;
+    private final Socket.Listener receiver = this::onDatagram;
+    private final ReplicateDecoder replicate = new ReplicateDecoder();
+    private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
+    private final ReportDecoder report = new ReportDecoder();
+
+    private volatile boolean retiring;
+    private Leader leader;
+    private Follower follower;
+    private long nowNs;
+    private long vitalsDueNs = Long.MIN_VALUE;
+    private int dataReceived;
+
+    Core(Context node, Network network, Peers peers, Parts parts, Storage storage) {
+        this.node = node;
+        this.network = network;
+        this.parts = parts;
+        this.replica = parts.replica;
+        this.peers = peers;
+        this.wire = peers.wire;
+        this.timeoutNs = node.settings().electionTimeoutNs();
+        this.catchUp = new CatchUp(node, replica, network);
+        this.inquiries = new Inquiries(node, peers, parts.vitals, replica.ledger);
+        this.nowNs = node.nowNs();
+        RandomGenerator random = node.host().random();
+        Election.Start start = new Election.Start(
+                node.id(),
+                node.cluster().size(),
+                random.nextLong() | 1,
+                storage.ballot,
+                storage.standing,
+                storage.identity.isFounder());
+        this.election =
+                new Election(start, timeoutNs, new SplittableRandom(random.nextLong()), this, node.counters(), nowNs);
+        parts.vitals.update(election, replica, 0, 0);
+    }
+
+    void retire() {
+        retiring = true;
+        network.wake();
+    }
+
+    @Override
+    public String name() {
+        return "core";
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public int doWork() {
+        readClock();
+        dataReceived = 0;
+        int datagrams = peers.socket.receive(receiver);
+        if (replica.poll()) {
+            election.onSaved(nowNs);
+        }
+        int work = leader != null ? leader.doWork(nowNs) : follower != null ? follower.doWork(nowNs) : 0;
+        election.tick(nowNs);
+        if (nowNs >= vitalsDueNs || !inquiries.isEmpty()) {
+            attendToOperator();
+        }
+        peers.socket.flush();
+        return work + Math.min(datagrams, dataReceived);
+    }
+
+    @Override
+    public long patienceNs() {
+        long roleDueNs = leader != null ? leader.dueNs() : follower != null ? follower.dueNs() : Long.MAX_VALUE;
+        long dueNs = Math.min(Math.min(roleDueNs, election.dueNs()), nowNs + timeoutNs / 4);
+        return dueNs <= nowNs ? 0 : dueNs - nowNs;
+    }
+
+    @Override
+    public LogEnd logEnd() {
+        return replica.logEnd();
+    }
+
+    @Override
+    public void save(Ballot ballot) {
+        replica.save(ballot);
+    }
+
+    @Override
+    public void send(int to, Canvass canvass) {
+        wire.begin(new CanvassEncoder())
+                .sender(node.id())
+                .epoch(canvass.epoch())
+                .incarnation(canvass.incarnation())
+                .logEnd(canvass.log().position())
+                .lastEpoch(canvass.log().epoch())
+                .trial(Wire.flag(canvass.trial()));
+        peers.send(to);
+    }
+
+    @Override
+    public void send(int to, Vote vote) {
+        wire.begin(new VoteEncoder())
+                .sender(node.id())
+                .epoch(vote.epoch())
+                .incarnation(vote.incarnation())
+                .candidateIncarnation(vote.candidateIncarnation())
+                .askedEpoch(vote.askedEpoch())
+                .trial(Wire.flag(vote.trial()))
+                .granted(Wire.flag(vote.granted()))
+                .standing(Wire.flag(vote.standing()));
+        peers.send(to);
+    }
+
+    @Override
+    public void onLeaderless() {
+        if (leader != null) {
+            leader.resign();
+        }
+        if (follower != null) {
+            follower.resign();
+        }
+        leader = null;
+        follower = null;
+    }
+
+    @Override
+    public void onElected(long[] everyone) {
+        leader = new Leader(node, parts, peers, election, everyone, nowNs);
+    }
+
+    /** This thread never sleeps for half a timeout, so a longer gap means that it was not allowed to run. */
+    private void readClock() {
+        long previousNs = nowNs;
+        nowNs = node.nowNs();
+        if (nowNs - previousNs > timeoutNs / 2) {
+            election.onStall(nowNs - previousNs);
+            if (leader != null) {
+                leader.onStall(nowNs - previousNs);
+            }
+        }
+    }
+
+    private void attendToOperator() {
+        vitalsDueNs = nowNs + VITALS_GAP_NS;
+        parts.vitals.update(election, replica, follower == null ? 0 : follower.behindBytes(), catchUp.timeLeftNs());
+        inquiries.answer(leader, nowNs);
+        if (retiring) {
+            election.retire();
+            if (leader != null) {
+                leader.handOver(nowNs);
+            }
+        }
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        int type = wire.open(buffer, offset, length);
+        boolean understood = type == InquiryDecoder.TEMPLATE_ID
+                ? inquiries.onInquiry(from, nowNs)
+                : type != Wire.MALFORMED && wire.bears(peers.seal) && onPeer(type);
+        if (!understood) {
+            node.counters().increment(Counter.MALFORMED_DATAGRAMS);
+        }
+    }
+
+    /** Every peer's message starts with its sender and an epoch. */
+    private boolean onPeer(int type) {
+        int sender = (int) wire.session();
+        int epoch = (int) (wire.session() >>> Integer.SIZE);
+        if (sender < 0 || sender >= node.cluster().size() || sender == node.id()) {
+            return false;
+        }
+        if (type == CanvassDecoder.TEMPLATE_ID || type == VoteDecoder.TEMPLATE_ID) {
+            return type == CanvassDecoder.TEMPLATE_ID ? onCanvass() : onVote();
+        }
+        election.onEpoch(epoch, nowNs);
+        if (epoch < election.epoch()) {
+            if (type == HeartbeatDecoder.TEMPLATE_ID) {
+                send(sender, new Vote(node.id(), 0, election.epoch(), false, 0, 0, false, false));
+            }
+            return true;
+        }
+        return leader != null ? onFollowerMessage(type) : onLeaderMessage(type, sender);
+    }
+
+    private boolean onFollowerMessage(int type) {
+        if (type == ReportDecoder.TEMPLATE_ID && wire.read(report)) {
+            leader.onReport(report, nowNs);
+            return true;
+        }
+        if (type == HeartbeatDecoder.TEMPLATE_ID) {
+            throw new IllegalStateException("epoch " + election.epoch() + " has two leaders");
+        }
+        ProbeDecoder probe = new ProbeDecoder();
+        boolean understood = type == ProbeDecoder.TEMPLATE_ID && wire.read(probe);
+        if (understood) {
+            leader.onProbe(probe);
+        }
+        return understood;
+    }
+
+    private boolean onLeaderMessage(int type, int sender) {
+        if (type == HeartbeatDecoder.TEMPLATE_ID && wire.read(heartbeat)) {
+            if (follower == null || sender != election.leader()) {
+                election.onLeader(sender, nowNs);
+                follower = new Follower(node, replica, peers, election, catchUp);
+            }
+            follower.onHeartbeat(heartbeat, nowNs);
+        } else if (follower == null) {
+            return true;
+        } else if (type == ReplicateDecoder.TEMPLATE_ID && wire.read(replicate)) {
+            follower.onReplicate(replicate, nowNs);
+            dataReceived++;
+        } else if (type == MatchDecoder.TEMPLATE_ID) {
+            MatchDecoder match = new MatchDecoder();
+            if (wire.read(match)) {
+                follower.onMatch(match, nowNs);
+            }
+        } else if (type == TakeOverDecoder.TEMPLATE_ID) {
+            TakeOverDecoder takeOver = new TakeOverDecoder();
+            if (wire.read(takeOver) && takeOver.successor() == node.id()) {
+                election.onTakeOver(nowNs);
+            }
+        }
+        return true;
+    }
+
+    private boolean onCanvass() {
+        CanvassDecoder in = new CanvassDecoder();
+        boolean understood = wire.read(in);
+        if (understood) {
+            LogEnd log = new LogEnd(in.lastEpoch(), in.logEnd());
+            election.onCanvass(new Canvass(in.sender(), in.incarnation(), in.epoch(), log, in.trial() != 0), nowNs);
+        }
+        return understood;
+    }
+
+    private boolean onVote() {
+        VoteDecoder in = new VoteDecoder();
+        boolean understood = wire.read(in);
+        if (understood) {
+            Vote vote = new Vote(
+                    in.sender(),
+                    in.incarnation(),
+                    in.epoch(),
+                    in.standing() != 0,
+                    in.candidateIncarnation(),
+                    in.askedEpoch(),
+                    in.trial() != 0,
+                    in.granted() != 0);
+            election.onVote(vote, nowNs);
+        }
+        return understood;
+    }
+}

@@ -1,0 +1,321 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.Shelf;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.client.Settings;
+import io.kestrel.consensus.Ledger;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.log.From;
+import io.kestrel.log.Place;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Budget;
+import io.kestrel.transport.Feeds;
+import io.kestrel.transport.Gate;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Rejection;
+import io.kestrel.transport.Secret;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.Worker;
+import io.kestrel.transport.wire.ByeDecoder;
+import io.kestrel.transport.wire.DemandDecoder;
+import io.kestrel.transport.wire.FoundEncoder;
+import io.kestrel.transport.wire.HelloDecoder;
+import io.kestrel.transport.wire.OfferEncoder;
+import io.kestrel.transport.wire.SeekDecoder;
+import io.kestrel.transport.wire.SupplyEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * The thread that serves the committed stream over UDP, on a node or a relay. Readers take turns, and each has only a
+ * position, so a slow one costs no memory and holds nobody back. Repairs and replays draw on budgets of their own.
+ */
+final class Feed implements Worker, Gate.Sessions {
+    private static final int TURNS_PER_CYCLE = 32;
+    private static final long REPAIR_BYTES_PER_SECOND = 128 << 20;
+    private static final int BURST_BYTES = 1 << 20;
+    private static final int SPREAD_US_PER_READER = 8;
+    private static final int MAX_SEARCHES = 16;
+    private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long BUDGET_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(500);
+
+    /** Where the feed stands in the cluster. */
+    record Station(Key key, long address, TermBuffers terms, Shelf shelf, Ledger ledger, BooleanSupplier leads) {}
+
+    final Wire wire;
+    final Socket socket;
+    final Counters counters;
+    final TermBuffers terms;
+    final StreamReader reader;
+    final StrideCache strides;
+    final Budget repairs;
+    final Budget replays;
+    final SupplyEncoder supply = new SupplyEncoder();
+
+    private final NanoClock clock;
+    private final Network network;
+    private final Station station;
+    private final Librarian librarian;
+    private final Gate gate;
+    private final int maxSessions;
+    private final Long2ObjectHashMap<Outlet> byId = new Long2ObjectHashMap<>();
+    private final List<Outlet> outlets = new ArrayList<>();
+    private final List<Outlet> searching = new ArrayList<>();
+    private final Socket.Listener receiver = this::onDatagram;
+    private final DemandDecoder demand = new DemandDecoder();
+    private final OfferEncoder offer = new OfferEncoder();
+
+    private volatile boolean hasReaders;
+    private long nowNs;
+    private long sweepDueNs;
+    private long serial;
+    private int nextTurn;
+
+    /** The socket comes bound, so that a port in use is found before anything else is touched. */
+    Feed(
+            Host host,
+            Settings settings,
+            Network network,
+            Socket socket,
+            Station station,
+            Librarian librarian,
+            Counters counters) {
+        this.clock = host.clock();
+        this.network = network;
+        this.socket = socket;
+        this.station = station;
+        this.librarian = librarian;
+        this.counters = counters;
+        this.terms = station.terms;
+        this.nowNs = clock.nanoTime();
+        this.sweepDueNs = nowNs;
+        this.wire = new Wire(settings.datagramBytes());
+        this.reader = new StreamReader(terms, station.shelf, settings.geometry());
+        this.strides = new StrideCache(librarian, network, host.memory(), terms, settings.geometry());
+        this.repairs = new Budget(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
+        this.replays = new Budget(settings.replayBytesPerSecond(), BURST_BYTES, nowNs);
+        this.maxSessions = settings.maxSessions();
+        Key key = station.key;
+        this.gate = new Gate(
+                key.clusterId(), key.readRoot(), Secret.random(host.random()), host.random(), wire, socket, this);
+    }
+
+    /** For the thread that publishes the commit position. */
+    void onPublished() {
+        if (hasReaders) {
+            network.wake();
+        }
+    }
+
+    @Override
+    public String name() {
+        return "feed";
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public int doWork() {
+        nowNs = clock.nanoTime();
+        socket.receive(receiver);
+        if (!searching.isEmpty()) {
+            searching.removeIf(this::answerSearch);
+        }
+        long commit = terms.commit();
+        long bytes = 0;
+        int turns = 0;
+        for (int seen = 0; seen < outlets.size() && turns < TURNS_PER_CYCLE; seen++) {
+            nextTurn = nextTurn + 1 >= outlets.size() ? 0 : nextTurn + 1;
+            int sent = outlets.get(nextTurn).takeTurn(commit, nowNs);
+            bytes += sent;
+            turns += sent > 0 ? 1 : 0;
+        }
+        socket.flush();
+        if (bytes > 0) {
+            counters.add(Counter.FEED_BYTES_SENT, bytes);
+        }
+        if (nowNs >= sweepDueNs) {
+            sweep();
+        }
+        return turns;
+    }
+
+    @Override
+    public long patienceNs() {
+        long commit = terms.commit();
+        for (int i = 0; i < outlets.size(); i++) {
+            if (outlets.get(i).isWaiting(commit)) {
+                return BUDGET_WAIT_NS;
+            }
+        }
+        return SWEEP_NS;
+    }
+
+    @Override
+    public Rejection screen(Grant grant) {
+        if (!grant.maySubscribe()) {
+            return Rejection.BAD_KEY;
+        }
+        return station.ledger.revokedKeys().contains(grant.keyId()) ? Rejection.REVOKED : null;
+    }
+
+    @Override
+    public int assignPort() {
+        return Address.port(station.address);
+    }
+
+    @Override
+    public Session find(long id) {
+        Outlet outlet = byId.get(id);
+        return outlet == null ? null : outlet.session;
+    }
+
+    /** A peer that must catch up is let in even when subscribers have taken every place. */
+    @Override
+    public boolean admit(Session session, boolean offersSharedMemory, long atNs) {
+        if (byId.containsKey(session.id())) {
+            close(byId.get(session.id()));
+        }
+        if (outlets.size() >= maxSessions && session.grant().role() != Grant.Role.NODE) {
+            return false;
+        }
+        Outlet outlet = new Outlet(session, this, atNs);
+        byId.put(session.id(), outlet);
+        outlets.add(outlet);
+        hasReaders = true;
+        return true;
+    }
+
+    @Override
+    public boolean sharesMemory(long id) {
+        return false;
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        int type = wire.open(buffer, offset, length);
+        boolean understood = type == HelloDecoder.TEMPLATE_ID
+                ? gate.onHello(from, nowNs)
+                : type != Wire.MALFORMED && onSessionDatagram(type, byId.get(wire.session()));
+        if (!understood) {
+            counters.increment(Counter.MALFORMED_DATAGRAMS);
+        }
+    }
+
+    private boolean onSessionDatagram(int type, Outlet outlet) {
+        if (outlet == null || !wire.bears(outlet.session.seal())) {
+            return false;
+        }
+        outlet.heardNs = nowNs;
+        if (type == DemandDecoder.TEMPLATE_ID && wire.read(demand)) {
+            outlet.onDemand(demand);
+            if (demand.wantsOffer() != 0) {
+                sendOffer(outlet);
+            }
+            return true;
+        }
+        if (type == ByeDecoder.TEMPLATE_ID) {
+            close(outlet);
+            return true;
+        }
+        return type == SeekDecoder.TEMPLATE_ID && onSeek(outlet);
+    }
+
+    private void sendOffer(Outlet outlet) {
+        int flags = (terms.isCurrent(nowNs) ? Feeds.CURRENT : 0)
+                | (station.leads.getAsBoolean() ? Feeds.LEADING : 0)
+                | (outlet.isStuck() ? Feeds.STUCK : 0)
+                | (isRelay() ? Feeds.RELAY : 0);
+        wire.begin(offer)
+                .session(outlet.session.id())
+                .oldest(reader.oldest())
+                .commit(terms.commit())
+                .sent(outlet.sent())
+                .serial(++serial)
+                .flow(outlet.flow)
+                .spreadUs(outlets.size() * SPREAD_US_PER_READER)
+                .flags((byte) flags);
+        outlet.session.send(wire, socket);
+    }
+
+    private boolean onSeek(Outlet outlet) {
+        SeekDecoder seek = new SeekDecoder();
+        From.Kind[] kinds = From.Kind.values();
+        if (!wire.read(seek) || seek.kind() < 0 || seek.kind() >= kinds.length) {
+            return false;
+        }
+        if (outlet.search == null && searching.size() < MAX_SEARCHES) {
+            outlet.searchRequest = seek.request();
+            outlet.searchFrom = new From(kinds[seek.kind()], seek.value());
+            outlet.search = outlet.searchFrom.kind() == From.Kind.LIVE
+                    ? CompletableFuture.completedFuture(Place.at(terms.commit()))
+                    : librarian.find(outlet.searchFrom, network);
+            if (!answerSearch(outlet)) {
+                searching.add(outlet);
+            }
+        }
+        return true;
+    }
+
+    /** Only a current source knows where the stream ends, and only a node where it starts. */
+    private boolean answerSearch(Outlet outlet) {
+        if (!outlet.search.isDone()) {
+            return false;
+        }
+        Place place = outlet.search.join();
+        From.Kind kind = outlet.searchFrom.kind();
+        boolean aboutEnd = kind == From.Kind.LIVE || place.result() == Place.Result.AHEAD;
+        boolean aboutStart = (kind == From.Kind.START && place.batch() > 0) || place.result() == Place.Result.EXPIRED;
+        boolean unfit = (aboutEnd && (!terms.isCurrent(nowNs) || terms.commit() == 0)) || (aboutStart && isRelay());
+        wire.begin(new FoundEncoder())
+                .session(outlet.session.id())
+                .batch(place.batch())
+                .position(place.position())
+                .request(outlet.searchRequest)
+                .result((unfit ? Place.Result.UNAVAILABLE : place.result()).ordinal());
+        outlet.session.send(wire, socket);
+        outlet.search = null;
+        return true;
+    }
+
+    private boolean isRelay() {
+        return station.shelf == Shelf.NONE;
+    }
+
+    private void sweep() {
+        sweepDueNs = nowNs + SWEEP_NS;
+        boolean anyRevoked = !station.ledger.revokedKeys().isEmpty();
+        int behind = 0;
+        for (int i = outlets.size() - 1; i >= 0; i--) {
+            Outlet outlet = outlets.get(i);
+            behind += outlet.isBehind() ? 1 : 0;
+            if (nowNs - outlet.heardNs > Feeds.SESSION_TIMEOUT_NS
+                    || (anyRevoked && screen(outlet.session.grant()) != null)) {
+                close(outlet);
+            }
+        }
+        counters.set(Counter.SUBSCRIBERS, outlets.size());
+        counters.set(Counter.SUBSCRIBERS_BEHIND, behind);
+    }
+
+    private void close(Outlet outlet) {
+        byId.remove(outlet.session.id());
+        outlets.remove(outlet);
+        hasReaders = !outlets.isEmpty();
+    }
+}

@@ -1,0 +1,253 @@
+package io.kestrel.server;
+
+import io.kestrel.consensus.Election;
+import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.Quorum;
+import io.kestrel.log.Chain;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Ring;
+import io.kestrel.transport.Inflow;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.HeartbeatDecoder;
+import io.kestrel.transport.wire.MatchDecoder;
+import io.kestrel.transport.wire.ProbeEncoder;
+import io.kestrel.transport.wire.ReplicateDecoder;
+import io.kestrel.transport.wire.ReportEncoder;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the core does while it follows one leader. It first finds where the two logs part, and cuts its own there. From
+ * then on its log is a prefix of the leader's, and grows from the leader's term buffers or, when it is too far behind
+ * for those, from any node's feed.
+ */
+final class Follower {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+    private static final int MAX_WINDOW_BYTES = 8 << 20;
+    private static final int REPORT_BYTES = 128 << 10;
+    private static final long REPORT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private enum Stage {
+        MATCHING,
+        CATCHING_UP,
+        LIVE
+    }
+
+    private final Context node;
+    private final Replica replica;
+    private final Peers peers;
+    private final Election election;
+    private final CatchUp catchUp;
+    private final int leader;
+    private final int epoch;
+    private final int windowBytes;
+    private final Inflow inflow = new Inflow();
+    private final ReportEncoder report = new ReportEncoder();
+
+    private Stage stage = Stage.MATCHING;
+    private int flow;
+    private long probeToken;
+    private boolean probeOwed = true;
+    private long echoNs = Long.MIN_VALUE;
+    private long leaderCommit;
+    private long leaderFloor;
+    private long admitAt = Quorum.UNSET;
+    private boolean reportOwed;
+    private long toldDurable;
+    private long toldReceived;
+    private long toldNs;
+
+    Follower(Context node, Replica replica, Peers peers, Election election, CatchUp catchUp) {
+        this.node = node;
+        this.replica = replica;
+        this.peers = peers;
+        this.election = election;
+        this.catchUp = catchUp;
+        this.leader = election.leader();
+        this.epoch = election.epoch();
+        this.windowBytes = Math.min(MAX_WINDOW_BYTES, node.geometry().segmentBytes() / 2);
+        this.probeToken = node.host().random().nextLong();
+        LOG.info("Node {} follows node {} in epoch {}", node.id(), leader, epoch);
+    }
+
+    long behindBytes() {
+        return Math.max(0, leaderCommit - replica.end());
+    }
+
+    void onHeartbeat(HeartbeatDecoder heartbeat, long nowNs) {
+        if (heartbeat.timeNs() <= echoNs) {
+            return;
+        }
+        election.onLeader(leader, nowNs);
+        echoNs = heartbeat.timeNs();
+        leaderCommit = Math.max(leaderCommit, heartbeat.commit());
+        leaderFloor = heartbeat.floor();
+        reportOwed = true;
+        probeOwed = true;
+        if (heartbeat.incarnation() == election.incarnation()) {
+            admitAt = Math.min(admitAt, heartbeat.admitAt());
+            if (stage == Stage.LIVE && heartbeat.flow() == flow) {
+                inflow.onSent(Math.min(heartbeat.sent(), limit()), nowNs);
+            }
+        }
+        boolean knowsCommit = replica.ledger.epochs().before(replica.commit()) == epoch;
+        if (stage == Stage.LIVE && replica.hasStanding() && knowsCommit && behindBytes() <= windowBytes) {
+            replica.terms.markCurrentUntil(nowNs + SharedStream.leaseNs(node.settings()));
+        }
+    }
+
+    /** The bytes are next in the wire. */
+    void onReplicate(ReplicateDecoder data, long nowNs) {
+        leaderCommit = Math.max(leaderCommit, data.commit());
+        Wire wire = peers.wire;
+        if (stage == Stage.LIVE && wire.restBytes() > 0) {
+            long limit = limit();
+            replica.terms.reserve(Math.min(limit, data.position() + wire.restBytes()));
+            Ring ring = replica.terms.ring();
+            inflow.accept(data.position(), wire.in(), wire.restOffset(), wire.restBytes(), ring, limit, nowNs);
+        }
+    }
+
+    /** Each round drops the epochs that the leader lacks, until both logs end in one that they share. */
+    void onMatch(MatchDecoder match, long nowNs) {
+        if (stage != Stage.MATCHING || match.token() != probeToken || !replica.isSettled()) {
+            return;
+        }
+        probeToken++;
+        probeOwed = true;
+        LogEnd own = replica.ledger.epochs().through(match.sharedEpoch(), replica.end());
+        long shared = Math.min(own.position(), match.sharedEnd());
+        boolean empty = replica.logEnd().equals(LogEnd.EMPTY);
+        if (empty ? replica.end() != match.oldest() : own.equals(LogEnd.EMPTY) || shared < match.oldest()) {
+            replica.restartAt(match.oldest());
+            enter(Stage.LIVE, nowNs);
+        } else if (!empty && shared < replica.end()) {
+            replica.truncateTo(shared);
+        } else {
+            enter(Stage.LIVE, nowNs);
+        }
+    }
+
+    int doWork(long nowNs) {
+        if (!replica.isSettled()) {
+            return 0;
+        }
+        long before = replica.end();
+        switch (stage) {
+            case MATCHING -> probe();
+            case CATCHING_UP -> pull(nowNs);
+            case LIVE -> absorb(nowNs);
+        }
+        long committed = replica.commit();
+        if (stage != Stage.MATCHING) {
+            replica.commitTo(leaderCommit);
+            seekStanding();
+        }
+        boolean synced = stage != Stage.MATCHING && replica.durable() != toldDurable;
+        if (reportOwed || synced || received() - toldReceived >= REPORT_BYTES || nowNs >= reportDueNs()) {
+            report(nowNs);
+        }
+        return replica.end() > before || synced || replica.commit() > committed ? 1 : 0;
+    }
+
+    long dueNs() {
+        return replica.isSettled() ? Math.min(reportDueNs(), catchUp.dueNs()) : NEVER;
+    }
+
+    void resign() {
+        catchUp.stop();
+    }
+
+    private void probe() {
+        if (probeOwed) {
+            probeOwed = false;
+            peers.wire
+                    .begin(new ProbeEncoder())
+                    .sender(node.id())
+                    .epoch(epoch)
+                    .token(probeToken)
+                    .lastEpoch(replica.ledger.epochs().last());
+            peers.send(leader);
+        }
+    }
+
+    private void absorb(long nowNs) {
+        long before = replica.end();
+        if (replica.absorb(inflow.received()) == Chain.Link.BROKEN) {
+            throw new IllegalStateException("the leader's batch at position " + replica.end() + " does not verify");
+        }
+        if (replica.end() > before) {
+            election.onLeader(leader, nowNs);
+        } else if (inflow.received() < leaderFloor) {
+            enter(Stage.CATCHING_UP, nowNs);
+        }
+    }
+
+    private void pull(long nowNs) {
+        if (!catchUp.poll(limit(), behindBytes(), nowNs)) {
+            enter(Stage.MATCHING, nowNs);
+        } else if (replica.end() >= leaderFloor && behindBytes() <= windowBytes / 2) {
+            enter(Stage.LIVE, nowNs);
+        }
+    }
+
+    private void enter(Stage next, long nowNs) {
+        stage = next;
+        flow++;
+        reportOwed = true;
+        inflow.restartAt(replica.end());
+        if (next == Stage.CATCHING_UP) {
+            catchUp.start(nowNs);
+        } else {
+            catchUp.stop();
+        }
+    }
+
+    private void seekStanding() {
+        if (!replica.hasStanding() && replica.durable() >= admitAt && replica.durable() > replica.oldest()) {
+            LOG.info("Node {} has caught up, and is in good standing", node.id());
+            node.counters().increment(Counter.RECOVERIES);
+            replica.gainStanding();
+            election.gainStanding();
+            reportOwed = true;
+        }
+    }
+
+    /** Nothing may overwrite what the disk has yet to take. */
+    private long limit() {
+        return replica.isSettled()
+                ? Math.min(replica.end() + windowBytes, replica.terms.limit(replica.durable()))
+                : replica.end();
+    }
+
+    private long received() {
+        return stage == Stage.LIVE ? inflow.received() : replica.end();
+    }
+
+    private long reportDueNs() {
+        return Math.min(inflow.nakDueNs(), received() > toldReceived ? toldNs + REPORT_DELAY_NS : NEVER);
+    }
+
+    private void report(long nowNs) {
+        boolean matched = stage != Stage.MATCHING;
+        reportOwed = false;
+        toldDurable = replica.durable();
+        toldReceived = received();
+        toldNs = nowNs;
+        peers.wire
+                .begin(report)
+                .sender(node.id())
+                .epoch(epoch)
+                .incarnation(election.incarnation())
+                .durable(matched ? toldDurable : 0)
+                .received(toldReceived)
+                .echoNs(echoNs)
+                .window(stage == Stage.LIVE ? (int) (limit() - toldReceived) : 0)
+                .flow(matched ? flow : 0)
+                .standing(Wire.flag(replica.hasStanding()));
+        inflow.writeGaps(peers.wire, nowNs);
+        peers.send(leader);
+    }
+}

@@ -1,0 +1,83 @@
+package io.kestrel.server;
+
+import io.kestrel.client.Settings;
+import io.kestrel.log.Memory;
+import io.kestrel.log.Ring;
+import io.kestrel.transport.Answer;
+import io.kestrel.transport.MemoryPipe;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Pipe;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The pipe between one lane and the sequencer. The lane writes envelopes, each with whole requests of one session. The
+ * sequencer writes replies, each an {@link Answer} with the position that must be committed before it may leave.
+ */
+final class Handoff {
+    static final int ENVELOPE_BYTES = 16;
+    static final int REPLY_BYTES = ENVELOPE_BYTES + Answer.BYTES + Long.BYTES;
+
+    private static final int SLOT = 0;
+    private static final int TICKET = 4;
+    private static final int EPOCH = 8;
+    private static final int REQUEST_BYTES = 12;
+    private static final int GATE = ENVELOPE_BYTES + Answer.BYTES;
+
+    /** The lane's end. */
+    final Pipe lane;
+    /** The sequencer's end. */
+    final Pipe sequencer;
+    /** An envelope holds no more than this, unless it holds a single request. */
+    final int quantumBytes;
+
+    final Network laneNetwork;
+
+    /** Set by the core; null unless this node leads. */
+    volatile Reign reign;
+
+    Handoff(Memory memory, Settings settings, Network laneNetwork) {
+        int ringBytes = 2 * settings.sessionWindowBytes();
+        UnsafeBuffer region = memory.allocate(MemoryPipe.regionBytes(ringBytes, ringBytes));
+        this.lane = MemoryPipe.asking(region, ringBytes);
+        this.sequencer = MemoryPipe.answering(region, ringBytes);
+        this.quantumBytes =
+                Math.min(settings.sessionWindowBytes() / 16, settings.geometry().strideBytes() / 4);
+        this.laneNetwork = laneNetwork;
+    }
+
+    /** {@code slot} and {@code ticket} name a session and its attempt; a reply starts with the same fields. */
+    static void putEnvelope(Ring ring, long at, int slot, int ticket, int epoch, int requestBytes) {
+        ring.putInt(at + SLOT, slot);
+        ring.putInt(at + TICKET, ticket);
+        ring.putInt(at + EPOCH, epoch);
+        ring.putInt(at + REQUEST_BYTES, requestBytes);
+    }
+
+    static int slot(Ring ring, long at) {
+        return ring.getInt(at + SLOT);
+    }
+
+    static int ticket(Ring ring, long at) {
+        return ring.getInt(at + TICKET);
+    }
+
+    static int epoch(Ring ring, long at) {
+        return ring.getInt(at + EPOCH);
+    }
+
+    static int requestBytes(Ring ring, long at) {
+        return ring.getInt(at + REQUEST_BYTES);
+    }
+
+    static long answer(long reply) {
+        return reply + ENVELOPE_BYTES;
+    }
+
+    static long gate(Ring ring, long reply) {
+        return ring.getLong(reply + GATE);
+    }
+
+    static void putGate(Ring ring, long reply, long gate) {
+        ring.putLong(reply + GATE, gate);
+    }
+}

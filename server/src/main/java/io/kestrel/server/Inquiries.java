@@ -1,0 +1,92 @@
+package io.kestrel.server;
+
+import io.kestrel.client.NodeState;
+import io.kestrel.consensus.Ledger;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Seal;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.InquiryDecoder;
+import io.kestrel.transport.wire.StateEncoder;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Answers requests for the node's state. A leader first waits for a majority to answer a heartbeat that left after the
+ * request came, so that one that has been deposed without knowing it cannot pass off an old commit position as the end.
+ */
+final class Inquiries {
+    private static final int MAX_WAITING = 64;
+
+    private record Waiting(long from, long nonce, Seal seal, long sinceNs) {}
+
+    private final Context node;
+    private final Peers peers;
+    private final Vitals vitals;
+    private final Ledger ledger;
+    private final long patienceNs;
+    private final Queue<Waiting> waiting = new ArrayDeque<>();
+    private final InquiryDecoder inquiry = new InquiryDecoder();
+
+    Inquiries(Context node, Peers peers, Vitals vitals, Ledger ledger) {
+        this.node = node;
+        this.peers = peers;
+        this.vitals = vitals;
+        this.ledger = ledger;
+        this.patienceNs = 8 * node.settings().electionTimeoutNs();
+    }
+
+    boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    /** Takes the open datagram. Returns false if it is malformed or forged. */
+    boolean onInquiry(long from, long nowNs) {
+        Grant grant = peers.wire.read(inquiry)
+                        && inquiry.clusterId() == node.cluster().id()
+                ? Grant.decode(inquiry.keyId(), inquiry.role(), inquiry.firstClient(), inquiry.lastClient())
+                : null;
+        if (grant == null || ledger.revokedKeys().contains(grant.keyId())) {
+            return false;
+        }
+        Seal seal = new Seal(Key.proof(node.key().root(), grant));
+        if (!peers.wire.bears(seal)) {
+            return false;
+        }
+        if (waiting.size() < MAX_WAITING) {
+            waiting.add(new Waiting(from, inquiry.nonce(), seal, nowNs));
+        }
+        return true;
+    }
+
+    /** {@code leader} is null unless this node leads. */
+    void answer(Leader leader, long nowNs) {
+        long confirmedNs = leader == null ? Long.MIN_VALUE : leader.confirmedNs(nowNs);
+        while (!waiting.isEmpty()) {
+            boolean confirmed = confirmedNs >= waiting.element().sinceNs;
+            if (leader != null && !confirmed && nowNs - waiting.element().sinceNs < patienceNs) {
+                leader.seekConfirmation();
+                return;
+            }
+            send(waiting.remove(), vitals.state(confirmed && vitals.leads()));
+        }
+    }
+
+    private void send(Waiting asker, NodeState state) {
+        Wire wire = peers.wire;
+        wire.begin(new StateEncoder())
+                .nonce(asker.nonce)
+                .commit(state.commit())
+                .durable(state.durable())
+                .oldest(state.oldest())
+                .behindBytes(state.behindBytes())
+                .catchUpNs(state.catchUpNs())
+                .node(state.node())
+                .epoch(state.epoch())
+                .leader(state.leader())
+                .role(state.role().ordinal())
+                .confirmed(Wire.flag(state.confirmed()));
+        state.counters().values().forEach(value -> wire.out().putLong(wire.extend(Long.BYTES), value));
+        wire.send(peers.socket, asker.from, asker.seal);
+    }
+}

@@ -1,0 +1,180 @@
+package io.kestrel.server;
+
+import io.kestrel.client.Settings;
+import io.kestrel.log.Memory;
+import io.kestrel.log.Ring;
+import io.kestrel.transport.Answer;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.MemoryPipe;
+import io.kestrel.transport.Pipe;
+import io.kestrel.transport.Request;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.UdpPipe;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One connection's session with a lane: its pipe, and what it has in flight. */
+final class Intake {
+    /** What {@link #forward} made of the waiting requests. */
+    enum Progress {
+        DRAINED,
+        /** More is waiting, for the session's next turn or for room. */
+        HELD,
+        MISBEHAVED
+    }
+
+    final Session session;
+    final int slot;
+    final UdpPipe udp;
+    final Pipe pipe;
+    /** One of these two is null. */
+    final Memory.Region region;
+
+    final UnsafeBuffer rings;
+
+    long heardNs;
+    boolean isReady;
+    boolean isDirty;
+    boolean isClosed;
+
+    private final int windowBytes;
+    private final int maxPayloadBytes;
+
+    /** Names the present attempt. It is unique within the lane, so that a slot's next tenant gets no old replies. */
+    private int ticket;
+
+    private int epoch;
+    private int announcedEpoch;
+    private int unanswered;
+    private int unansweredBytes;
+
+    Intake(Session session, int slot, Lane lane, Memory.Region region, UnsafeBuffer rings, Settings settings) {
+        this.session = session;
+        this.slot = slot;
+        this.region = region;
+        this.rings = rings;
+        this.windowBytes = settings.sessionWindowBytes();
+        this.maxPayloadBytes = settings.geometry().maxPayloadBytes();
+        if (region == null) {
+            Ring in = new Ring(new UnsafeBuffer(rings, 0, windowBytes));
+            Ring out = new Ring(new UnsafeBuffer(rings, windowBytes, Answer.ringBytes(windowBytes)));
+            this.udp = new UdpPipe(session, lane.wire, lane.socket, out, in, false);
+            this.pipe = udp;
+        } else {
+            Ring unused = new Ring(new UnsafeBuffer(new byte[Long.BYTES]));
+            this.udp = new UdpPipe(session, lane.wire, lane.socket, unused, unused, false);
+            this.pipe = MemoryPipe.answering(region.buffer(), windowBytes);
+        }
+    }
+
+    /** Tells the client, once, that this node leads. Returns whether it did so now. */
+    boolean announce(Reign reign) {
+        if (reign == null || reign.epoch == announcedEpoch || pipe.writable() < Answer.BYTES) {
+            return false;
+        }
+        announcedEpoch = reign.epoch;
+        forgetAttempt();
+        answer(Answer.LEADING, reign.epoch);
+        return true;
+    }
+
+    /**
+     * Moves up to a quantum of whole requests into one envelope. Each is checked in the envelope, after the copy,
+     * because a client can change its shared memory at any moment.
+     */
+    Progress forward(Handoff handoff, Reign reign, Lane lane) {
+        Pipe to = handoff.lane;
+        long envelope = to.written();
+        int room = to.writable() - Handoff.ENVELOPE_BYTES;
+        int answerRoom = pipe.writable() / Answer.BYTES - unanswered;
+        int available = pipe.readable();
+        int taken = 0;
+        Progress progress = Progress.DRAINED;
+        while (available >= Request.HEADER_BYTES) {
+            int payloadBytes = Request.payloadBytes(pipe.in(), pipe.consumed());
+            int bytes = Request.bytes(payloadBytes);
+            if (payloadBytes > maxPayloadBytes || bytes > available) {
+                progress = payloadBytes > maxPayloadBytes || region != null ? Progress.MISBEHAVED : progress;
+                break;
+            }
+            boolean serving = reign != null && reign.epoch == epoch;
+            boolean overShare = serving && unansweredBytes > 0 && unansweredBytes + bytes > lane.shareBytes();
+            if (taken + bytes > room
+                    || answerRoom < 2
+                    || overShare
+                    || (taken > 0 && taken + bytes > handoff.quantumBytes)) {
+                progress = Progress.HELD;
+                break;
+            }
+            long at = envelope + Handoff.ENVELOPE_BYTES + taken;
+            Ring out = to.out();
+            out.put(at, pipe.in(), pipe.consumed(), bytes);
+            if (Request.payloadBytes(out, at) != payloadBytes || !isAllowed(out, at)) {
+                progress = Progress.MISBEHAVED;
+                break;
+            }
+            pipe.consume(bytes);
+            available -= bytes;
+            if (Request.type(out, at) == Request.BEGIN) {
+                // What this envelope holds so far was for the attempt that has just been given up.
+                taken = 0;
+                begin(Request.client(out, at), Request.seq(out, at), lane.nextTicket());
+                answerRoom = pipe.writable() / Answer.BYTES;
+            } else if (serving) {
+                taken += bytes;
+                unanswered++;
+                unansweredBytes += bytes;
+                answerRoom--;
+            }
+        }
+        if (taken > 0) {
+            Handoff.putEnvelope(to.out(), envelope, slot, ticket, epoch, taken);
+            to.write(Handoff.ENVELOPE_BYTES + taken);
+        }
+        return progress;
+    }
+
+    /** Passes on a reply whose gate is committed, if it is for the present attempt. */
+    boolean onReply(Ring replies, long reply) {
+        if (Handoff.ticket(replies, reply) != ticket) {
+            return false;
+        }
+        pipe.out().put(pipe.written(), replies, Handoff.answer(reply), Answer.BYTES);
+        pipe.write(Answer.BYTES);
+        unanswered -= Answer.count(replies, Handoff.answer(reply));
+        unansweredBytes -= Handoff.requestBytes(replies, reply);
+        return true;
+    }
+
+    private void begin(int leaderEpoch, long attempt, int newTicket) {
+        forgetAttempt();
+        epoch = leaderEpoch;
+        ticket = newTicket;
+        answer(Answer.BEGUN, attempt);
+    }
+
+    private void forgetAttempt() {
+        epoch = 0;
+        ticket = 0;
+        unanswered = 0;
+        unansweredBytes = 0;
+    }
+
+    private void answer(Answer kind, long value) {
+        kind.put(pipe.out(), pipe.written(), 0, value);
+        pipe.write(Answer.BYTES);
+    }
+
+    private boolean isAllowed(Ring ring, long at) {
+        boolean empty = Request.payloadBytes(ring, at) == 0;
+        Grant grant = session.grant();
+        return switch (Request.type(ring, at)) {
+            case Request.MESSAGE -> !empty && Request.seq(ring, at) > 0 && grant.mayPublishAs(Request.client(ring, at));
+            case Request.OPEN -> empty && Request.token(ring, at) != 0 && grant.mayPublishAs(Request.client(ring, at));
+            case Request.STEP_DOWN -> empty && grant.role() == Grant.Role.ADMIN;
+            // The nodes' own key has ID 0, and they could not catch up without it.
+            case Request.REVOKE -> empty && grant.role() == Grant.Role.ADMIN && Request.seq(ring, at) != 0;
+            case Request.BEGIN -> empty;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,166 @@
+package io.kestrel.server;
+
+import io.kestrel.consensus.Ledger;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Memory;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Answer;
+import io.kestrel.transport.Feeds;
+import io.kestrel.transport.Gate;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.MemoryPipe;
+import io.kestrel.transport.Rejection;
+import io.kestrel.transport.Session;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A lane's sessions: who is let in, with what memory, and who is let go. */
+final class Intakes implements Gate.Sessions {
+    private static final Logger LOG = LoggerFactory.getLogger(Intakes.class);
+
+    /** By slot; null where a slot is free. */
+    final List<Intake> slots = new ArrayList<>();
+
+    final List<Intake> inMemory = new ArrayList<>();
+
+    private final Context node;
+    private final Lane lane;
+    private final Ledger ledger;
+    private final int windowBytes;
+    private final int maxSessions;
+    private final Long2ObjectHashMap<Intake> byId = new Long2ObjectHashMap<>();
+    private final Queue<UnsafeBuffer> spareRings = new ArrayDeque<>();
+
+    private int assigned;
+
+    Intakes(Context node, Lane lane, Ledger ledger) {
+        this.node = node;
+        this.lane = lane;
+        this.ledger = ledger;
+        this.windowBytes = node.settings().sessionWindowBytes();
+        this.maxSessions =
+                Math.ceilDiv(node.settings().maxSessions(), node.settings().lanes());
+    }
+
+    Intake get(long id) {
+        return byId.get(id);
+    }
+
+    @Override
+    public Rejection screen(Grant grant) {
+        if (grant.role() != Grant.Role.PUBLISH && grant.role() != Grant.Role.ADMIN) {
+            return Rejection.BAD_KEY;
+        }
+        return ledger.revokedKeys().contains(grant.keyId()) ? Rejection.REVOKED : null;
+    }
+
+    @Override
+    public int assignPort() {
+        assigned = (assigned + 1) % node.settings().lanes();
+        return Address.port(node.cluster().laneAddress(node.id(), assigned));
+    }
+
+    @Override
+    public Session find(long id) {
+        Intake intake = byId.get(id);
+        return intake == null ? null : intake.session;
+    }
+
+    @Override
+    public boolean admit(Session session, boolean offersSharedMemory, long nowNs) {
+        if (byId.containsKey(session.id())) {
+            close(byId.get(session.id()));
+        }
+        if (byId.size() >= maxSessions) {
+            return false;
+        }
+        int slot = slots.indexOf(null);
+        if (slot < 0) {
+            slot = slots.size();
+            slots.add(null);
+        }
+        Memory.Region region = offersSharedMemory ? takeRegion(session) : null;
+        Intake intake = new Intake(session, slot, lane, region, region == null ? takeRings() : null, node.settings());
+        intake.heardNs = nowNs;
+        slots.set(slot, intake);
+        byId.put(session.id(), intake);
+        if (region != null) {
+            inMemory.add(intake);
+        }
+        node.counters().increment(Counter.SESSIONS_OPENED);
+        lane.onAdmitted(intake);
+        return true;
+    }
+
+    @Override
+    public boolean sharesMemory(long id) {
+        return byId.get(id).region != null;
+    }
+
+    /** Lets go of those that have fallen silent, or whose key has been revoked. */
+    void sweep(long nowNs) {
+        Set<Long> revoked = ledger.revokedKeys();
+        for (int slot = 0; slot < slots.size(); slot++) {
+            Intake intake = slots.get(slot);
+            if (intake != null
+                    && (nowNs - intake.heardNs > Feeds.SESSION_TIMEOUT_NS
+                            || (!revoked.isEmpty()
+                                    && revoked.contains(intake.session.grant().keyId())))) {
+                close(intake);
+            }
+        }
+    }
+
+    void expel(Intake intake) {
+        LOG.warn(
+                "Closing the session of {}: it sent a malformed or forbidden request",
+                Address.toString(intake.session.address()));
+        node.counters().increment(Counter.SESSIONS_EXPELLED);
+        close(intake);
+    }
+
+    void close(Intake intake) {
+        intake.isClosed = true;
+        byId.remove(intake.session.id());
+        slots.set(intake.slot, null);
+        if (intake.region == null) {
+            spareRings.add(intake.rings);
+        } else {
+            inMemory.remove(intake);
+            intake.region.close();
+        }
+        node.counters().increment(Counter.SESSIONS_CLOSED);
+    }
+
+    void closeAll() {
+        List.copyOf(inMemory).forEach(this::close);
+    }
+
+    private UnsafeBuffer takeRings() {
+        UnsafeBuffer rings = spareRings.poll();
+        return rings != null ? rings : node.host().memory().allocate(windowBytes + Answer.ringBytes(windowBytes));
+    }
+
+    /** The name is freed at once, so the region lasts only as long as the two ends. */
+    private Memory.Region takeRegion(Session session) {
+        Memory memory = node.host().memory();
+        String name = Session.regionName(session.id(), session.attempt());
+        Memory.Region region = memory.open(name, true);
+        if (region == null) {
+            return null;
+        }
+        memory.remove(name);
+        if (region.buffer().capacity() != MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes))) {
+            region.close();
+            return null;
+        }
+        return region;
+    }
+}

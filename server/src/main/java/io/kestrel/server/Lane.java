@@ -1,0 +1,266 @@
+package io.kestrel.server;
+
+import io.kestrel.consensus.Ledger;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Ring;
+import io.kestrel.transport.Gate;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Pipe;
+import io.kestrel.transport.Secret;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.Worker;
+import io.kestrel.transport.wire.ByeDecoder;
+import io.kestrel.transport.wire.HelloDecoder;
+import io.kestrel.transport.wire.PieceDecoder;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+
+/**
+ * One of the threads that talk to publishers, because packets and not bytes are the leader's limit. It gives its
+ * sessions turns at the sequencer, and sends each its answers once they are committed.
+ */
+final class Lane implements Worker, AutoCloseable {
+    private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long PACE_SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final int PACE_US = 100;
+    private static final int PACE_ABOVE_DATAGRAMS = 120;
+    private static final int PACE_BELOW_DATAGRAMS = 60;
+    private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
+    private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    final Wire wire;
+    final Socket socket;
+
+    private final Context node;
+    private final String name;
+    private final Handoff handoff;
+    private final Network coreNetwork;
+    private final Intakes intakes;
+    private final Gate gate;
+    private final Socket.Listener receiver = this::onDatagram;
+    private final ArrayDeque<Intake> ready = new ArrayDeque<>();
+    private final ArrayDeque<Intake> dirty = new ArrayDeque<>();
+
+    private Reign reign;
+    private long nowNs;
+    private long busyNs;
+    private long sweepDueNs;
+    private long sampledNs;
+    private int sampledDatagrams;
+    private int paceUs;
+    private int tickets;
+
+    Lane(Context node, int index, Handoff handoff, Network coreNetwork, Ledger ledger, Secret cookies) {
+        this.node = node;
+        this.name = "lane-" + index;
+        this.handoff = handoff;
+        this.coreNetwork = coreNetwork;
+        this.wire = new Wire(node.settings().datagramBytes());
+        this.socket = handoff.laneNetwork.open(node.cluster().laneAddress(node.id(), index));
+        this.intakes = new Intakes(node, this, ledger);
+        this.gate = new Gate(
+                node.cluster().id(), node.key().root(), cookies, node.host().random(), wire, socket, intakes);
+        this.nowNs = node.nowNs();
+        this.sweepDueNs = nowNs;
+        this.sampledNs = nowNs;
+    }
+
+    @Override
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public Network network() {
+        return handoff.laneNetwork;
+    }
+
+    @Override
+    public int doWork() {
+        nowNs = node.nowNs();
+        if (handoff.reign != reign) {
+            reign = handoff.reign;
+            callEveryone();
+        }
+        sampledDatagrams += socket.receive(receiver);
+        int work = forward();
+        work += releaseAnswers();
+        flush();
+        if (nowNs - sampledNs >= PACE_SAMPLE_NS) {
+            setPace();
+        }
+        if (nowNs >= sweepDueNs) {
+            sweepDueNs = nowNs + SWEEP_NS;
+            intakes.sweep(nowNs);
+            callEveryone();
+        }
+        busyNs = work > 0 ? nowNs : busyNs;
+        return work;
+    }
+
+    /** Nothing wakes a lane when a client writes to shared memory, so it naps, for longer the longer it is idle. */
+    @Override
+    public long patienceNs() {
+        if (!dirty.isEmpty()) {
+            return MIN_NAP_NS;
+        }
+        boolean watches = reign != null && (!intakes.inMemory.isEmpty() || !ready.isEmpty());
+        return watches ? Math.clamp((nowNs - busyNs) / 8, MIN_NAP_NS, MAX_NAP_NS) : SWEEP_NS;
+    }
+
+    @Override
+    public void close() {
+        intakes.closeAll();
+    }
+
+    /** How much one session may have between here and its answers. */
+    int shareBytes() {
+        return node.settings().sessionWindowBytes();
+    }
+
+    int nextTicket() {
+        tickets = tickets == Integer.MAX_VALUE ? 1 : tickets + 1;
+        return tickets;
+    }
+
+    void onAdmitted(Intake intake) {
+        if (intake.announce(reign)) {
+            markDirty(intake);
+        }
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        int type = wire.open(buffer, offset, length);
+        boolean understood = type == HelloDecoder.TEMPLATE_ID
+                ? gate.onHello(from, nowNs)
+                : type != Wire.MALFORMED && onSessionDatagram(type, intakes.get(wire.session()));
+        if (!understood) {
+            node.counters().increment(Counter.MALFORMED_DATAGRAMS);
+        }
+    }
+
+    private boolean onSessionDatagram(int type, Intake intake) {
+        if (intake == null || !wire.bears(intake.session.seal())) {
+            return false;
+        }
+        if (type == ByeDecoder.TEMPLATE_ID) {
+            intakes.close(intake);
+            return true;
+        }
+        if (type != PieceDecoder.TEMPLATE_ID || !intake.udp.onPiece(nowNs)) {
+            return false;
+        }
+        intake.heardNs = nowNs;
+        markReady(intake);
+        markDirty(intake);
+        return true;
+    }
+
+    private int forward() {
+        for (int i = 0; i < intakes.inMemory.size(); i++) {
+            Intake intake = intakes.inMemory.get(i);
+            if (intake.pipe.readable() > 0) {
+                markReady(intake);
+            }
+        }
+        int moved = 0;
+        for (int turns = ready.size(); turns > 0; turns--) {
+            Intake intake = ready.remove();
+            intake.isReady = false;
+            if (intake.isClosed) {
+                continue;
+            }
+            long before = intake.pipe.consumed();
+            Intake.Progress progress = intake.forward(handoff, reign, this);
+            if (intake.pipe.consumed() != before) {
+                moved++;
+                markDirty(intake);
+            }
+            if (progress == Intake.Progress.HELD) {
+                markReady(intake);
+            } else if (progress == Intake.Progress.MISBEHAVED) {
+                intakes.expel(intake);
+            }
+        }
+        if (handoff.lane.flush(nowNs)) {
+            coreNetwork.wake();
+        }
+        return moved;
+    }
+
+    private int releaseAnswers() {
+        Pipe pipe = handoff.lane;
+        Ring replies = pipe.in();
+        long commit = reign == null ? -1 : reign.commit;
+        int released = 0;
+        for (int left = pipe.readable(); left > 0; left -= Handoff.REPLY_BYTES, released++) {
+            long reply = pipe.consumed();
+            if (reign != null && Handoff.epoch(replies, reply) == reign.epoch) {
+                if (Handoff.gate(replies, reply) > commit) {
+                    break;
+                }
+                Intake intake = intakes.slots.get(Handoff.slot(replies, reply));
+                if (intake != null && intake.onReply(replies, reply)) {
+                    markDirty(intake);
+                }
+            }
+            pipe.consume(Handoff.REPLY_BYTES);
+        }
+        return released;
+    }
+
+    private void flush() {
+        for (int left = dirty.size(); left > 0; left--) {
+            Intake intake = dirty.remove();
+            intake.isDirty = false;
+            if (!intake.isClosed) {
+                if (intake.pipe != intake.udp) {
+                    intake.pipe.flush(nowNs);
+                }
+                intake.udp.askForPace(paceUs);
+                intake.udp.flush(nowNs);
+                if (intake.udp.hasBacklog()) {
+                    markDirty(intake);
+                }
+            }
+        }
+        socket.flush();
+    }
+
+    /** A busy lane asks its clients to gather their messages for a moment, which costs less than it saves. */
+    private void setPace() {
+        long datagrams = sampledDatagrams * PACE_SAMPLE_NS / (nowNs - sampledNs);
+        paceUs = datagrams > PACE_ABOVE_DATAGRAMS ? PACE_US : datagrams < PACE_BELOW_DATAGRAMS ? 0 : paceUs;
+        if (sampledDatagrams > 0) {
+            node.counters().add(Counter.DATAGRAMS_IN, sampledDatagrams);
+        }
+        sampledDatagrams = 0;
+        sampledNs = nowNs;
+    }
+
+    /** Clients keep a session with every node, so a new leader calls them rather than waiting to be found. */
+    private void callEveryone() {
+        for (int slot = 0; slot < intakes.slots.size(); slot++) {
+            Intake intake = intakes.slots.get(slot);
+            if (intake != null) {
+                onAdmitted(intake);
+            }
+        }
+    }
+
+    private void markReady(Intake intake) {
+        if (!intake.isReady) {
+            intake.isReady = true;
+            ready.add(intake);
+        }
+    }
+
+    private void markDirty(Intake intake) {
+        if (!intake.isDirty) {
+            intake.isDirty = true;
+            dirty.add(intake);
+        }
+    }
+}

@@ -1,0 +1,195 @@
+package io.kestrel.server;
+
+import io.kestrel.consensus.Ballot;
+import io.kestrel.consensus.Election;
+import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.Quorum;
+import io.kestrel.log.Counter;
+import io.kestrel.transport.wire.HeartbeatEncoder;
+import io.kestrel.transport.wire.MatchEncoder;
+import io.kestrel.transport.wire.ProbeDecoder;
+import io.kestrel.transport.wire.ReportDecoder;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the core does while this node leads one epoch. */
+final class Leader {
+    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+    private static final int HEARTBEATS_PER_TIMEOUT = 6;
+    private static final int TIMEOUTS_WITHOUT_MAJORITY = 4;
+    private static final long MIN_HEARTBEAT_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final Context node;
+    private final Replica replica;
+    private final Peers peers;
+    private final Election election;
+    private final Handoff[] handoffs;
+    private final Reign reign;
+    private final Quorum quorum;
+    private final Sequencer sequencer;
+    private final Replicator replicator;
+    private final Handover handover;
+    private final long timeoutNs;
+    private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
+
+    private long heartbeatNs;
+    private long heartbeatDueNs = Long.MIN_VALUE;
+    private long timedEnd;
+    private long timedSinceNs;
+
+    Leader(Context node, Core.Parts parts, Peers peers, Election election, long[] unanimous, long nowNs) {
+        this.node = node;
+        this.replica = parts.replica();
+        this.handoffs = parts.handoffs();
+        this.peers = peers;
+        this.election = election;
+        this.timeoutNs = node.settings().electionTimeoutNs();
+        int epoch = election.epoch();
+        this.reign = new Reign(epoch);
+        this.quorum = new Quorum(node.id(), node.cluster().size(), unanimous, nowNs + 2 * election.patienceNs());
+        this.replicator = new Replicator(node, replica, peers, epoch);
+        this.handover = new Handover(node, replica, peers, quorum, replicator, epoch);
+        this.sequencer = new Sequencer(node, parts, epoch, successor -> handover.start(successor, node.nowNs()));
+        LOG.info("Node {} leads epoch {} from position {}", node.id(), epoch, replica.end());
+        announce(reign);
+    }
+
+    void resign() {
+        announce(null);
+    }
+
+    void handOver(long nowNs) {
+        handover.start(Ballot.NOBODY, nowNs);
+    }
+
+    void onStall(long stallNs) {
+        quorum.onStall(stallNs);
+    }
+
+    /** A majority followed this leader at or after the time returned, and its own marker is committed. */
+    long confirmedNs(long nowNs) {
+        return reign.commit < 0 ? Long.MIN_VALUE : quorum.confirmedNs(nowNs);
+    }
+
+    void seekConfirmation() {
+        heartbeatDueNs = Math.min(heartbeatDueNs, heartbeatNs + MIN_HEARTBEAT_GAP_NS);
+    }
+
+    void onReport(ReportDecoder report, long nowNs) {
+        int from = report.sender();
+        boolean standing = report.standing() != 0;
+        if (quorum.onReport(from, report.incarnation(), standing, report.durable(), report.echoNs(), nowNs)) {
+            replicator.onReport(from, report);
+        }
+    }
+
+    void onProbe(ProbeDecoder probe) {
+        LogEnd shared = replica.ledger.epochs().through(probe.lastEpoch(), replica.end());
+        peers.wire
+                .begin(new MatchEncoder())
+                .sender(node.id())
+                .epoch(reign.epoch)
+                .token(probe.token())
+                .sharedEnd(shared.position())
+                .oldest(replica.oldest())
+                .sharedEpoch(shared.epoch());
+        peers.send(probe.sender());
+    }
+
+    /** Answers come first, as they have waited longest. */
+    int doWork(long nowNs) {
+        int work = advanceCommit(nowNs);
+        if (quorum.needsMarker() && sequencer.appendMarker()) {
+            quorum.onMarker(replica.end());
+        }
+        if (!handover.isUnderWay() && replica.ledger.epochs().last() == reign.epoch) {
+            work += sequencer.sequence();
+        }
+        work += replicator.send(nowNs);
+        handover.poll(nowNs);
+        if (nowNs >= heartbeatDueNs) {
+            beat(nowNs);
+        }
+        return work;
+    }
+
+    long dueNs() {
+        return Math.min(heartbeatDueNs, replicator.dueNs());
+    }
+
+    private int advanceCommit(long nowNs) {
+        if (!replica.hasStanding() && replica.durable() >= quorum.admitAt(node.id())) {
+            replica.gainStanding();
+            election.gainStanding();
+        }
+        quorum.onOwnProgress(replica.hasStanding(), replica.durable());
+        long previous = reign.commit;
+        long commit = quorum.commit();
+        if (commit == previous) {
+            return 0;
+        }
+        reign.commit = commit;
+        sequencer.onCommit(previous);
+        replica.commitTo(commit);
+        if (previous < 0) {
+            election.onEstablished();
+            seekConfirmation();
+        }
+        time(commit, nowNs);
+        return 1;
+    }
+
+    /** Times one batch at a time, from its append (near enough) to its commit. */
+    private void time(long commit, long nowNs) {
+        if (commit >= timedEnd) {
+            if (timedEnd > 0) {
+                node.counters().increment(Counter.COMMITS_TIMED);
+                node.counters().add(Counter.COMMIT_NS, nowNs - timedSinceNs);
+            }
+            timedEnd = 0;
+        }
+    }
+
+    private void beat(long nowNs) {
+        heartbeatNs = nowNs;
+        heartbeatDueNs = nowNs + timeoutNs / HEARTBEATS_PER_TIMEOUT;
+        if (quorum.heardNs(nowNs) < nowNs - TIMEOUTS_WITHOUT_MAJORITY * timeoutNs) {
+            LOG.warn("Node {} gives up epoch {}: no majority in good standing answers", node.id(), reign.epoch);
+            node.counters().increment(Counter.QUORUMS_LOST);
+            election.resign(nowNs);
+            return;
+        }
+        if (timedEnd == 0 && replica.end() > replica.commit()) {
+            timedEnd = replica.end();
+            timedSinceNs = nowNs;
+        }
+        if (reign.commit >= 0 && replica.hasStanding()) {
+            replica.terms.markCurrentUntil(quorum.heardNs(nowNs) + SharedStream.leaseNs(node.settings()));
+        }
+        for (int peer = 0; peer < node.cluster().size(); peer++) {
+            if (peer != node.id()) {
+                Replicator.Flow flow = replicator.flow(peer);
+                peers.wire
+                        .begin(heartbeat)
+                        .sender(node.id())
+                        .epoch(reign.epoch)
+                        .timeNs(nowNs)
+                        .commit(replica.commit())
+                        .floor(replica.terms.floor())
+                        .sent(flow.outflow.sent())
+                        .incarnation(quorum.incarnation(peer))
+                        .admitAt(quorum.admitAt(peer))
+                        .flow(flow.number);
+                peers.send(peer);
+            }
+        }
+    }
+
+    private void announce(Reign current) {
+        for (Handoff handoff : handoffs) {
+            handoff.reign = current;
+            handoff.laneNetwork.wake();
+        }
+    }
+}

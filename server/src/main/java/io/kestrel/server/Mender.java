@@ -1,0 +1,131 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.client.Upstream;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Ring;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Network;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds rot by re-reading the archive at a steady pace, and replaces damaged strides with a peer's. */
+final class Mender {
+    private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
+    /** A small archive is not worth reading over and over. */
+    private static final int MIN_ROUND_STRIDES = 1024;
+
+    private final Context node;
+    private final Network network;
+    private final Segments segments;
+    private final TermBuffers terms;
+    private final StreamReader reader;
+    private final Geometry geometry;
+    private final Ring ring;
+    private final UnsafeBuffer scrubbed;
+    private final long scrubGapNs;
+
+    private long scrubAt;
+    private long scrubDueNs;
+    private long roundStartedNs;
+    private Upstream upstream;
+    private long stride = -1;
+    private int resets;
+    private long deadlineNs;
+
+    Mender(Context node, Network network, Segments segments, TermBuffers terms) {
+        this.node = node;
+        this.network = network;
+        this.segments = segments;
+        this.terms = terms;
+        this.geometry = node.geometry();
+        this.reader = new StreamReader(terms, segments, geometry);
+        this.ring = new Ring(node.host().memory().allocate(geometry.strideBytes()));
+        this.scrubbed = node.host().memory().allocate(geometry.strideBytes());
+        long rate = node.settings().scrubBytesPerSecond();
+        this.scrubGapNs = rate == 0 ? 0 : (long) (1e9 * geometry.strideBytes() / rate);
+        this.roundStartedNs = node.nowNs();
+        this.scrubDueNs = rate == 0 ? Long.MAX_VALUE : roundStartedNs;
+    }
+
+    /** Returns when to come back at the latest. */
+    long poll(long durable, long nowNs) {
+        if (nowNs >= scrubDueNs) {
+            scrub(durable, nowNs);
+        }
+        if (upstream == null && !segments.damaged().isEmpty()) {
+            upstream = node.peerUpstream(network);
+            fetchNext(nowNs);
+        }
+        if (upstream != null) {
+            mend(nowNs);
+        }
+        return Math.min(scrubDueNs, upstream == null ? Long.MAX_VALUE : upstream.dueNs());
+    }
+
+    /** Only strides that are whole, committed and durable, which the writer will never touch again. */
+    private void scrub(long durable, long nowNs) {
+        scrubDueNs = nowNs + scrubGapNs;
+        scrubAt = Math.max(scrubAt, segments.oldest());
+        int resetsBefore = segments.resets();
+        long end = Math.min(durable, terms.commit());
+        if (scrubAt + geometry.strideBytes() > end) {
+            if (end > 0 && nowNs - roundStartedNs >= MIN_ROUND_STRIDES * scrubGapNs) {
+                scrubAt = 0;
+                roundStartedNs = nowNs;
+            }
+            return;
+        }
+        boolean intact = segments.read(scrubAt, scrubbed) && reader.verifies(scrubAt, scrubbed, scrubbed.capacity());
+        if (!intact && scrubAt >= segments.oldest() && resetsBefore == segments.resets()) {
+            segments.onDamage(scrubAt);
+            scrubDueNs = nowNs;
+        }
+        scrubAt += geometry.strideBytes();
+    }
+
+    private void mend(long nowNs) {
+        upstream.poll(stride + geometry.strideBytes(), nowNs);
+        if (upstream.received() == stride + geometry.strideBytes()) {
+            if (!reader.verifies(stride, ring.buffer(), geometry.strideBytes())) {
+                upstream.distrust(stride, nowNs);
+                return;
+            }
+            if (stride + geometry.strideBytes() <= terms.commit()) {
+                segments.repair(stride, ring.buffer(), resets);
+            } else {
+                segments.damaged().remove(stride);
+            }
+        } else if (upstream.expiredBefore() > stride && segments.oldest() <= stride && mayExpire()) {
+            LOG.warn("No node keeps position {} any more, so this one gives it up too", stride);
+            segments.expireBefore(geometry.segmentStart(stride) + geometry.segmentBytes(), resets);
+        } else if (nowNs < deadlineNs && segments.damaged().contains(stride)) {
+            return;
+        }
+        fetchNext(nowNs);
+    }
+
+    private boolean mayExpire() {
+        return stride + 2L * geometry.segmentBytes() <= terms.floor();
+    }
+
+    /** In rotation, so that a stride which no peer can supply does not hold up the rest. */
+    private void fetchNext(long nowNs) {
+        segments.damaged().headSet(segments.oldest()).clear();
+        Long next = segments.damaged().higher(stride);
+        next = next != null ? next : segments.damaged().ceiling(0L);
+        if (next == null) {
+            upstream.close();
+            upstream = null;
+            return;
+        }
+        stride = next;
+        resets = segments.resets();
+        deadlineNs = nowNs + PATIENCE_NS;
+        upstream.follow(ring, stride, nowNs);
+    }
+}

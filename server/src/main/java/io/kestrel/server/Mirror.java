@@ -1,0 +1,122 @@
+package io.kestrel.server;
+
+import io.kestrel.client.Settings;
+import io.kestrel.client.Upstream;
+import io.kestrel.consensus.Ledger;
+import io.kestrel.log.Chain;
+import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Ring;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A relay's thread that fills its term buffers. It starts at a checkpoint, which tells it the revoked keys. */
+final class Mirror implements Worker {
+    private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
+    private static final int MAX_WINDOW_BYTES = 4 << 20;
+    private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private final NanoClock clock;
+    private final Network network;
+    private final Upstream upstream;
+    private final TermBuffers terms;
+    private final Ledger ledger;
+    private final Feed feed;
+    private final Geometry geometry;
+    private final Chain chain;
+    private final int windowBytes;
+    private final long leaseNs;
+
+    private boolean located;
+    private long nowNs;
+
+    Mirror(
+            NanoClock clock,
+            Settings settings,
+            Network network,
+            Upstream upstream,
+            TermBuffers terms,
+            Ledger ledger,
+            Feed feed) {
+        this.clock = clock;
+        this.network = network;
+        this.upstream = upstream;
+        this.terms = terms;
+        this.ledger = ledger;
+        this.feed = feed;
+        this.geometry = settings.geometry();
+        this.chain = new Chain(geometry);
+        this.windowBytes = Math.min(MAX_WINDOW_BYTES, geometry.segmentBytes() / 2);
+        this.leaseNs = SharedStream.leaseNs(settings);
+        upstream.seek(From.LIVE, clock.nanoTime());
+    }
+
+    @Override
+    public String name() {
+        return "mirror";
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public int doWork() {
+        nowNs = clock.nanoTime();
+        return located ? copy() : locate();
+    }
+
+    @Override
+    public long patienceNs() {
+        long dueNs = Math.min(upstream.dueNs(), nowNs + MAX_SLEEP_NS);
+        return dueNs <= nowNs ? 0 : dueNs - nowNs;
+    }
+
+    private int locate() {
+        upstream.poll(0, nowNs);
+        if (upstream.place() == null) {
+            return 0;
+        }
+        long start = geometry.segmentStart(upstream.place().batch());
+        LOG.info("Relaying from position {}", start);
+        terms.restartAt(start);
+        chain.startAt(start);
+        ledger.clear(start);
+        upstream.follow(terms.ring(), start, nowNs);
+        located = true;
+        return 1;
+    }
+
+    private int copy() {
+        long before = chain.position();
+        terms.reserve(before + windowBytes);
+        int work = upstream.poll(before + windowBytes, nowNs);
+        Ring ring = terms.ring();
+        Chain.Link link;
+        while ((link = chain.extend(
+                        ring.buffer(), ring.offset(chain.position()), upstream.received() - chain.position()))
+                == Chain.Link.JOINED) {
+            ledger.apply(chain.batch());
+        }
+        if (chain.position() > before) {
+            terms.publish(chain.position());
+            feed.onPublished();
+        }
+        if (link == Chain.Link.BROKEN) {
+            upstream.distrust(chain.position(), nowNs);
+        } else if (upstream.expiredBefore() >= 0) {
+            located = false;
+            terms.markCurrentUntil(Long.MIN_VALUE);
+            upstream.seek(From.LIVE, nowNs);
+        } else if (upstream.isCurrent() && upstream.commit() - chain.position() <= windowBytes && terms.commit() > 0) {
+            terms.markCurrentUntil(nowNs + leaseNs);
+        }
+        return work;
+    }
+}

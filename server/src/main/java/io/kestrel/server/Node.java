@@ -1,0 +1,152 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.DiskWriter;
+import io.kestrel.archive.Retention;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.Spares;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.NodeState;
+import io.kestrel.client.Settings;
+import io.kestrel.consensus.Ledger;
+import io.kestrel.log.Counters;
+import io.kestrel.log.Memory;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Secret;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Worker;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A voting member of a cluster, put together from its workers. The caller runs each on a thread of its own, and stops
+ * the process if any of them throws.
+ */
+public final class Node implements AutoCloseable {
+    private final Counters counters = new Counters();
+    private final List<Worker> workers = new ArrayList<>();
+    private final Resources resources;
+
+    private Core core;
+    private Vitals vitals;
+
+    /** Binds the node's ports and recovers its log. It stays recovering unless the disk can be shown to be current. */
+    public Node(Host host, Cluster cluster, Key nodeKey, int id, Disk disk, boolean trustDisk) {
+        if (nodeKey.grant().role() != Grant.Role.NODE || nodeKey.clusterId() != cluster.id()) {
+            throw new KestrelException("A node needs this cluster's node key; copy it beside the cluster file.");
+        }
+        this.resources = new Resources(host);
+        try {
+            assemble(new Context(host, cluster, nodeKey, id, counters), disk, trustDisk);
+        } catch (RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    /** Makes an empty folder a founding member's. */
+    public static void format(Cluster cluster, int id, Disk disk, Memory memory) {
+        if (disk.list().stream().anyMatch(name -> !name.equals("lost+found"))) {
+            throw new KestrelException("The data folder is not empty; format a new one, or just start the node.");
+        }
+        new Identity(cluster, id, disk, memory).format();
+    }
+
+    public List<Worker> workers() {
+        return List.copyOf(workers);
+    }
+
+    public Counters counters() {
+        return counters;
+    }
+
+    /** For any thread; at most a few milliseconds old. */
+    public NodeState state() {
+        return vitals.state(false);
+    }
+
+    /** For any thread: hands over if this node leads, and keeps it from standing again. */
+    public void retire() {
+        core.retire();
+    }
+
+    /** After the workers have stopped. The witness stays behind. */
+    @Override
+    public void close() {
+        resources.close();
+    }
+
+    private void assemble(Context node, Disk disk, boolean trustDisk) {
+        Host host = node.host();
+        Settings settings = node.settings();
+        // The ports come first: they keep a second process for this node away from its shared memory.
+        Network coreNetwork = resources.network();
+        Peers peers = new Peers(node, coreNetwork);
+        Network feedNetwork = resources.network();
+        long feedAddress = node.cluster().feedAddress(node.id());
+        Socket feedSocket = feedNetwork.open(feedAddress);
+
+        Storage storage = new Storage(node, disk, trustDisk);
+        resources.add(storage::close);
+        Segments segments = storage.segments;
+        TermBuffers terms = storage.terms;
+        vitals = new Vitals(node, segments);
+        Librarian librarian =
+                new Librarian(host, resources.network(), new StreamReader(terms, segments, node.geometry()));
+        Feed.Station station =
+                new Feed.Station(node.key(), feedAddress, terms, segments, storage.ledger, vitals::leads);
+        Feed feed = new Feed(host, settings, feedNetwork, feedSocket, station, librarian, counters);
+
+        Network writerNetwork = resources.network();
+        DiskWriter writer = new DiskWriter(
+                segments,
+                terms.ring(),
+                storage.chain.position(),
+                host.memory(),
+                host.clock(),
+                counters,
+                coreNetwork::wake);
+        resources.add(writer::close);
+        Replica replica = new Replica(storage, writer, counters, writerNetwork::wake, feed::onPublished);
+        Retention retention = addHousekeeping(node, storage, writer);
+        Handoff[] handoffs = addLanes(node, coreNetwork, storage.ledger);
+        Core.Parts parts = new Core.Parts(replica, handoffs, new Recalls(librarian, counters), retention, vitals);
+        core = new Core(node, coreNetwork, peers, parts, storage);
+        workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), librarian, feed, core));
+    }
+
+    private Retention addHousekeeping(Context node, Storage storage, DiskWriter writer) {
+        Host host = node.host();
+        Settings settings = node.settings();
+        Retention.Policy policy = new Retention.Policy(
+                settings.retentionNs(), settings.diskBudgetBytes(), settings.expireBySize(), settings.spareSegments());
+        StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry());
+        Retention retention =
+                new Retention(storage.segments, policy, reader, host.memory(), host.wallClock(), counters);
+        retention.review(writer.durable());
+        Spares spares = new Spares(storage.segments, policy, host.memory(), writer.durable(), node.nowNs());
+        resources.add(spares::close);
+        Network network = resources.network();
+        Mender mender = new Mender(node, network, storage.segments, storage.terms);
+        workers.add(new Housekeeping(host.clock(), network, writer, retention, spares, mender));
+        return retention;
+    }
+
+    private Handoff[] addLanes(Context node, Network coreNetwork, Ledger ledger) {
+        Secret cookies = Secret.random(node.host().random());
+        Handoff[] handoffs = new Handoff[node.settings().lanes()];
+        for (int index = 0; index < handoffs.length; index++) {
+            handoffs[index] = new Handoff(node.host().memory(), node.settings(), resources.network());
+            Lane lane = new Lane(node, index, handoffs[index], coreNetwork, ledger, cookies);
+            resources.add(lane::close);
+            workers.add(lane);
+        }
+        return handoffs;
+    }
+}

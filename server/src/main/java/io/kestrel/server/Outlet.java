@@ -1,0 +1,157 @@
+package io.kestrel.server;
+
+import io.kestrel.log.Counter;
+import io.kestrel.log.From;
+import io.kestrel.log.Place;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Budget;
+import io.kestrel.transport.Outflow;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.DemandDecoder;
+import io.kestrel.transport.wire.SupplyEncoder;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One reader's session with a feed: "send from position P", out of memory or the archive, wherever P happens to be. */
+final class Outlet implements Outflow.Source {
+    private static final Logger LOG = LoggerFactory.getLogger(Outlet.class);
+    private static final int TURN_BYTES = 62_000;
+    private static final int REPAIR_TURN_BYTES = 16 << 10;
+    private static final long FREE_REPAIR_BYTES_PER_SECOND = 256 << 10;
+    private static final long REPAIR_BURST_BYTES = 2 << 20;
+
+    final Session session;
+    long heardNs;
+    int flow;
+    CompletableFuture<Place> search;
+    int searchRequest;
+    From searchFrom;
+
+    private final Feed feed;
+    private final Outflow outflow = new Outflow();
+    /** Earned by taking new data, so that a reader that only ever asks again gets a trickle. */
+    private final Budget repairs;
+
+    private boolean flowing;
+    private boolean stuck;
+    private boolean named;
+    private long nowNs;
+
+    Outlet(Session session, Feed feed, long nowNs) {
+        this.session = session;
+        this.feed = feed;
+        this.heardNs = nowNs;
+        this.repairs = new Budget(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
+    }
+
+    long sent() {
+        return outflow.sent();
+    }
+
+    boolean isStuck() {
+        return stuck;
+    }
+
+    boolean isBehind() {
+        return flowing && outflow.sent() < feed.terms.floor();
+    }
+
+    /** Whether it could use a turn, though nothing may come to say so. */
+    boolean isWaiting(long commit) {
+        return flowing && !stuck && (outflow.needsRepair() || outflow.sendable(commit) > 0);
+    }
+
+    /** The demand's gaps are next in the wire. */
+    void onDemand(DemandDecoder demand) {
+        if (demand.flow() > flow || (demand.flow() == flow && !flowing)) {
+            flow = demand.flow();
+            flowing = demand.received() >= 0;
+            stuck = false;
+            outflow.restartAt(Math.max(0, demand.received()));
+        }
+        if (demand.flow() == flow && flowing) {
+            outflow.onStatus(demand.received(), demand.window());
+            if (feed.wire.restBytes() > 0) {
+                feed.counters.increment(Counter.NAKS_RECEIVED);
+                outflow.onGaps(feed.wire, Integer.MAX_VALUE);
+            }
+        }
+    }
+
+    /** Returns how many bytes went. */
+    int takeTurn(long commit, long atNs) {
+        if (!flowing) {
+            return 0;
+        }
+        nowNs = atNs;
+        int repaired = outflow.needsRepair() ? repair() : 0;
+        int fresh = outflow.advance(commit, TURN_BYTES, this);
+        repairs.spend(-fresh / 4);
+        return repaired + fresh;
+    }
+
+    @Override
+    public int send(long position, int maxBytes) {
+        Wire wire = feed.wire;
+        SupplyEncoder supply =
+                wire.begin(feed.supply).session(session.id()).position(position).flow(flow);
+        int bytes = Math.min(maxBytes, wire.room());
+        if (position + bytes > feed.terms.commit()) {
+            return 0;
+        }
+        if (feed.terms.copy(position, wire.out(), wire.extend(0), bytes)) {
+            supply.fromArchive(0);
+        } else {
+            supply.fromArchive(1);
+            bytes = copyFromArchive(position, bytes);
+        }
+        if (bytes > 0) {
+            wire.extend(bytes);
+            session.send(wire, feed.socket);
+        }
+        return bytes;
+    }
+
+    private int repair() {
+        int own = repairs.available(nowNs);
+        if (own == 0 && !named) {
+            named = true;
+            feed.counters.increment(Counter.NAKERS_THROTTLED);
+            LOG.warn(
+                    "Throttling the reader at {} (key {}): it asks for too many repairs",
+                    Address.toString(session.address()),
+                    session.grant().keyId());
+        }
+        int allowed = Math.min(own, feed.repairs.available(nowNs));
+        int bytes = allowed < feed.wire.datagramBytes() && (named || allowed == 0)
+                ? 0
+                : outflow.repair(Math.min(REPAIR_TURN_BYTES, Math.max(allowed, feed.wire.datagramBytes())), this);
+        repairs.spend(bytes);
+        feed.repairs.spend(bytes);
+        feed.counters.add(Counter.REPAIR_BYTES_SENT, bytes);
+        return bytes;
+    }
+
+    private int copyFromArchive(long position, int wanted) {
+        if (position < feed.reader.oldest() || feed.replays.available(nowNs) == 0) {
+            return 0;
+        }
+        long stride = feed.reader.geometry().strideStart(position);
+        StrideCache.Slot slot = feed.strides.get(stride, nowNs);
+        if (slot == null) {
+            return 0;
+        }
+        stuck = slot.hasFailed();
+        if (stuck) {
+            return 0;
+        }
+        int offset = (int) (position - stride);
+        int bytes = Math.min(wanted, slot.bytes.capacity() - offset);
+        feed.wire.out().putBytes(feed.wire.extend(0), slot.bytes, offset, bytes);
+        slot.spent |= offset + bytes == slot.bytes.capacity();
+        feed.replays.spend(bytes);
+        return bytes;
+    }
+}

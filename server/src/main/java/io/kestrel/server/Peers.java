@@ -1,0 +1,34 @@
+package io.kestrel.server;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Seal;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+
+/** The core's socket, and the sealed datagrams that it exchanges with the other nodes. */
+final class Peers {
+    final Socket socket;
+    final Wire wire;
+    final Seal seal;
+
+    private final Cluster cluster;
+    private final long[] addresses;
+
+    Peers(Context node, Network network) {
+        this.cluster = node.cluster();
+        this.addresses = cluster.nodes().stream().mapToLong(Long::longValue).toArray();
+        this.socket = network.open(cluster.peerAddress(node.id()));
+        this.wire = new Wire(node.settings().datagramBytes());
+        this.seal = new Seal(node.key().root().derive("peers", cluster.id()));
+    }
+
+    long address(int node) {
+        return addresses[node];
+    }
+
+    /** Sends the datagram that has been begun. */
+    void send(int to) {
+        wire.send(socket, addresses[to], seal);
+    }
+}

@@ -1,0 +1,47 @@
+package io.kestrel.server;
+
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Looks up retries that are too old for memory, off the core's thread, and remembers the latest answers. */
+final class Recalls {
+    private static final int MAX_KEPT = 32;
+    private static final int MAX_PENDING = 8;
+
+    private final Librarian librarian;
+    private final Counters counters;
+    private final ArrayDeque<Recall> kept = new ArrayDeque<>();
+    private final Map<Integer, CompletableFuture<Recall>> pending = new LinkedHashMap<>();
+
+    Recalls(Librarian librarian, Counters counters) {
+        this.librarian = librarian;
+        this.counters = counters;
+    }
+
+    /** Null if the answer is not at hand; the caller asks again later. */
+    Recall find(int client, long seq) {
+        pending.values().removeIf(search -> search.isDone() && keep(search.join()));
+        for (Recall recall : kept) {
+            if (recall.covers(client, seq)) {
+                return recall;
+            }
+        }
+        if (pending.size() < MAX_PENDING && !pending.containsKey(client)) {
+            counters.increment(Counter.ARCHIVE_LOOKUPS);
+            pending.put(client, librarian.recall(client, seq));
+        }
+        return null;
+    }
+
+    private boolean keep(Recall recall) {
+        if (kept.size() == MAX_KEPT) {
+            kept.removeLast();
+        }
+        kept.addFirst(recall);
+        return true;
+    }
+}

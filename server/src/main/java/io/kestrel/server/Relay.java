@@ -1,0 +1,82 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.Shelf;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Settings;
+import io.kestrel.client.Upstream;
+import io.kestrel.consensus.Ledger;
+import io.kestrel.log.Counters;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * A copy of the recent, committed stream that serves further subscribers and relays, over UDP and shared memory. It has
+ * no vote and no disk: a reader that needs more than its term buffers hold goes to a node for it, and comes back.
+ */
+public final class Relay implements AutoCloseable {
+    private final Counters counters = new Counters();
+    private final Resources resources;
+    private final NanoClock clock;
+    private final TermBuffers terms;
+    private final List<Worker> workers;
+
+    /** {@code upstreams} are feeds in order of preference. The nodes' own are tried after them. */
+    public Relay(Host host, Cluster cluster, Key key, long listenAddress, List<Long> upstreams) {
+        if (key.root() == null || key.clusterId() != cluster.id()) {
+            throw new KestrelException("A relay needs a relay key of this cluster; make one with `kestrel key add`.");
+        }
+        this.clock = host.clock();
+        this.resources = new Resources(host);
+        Settings settings = cluster.settings();
+        try {
+            Network feedNetwork = resources.network();
+            Socket socket = feedNetwork.open(listenAddress);
+            SharedStream stream = new SharedStream(host.memory(), settings, listenAddress);
+            resources.add(stream::close);
+            this.terms = stream.terms;
+            Ledger ledger = new Ledger(cluster.id(), settings.geometry());
+            Librarian librarian =
+                    new Librarian(host, resources.network(), new StreamReader(terms, Shelf.NONE, settings.geometry()));
+            Feed.Station station = new Feed.Station(key, listenAddress, terms, Shelf.NONE, ledger, () -> false);
+            Feed feed = new Feed(host, settings, feedNetwork, socket, station, librarian, counters);
+            List<Long> feeds = new ArrayList<>(upstreams);
+            cluster.feeds(0, host.random()).stream()
+                    .filter(node -> !upstreams.contains(node))
+                    .forEach(feeds::add);
+            Network network = resources.network();
+            Upstream upstream = new Upstream(host, network, settings, key, feeds, false);
+            this.workers =
+                    List.of(librarian, feed, new Mirror(clock, settings, network, upstream, terms, ledger, feed));
+        } catch (RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    public List<Worker> workers() {
+        return workers;
+    }
+
+    public Counters counters() {
+        return counters;
+    }
+
+    public boolean isCurrent() {
+        return terms.isCurrent(clock.nanoTime());
+    }
+
+    /** After the workers have stopped. */
+    @Override
+    public void close() {
+        resources.close();
+    }
+}

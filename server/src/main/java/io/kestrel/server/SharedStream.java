@@ -1,0 +1,35 @@
+package io.kestrel.server;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Settings;
+import io.kestrel.log.Memory;
+import io.kestrel.log.TermBuffers;
+
+/** A node's or relay's term buffers, under the name by which readers on this host find them. */
+final class SharedStream implements AutoCloseable {
+    final TermBuffers terms;
+
+    private final Memory memory;
+    private final String name;
+    private final Memory.Region region;
+
+    SharedStream(Memory memory, Settings settings, long feedAddress) {
+        this.memory = memory;
+        this.name = Cluster.streamName(feedAddress);
+        memory.remove(name);
+        this.region = memory.create(name, TermBuffers.regionBytes(settings.segmentBytes(), settings.terms()));
+        this.terms = TermBuffers.create(region.buffer(), settings.segmentBytes());
+    }
+
+    /** How long after the last word from a leader, or from upstream, readers should still rely on this source. */
+    static long leaseNs(Settings settings) {
+        return 4 * settings.electionTimeoutNs();
+    }
+
+    @Override
+    public void close() {
+        terms.markCurrentUntil(Long.MIN_VALUE);
+        memory.remove(name);
+        region.close();
+    }
+}

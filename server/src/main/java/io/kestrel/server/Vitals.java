@@ -1,0 +1,67 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.Shelf;
+import io.kestrel.client.NodeState;
+import io.kestrel.consensus.Ballot;
+import io.kestrel.consensus.Election;
+import io.kestrel.log.Counter;
+import java.util.Map;
+
+/** What the core tells the other threads, and the operator, of the node's state. */
+final class Vitals {
+    private static final NodeState.Role[] ROLES = NodeState.Role.values();
+
+    private final Context node;
+    private final Shelf shelf;
+
+    private volatile int role = NodeState.Role.RECOVERING.ordinal();
+    private volatile int epoch;
+    private volatile int leader = Ballot.NOBODY;
+    private volatile long commit;
+    private volatile long durable;
+    private volatile long behindBytes;
+    private volatile long catchUpNs;
+
+    Vitals(Context node, Shelf shelf) {
+        this.node = node;
+        this.shelf = shelf;
+    }
+
+    void update(Election election, Replica replica, long newBehindBytes, long newCatchUpNs) {
+        NodeState.Role current = switch (election.phase()) {
+            case LEADER -> NodeState.Role.LEADER;
+            case FOLLOWER -> NodeState.Role.FOLLOWER;
+            case TRIAL, CANDIDATE -> NodeState.Role.CANDIDATE;
+        };
+        role = (replica.hasStanding() ? current : NodeState.Role.RECOVERING).ordinal();
+        epoch = election.epoch();
+        leader = election.phase() == Election.Phase.TRIAL ? Ballot.NOBODY : election.leader();
+        commit = replica.commit();
+        durable = replica.durable();
+        behindBytes = newBehindBytes;
+        catchUpNs = newCatchUpNs;
+    }
+
+    boolean leads() {
+        return role == NodeState.Role.LEADER.ordinal();
+    }
+
+    NodeState state(boolean confirmed) {
+        Map<Counter, Long> counters = new java.util.EnumMap<>(Counter.class);
+        for (Counter counter : Counter.values()) {
+            counters.put(counter, node.counters().get(counter));
+        }
+        return new NodeState(
+                node.id(),
+                ROLES[role],
+                epoch,
+                leader,
+                commit,
+                durable,
+                shelf.oldest(),
+                behindBytes,
+                catchUpNs,
+                confirmed,
+                counters);
+    }
+}
