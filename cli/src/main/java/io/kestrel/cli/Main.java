@@ -26,6 +26,7 @@ import picocli.CommandLine.TypeConversionException;
             StepDownCommand.class,
             KeyCommand.class,
             BenchCommand.class,
+            SimCommand.class,
         })
 public final class Main {
     @Option(

@@ -1,0 +1,37 @@
+package io.kestrel.sim;
+
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+
+/** A client program with one thread. */
+abstract class Actor implements Worker {
+    final Venue venue;
+    final World world;
+    final Program program;
+
+    private final Network network;
+
+    Actor(Venue venue, Machine machine, String name) {
+        this.venue = venue;
+        this.world = venue.world;
+        this.program = machine.start(name + " on " + machine);
+        this.network = program.host().networks().get();
+    }
+
+    @Override
+    public final String name() {
+        return "main";
+    }
+
+    @Override
+    public final Network network() {
+        return network;
+    }
+
+    final boolean isAlive() {
+        return program.isAlive();
+    }
+}

@@ -1,0 +1,83 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.SECOND;
+
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.Violation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** What must come about once the faults have stopped. */
+final class Aftermath {
+    /** Far more than anything needs, even if it waits for a dead session to time out. */
+    static final long LIMIT_NS = 15 * SECOND;
+
+    private static final int PROBE_CLIENT = 900;
+
+    private final Venue venue;
+
+    Aftermath(Venue venue) {
+        this.venue = venue;
+    }
+
+    /** If a sound majority is in good standing, it must serve on its own, with all the others down. */
+    void requireServiceFromBareMajority() {
+        List<Member> sound = new ArrayList<>(venue.members);
+        sound.removeIf(member -> !member.hasStanding() || !member.hasWitness() || member.holder.isFaulty());
+        if (sound.size() < venue.majority()) {
+            return;
+        }
+        Collections.shuffle(sound, venue.world.random());
+        List<Member> chosen = sound.subList(0, venue.majority());
+        venue.members.stream().filter(member -> !chosen.contains(member)).forEach(Member::kill);
+        chosen.forEach(Member::start);
+        requirePublishing();
+        Reader reader = Reader.start(venue, venue.anyHost(), From.START, Subscriber.Options.DEFAULTS);
+        venue.await("a bare majority has served a replay", LIMIT_NS, reader::isFinished);
+        reader.program.kill();
+        venue.world.mark(Mark.BARE_MAJORITY_SERVED);
+    }
+
+    /** With everything running again, everybody finishes and every disk is whole. */
+    void requireFullRecovery() {
+        venue.members.forEach(Member::start);
+        venue.startRelays();
+        requirePublishing();
+        venue.await(
+                "every node is in good standing",
+                LIMIT_NS,
+                () -> venue.members.stream().allMatch(Member::hasStanding));
+        Program operator = Operator.start(venue, venue.anyHost(), OptionalInt.empty());
+        Reader.start(venue, venue.anyHost(), From.START, Subscriber.Options.DEFAULTS);
+        venue.await("a leader is confirmed", LIMIT_NS, () -> !operator.isAlive());
+        venue.await(
+                "every subscriber is at the end",
+                LIMIT_NS,
+                () -> venue.readers.stream().allMatch(Reader::isFinished));
+        for (Member member : venue.members) {
+            venue.await(member + " has the whole stream", LIMIT_NS, () -> member.firstLacking(Long.MAX_VALUE) < 0);
+        }
+    }
+
+    /** A new client joins those that are there, because all of them may have been fenced. */
+    private void requirePublishing() {
+        venue.gateways.stream()
+                .filter(gateway -> gateway.load.firstClient() == PROBE_CLIENT)
+                .forEach(gateway -> gateway.stop(true));
+        Gateway probe = Gateway.start(venue, venue.anyHost(), Gateway.Load.steady(PROBE_CLIENT), Via.AUTO);
+        venue.gateways.forEach(Gateway::finish);
+        venue.await(
+                "every publisher has finished",
+                LIMIT_NS,
+                () -> venue.gateways.stream().allMatch(Gateway::isFinished));
+        if (probe.acknowledged() == 0) {
+            throw new Violation("a new client was turned away after the faults had stopped");
+        }
+    }
+}

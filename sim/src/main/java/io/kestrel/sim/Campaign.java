@@ -1,0 +1,85 @@
+package io.kestrel.sim;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Many seeds, run side by side, and what they reached between them. */
+public final class Campaign {
+    /** From this many seeds on, a path that none of them took is a failure. */
+    public static final int LONG_RUN_SEEDS = 1000;
+
+    private final List<Simulation.Result> failures = new ArrayList<>();
+    private final Map<String, Reach> paths = new LinkedHashMap<>();
+    private long seeds;
+    private long virtualNs;
+
+    /** How often a path was taken in all, and in how many seeds. */
+    public record Reach(long times, long seeds) {}
+
+    private Campaign() {}
+
+    /** The listener is told of each result, one at a time and in any order. */
+    public static Campaign run(
+            LongStream seeds, int threads, Consumer<String> trace, Consumer<Simulation.Result> listener) {
+        Campaign campaign = new Campaign();
+        long[] all = seeds.toArray();
+        AtomicInteger next = new AtomicInteger();
+        Runnable share = () -> {
+            for (int i = next.getAndIncrement(); i < all.length; i = next.getAndIncrement()) {
+                campaign.add(Simulation.run(all[i], trace), listener);
+            }
+        };
+        IntStream.range(0, threads)
+                .mapToObj(i ->
+                        CompletableFuture.runAsync(share, Thread.ofPlatform().daemon()::start))
+                .toList()
+                .forEach(CompletableFuture::join);
+        campaign.failures.sort(Comparator.comparingLong(Simulation.Result::seed));
+        return campaign;
+    }
+
+    public long seeds() {
+        return seeds;
+    }
+
+    public long virtualNs() {
+        return virtualNs;
+    }
+
+    public List<Simulation.Result> failures() {
+        return failures;
+    }
+
+    public Map<String, Reach> paths() {
+        return paths;
+    }
+
+    /** The paths that a run of this length should have taken, but did not. */
+    public List<String> missedPaths() {
+        return paths.keySet().stream()
+                .filter(path -> seeds >= LONG_RUN_SEEDS && paths.get(path).times == 0)
+                .toList();
+    }
+
+    private synchronized void add(Simulation.Result result, Consumer<Simulation.Result> listener) {
+        seeds++;
+        virtualNs += result.virtualNs();
+        if (result.violation() != null) {
+            failures.add(result);
+        }
+        result.paths()
+                .forEach((path, times) -> paths.merge(
+                        path,
+                        new Reach(times, Long.signum(times)),
+                        (a, b) -> new Reach(a.times + b.times, a.seeds + b.seeds)));
+        listener.accept(result);
+    }
+}

@@ -1,0 +1,120 @@
+package io.kestrel.sim;
+
+import io.kestrel.client.NodeState;
+import io.kestrel.sim.check.Holder;
+import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.World;
+
+/** Lasting harm to what a disk holds. The promises cover it only on a minority, so it keeps count. */
+final class Damage {
+    private final Venue venue;
+    private final World world;
+    private final Folder[] backups;
+
+    Damage(Venue venue) {
+        this.venue = venue;
+        this.world = venue.world;
+        this.backups = new Folder[venue.members.size()];
+    }
+
+    /** A node is faulty until it is back in good standing and repaired. */
+    boolean isAllowedOn(Member member) {
+        long faulty = venue.members.stream()
+                .filter(other -> other == member || other.holder.isFaulty())
+                .count();
+        return faulty < venue.majority();
+    }
+
+    void backUp(Member member) {
+        if (!member.holder.isFaulty()) {
+            backups[member.id] = member.drive.folder().copy();
+        }
+    }
+
+    void wipe(Member member, boolean reboot) {
+        stop(member, reboot, "is wiped");
+        member.drive.replace(new Folder(world));
+    }
+
+    /** Without a reboot, the witness is still there. */
+    void restore(Member member, boolean reboot) {
+        if (backups[member.id] != null) {
+            stop(member, reboot, "is restored from an old copy");
+            member.drive.replace(backups[member.id].copy());
+        }
+    }
+
+    /** A file that is not a segment gets a flipped bit, is cut short or is lost. */
+    void spoil(Member member, String file, boolean reboot) {
+        stop(member, reboot, "has a damaged " + file);
+        Folder folder = member.drive.folder();
+        if (!folder.names().contains(file) || folder.length(file) == 0) {
+            return;
+        }
+        int length = folder.length(file);
+        switch (world.random().nextInt(4)) {
+            case 0 -> folder.lose(file);
+            case 1 -> folder.truncate(file, world.random().nextInt(length));
+            default -> {
+                int sector = world.random().nextInt(length) & -512;
+                folder.flipBit(
+                        file, Math.min(length - 1, sector + world.random().nextInt(32)), anyBit());
+            }
+        }
+    }
+
+    /** Whether or not the node is running. */
+    void flipBit(Member member, long position) {
+        String file = segmentOf(position);
+        if (member.drive.folder().names().contains(file)) {
+            world.note("%s has a flipped bit at %d", member, position);
+            member.willBeDamaged(position + 1, false);
+            member.drive.folder().flipBit(file, offsetOf(position), anyBit());
+        }
+    }
+
+    /** The segment ends at that position, or is lost whole. */
+    void cutSegment(Member member, long position, boolean whole, boolean reboot) {
+        String file = segmentOf(position);
+        stop(member, reboot, (whole ? "loses " : "loses the end of ") + file);
+        Folder folder = member.drive.folder();
+        if (whole && folder.names().contains(file)) {
+            folder.lose(file);
+        } else if (folder.names().contains(file)) {
+            folder.truncate(file, Math.min(folder.length(file), offsetOf(position)));
+        }
+    }
+
+    /** Somewhere in what the node last said it held: as often near the end as anywhere else. */
+    long anyPosition(Member member) {
+        NodeState state = member.state();
+        long from = state == null ? 0 : state.oldest();
+        long to = Math.max(from + 1, state == null ? venue.chronicle.end() : state.durable());
+        return world.chance(0.5)
+                ? to - world.spread(1, to - from)
+                : world.random().nextLong(from, to);
+    }
+
+    private void stop(Member member, boolean reboot, String what) {
+        if (reboot) {
+            member.losePower();
+        } else {
+            member.kill();
+        }
+        world.note("%s %s", member, what);
+        member.willBeDamaged(venue.chronicle.end(), true);
+        venue.elections.forgetVotesOf(member.id);
+    }
+
+    private String segmentOf(long position) {
+        return Holder.segmentName(position - offsetOf(position));
+    }
+
+    private int offsetOf(long position) {
+        return (int) (position % venue.plan.settings().segmentBytes());
+    }
+
+    private int anyBit() {
+        return world.random().nextInt(Byte.SIZE);
+    }
+}

@@ -1,0 +1,123 @@
+package io.kestrel.sim;
+
+import io.kestrel.client.Connection;
+import io.kestrel.client.Publisher;
+import io.kestrel.sim.check.Publishing;
+import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.World;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One client ID at one gateway: what it publishes, and how it retries. */
+final class Desk {
+    private static final int MIN_PAYLOAD_BYTES = 8;
+    private static final int SMALL_PAYLOAD_BYTES = 200;
+    private static final int RECENT = 8;
+
+    final Publishing check;
+
+    private final Venue venue;
+    private final World world;
+    private final Publisher publisher;
+    private final boolean twin;
+    private final int maxPayloadBytes;
+    private final Map<Long, byte[]> offered = new HashMap<>();
+
+    /** How many acknowledgments there had been when the last word was offered; negative until then. */
+    private long acknowledgedBeforeLastWord = -1;
+
+    Desk(Venue venue, Connection connection, int client, boolean twin) {
+        this.venue = venue;
+        this.world = venue.world;
+        this.twin = twin;
+        this.maxPayloadBytes = connection.maxPayloadBytes();
+        this.check = venue.history.open(client, twin);
+        this.publisher = twin ? connection.twin(client, check) : connection.publisher(client, check);
+    }
+
+    Publisher.State state() {
+        return publisher.state();
+    }
+
+    void noticeOpening() {
+        if (publisher.state() == Publisher.State.OPEN && !check.hasOpened()) {
+            check.onOpened(publisher.lastSequenced());
+        }
+    }
+
+    /** After a refusal the number comes round again, with the same bytes or with others. */
+    void publish() {
+        long seq = publisher.nextSeq();
+        boolean again = offered.containsKey(seq) && world.chance(0.5);
+        offer(seq, again ? offered.get(seq) : twin ? payload(publisher.client() + (seq << 20)) : freshPayload());
+    }
+
+    /** Offers a used number again: an unanswered, a recent or an old one. */
+    void retry() {
+        long used = publisher.nextSeq() - 1;
+        if (used < 1) {
+            return;
+        }
+        long seq = used - world.random().nextLong(world.chance(0.5) ? Math.min(RECENT, used) : used);
+        if (seq > publisher.lastSequenced()) {
+            offer(seq, offered.get(seq));
+        } else if (world.chance(0.7)) {
+            offer(seq, venue.chronicle.claim(publisher.client(), seq, check).payload());
+        } else {
+            offer(seq, freshPayload());
+        }
+    }
+
+    /** Offers one message at a time until one is acknowledged. */
+    void sayLastWord() {
+        if (!isFinished() && check.unanswered() == 0) {
+            acknowledgedBeforeLastWord = check.acknowledged();
+            publish();
+        }
+    }
+
+    boolean isFinished() {
+        return switch (publisher.state()) {
+            case OPENING -> false;
+            case OPEN -> acknowledgedBeforeLastWord >= 0 && check.acknowledged() > acknowledgedBeforeLastWord;
+            case FENCED, REFUSED, CLOSED -> check.unanswered() == 0;
+        };
+    }
+
+    void resume() {
+        acknowledgedBeforeLastWord = -1;
+    }
+
+    private void offer(long seq, byte[] payload) {
+        Publisher.Offer result = publisher.offer(seq, new UnsafeBuffer(payload), 0, payload.length);
+        if (result == Publisher.Offer.ACCEPTED) {
+            offered.put(seq, payload);
+            check.onOffered(seq, payload);
+        } else if (result == Publisher.Offer.BACK_PRESSURED) {
+            world.mark(Mark.PUBLISHER_BACK_PRESSURED);
+        }
+    }
+
+    private byte[] freshPayload() {
+        return payload(world.random().nextLong());
+    }
+
+    private byte[] payload(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int length = switch (random.nextInt(16)) {
+            case 0 -> maxPayloadBytes;
+            case 1, 2 -> random.nextInt(MIN_PAYLOAD_BYTES, maxPayloadBytes);
+            default -> random.nextInt(MIN_PAYLOAD_BYTES, SMALL_PAYLOAD_BYTES);
+        };
+        byte[] payload = new byte[length];
+        random.nextBytes(payload);
+        return payload;
+    }
+
+    @Override
+    public String toString() {
+        return check + " " + publisher.state() + " with " + check.unanswered() + " unanswered";
+    }
+}

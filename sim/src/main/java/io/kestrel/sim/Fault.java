@@ -1,0 +1,42 @@
+package io.kestrel.sim;
+
+/** The kinds of trouble from which a seed draws. */
+enum Fault {
+    KILL,
+    KILL_MAJORITY,
+    TERMINATE,
+    POWER_LOSS,
+    POWER_LOSS_ON_ALL,
+    CRASH_IN_DISK_CALL,
+    PAUSE,
+    HOLD_WORKER,
+    STEP_DOWN,
+    CLOCK_JUMP,
+    ISOLATE,
+    SPLIT,
+    ONE_WAY,
+    CUT_ONE_LINK,
+    FLAP,
+    SLOW_LINK,
+    STORM,
+    ECHO,
+    SLOW_DISK,
+    FULL_DISK,
+    FAILING_DISK,
+    WIPE,
+    RESTORE,
+    FLIP_BIT,
+    CUT_SEGMENT,
+    SPOIL_FILE,
+    KILL_RELAY,
+    RESTART_GATEWAY,
+    PAUSE_GATEWAY,
+    RECONNECT_ALL,
+    SCRIBBLE,
+    RESTART_READER,
+    STALL_READER;
+
+    boolean damagesStorage() {
+        return compareTo(WIPE) >= 0 && compareTo(SPOIL_FILE) <= 0;
+    }
+}

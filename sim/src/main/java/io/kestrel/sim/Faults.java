@@ -1,0 +1,123 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+
+import io.kestrel.sim.world.Datagram;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.Weather;
+import io.kestrel.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Trouble for processes, links and drives that lasts a while and then ends, or is ended early by {@link #heal}. */
+final class Faults {
+    private final Venue venue;
+    private final World world;
+    private final List<Runnable> undos = new ArrayList<>();
+
+    Faults(Venue venue) {
+        this.venue = venue;
+        this.world = venue.world;
+    }
+
+    void heal() {
+        while (!undos.isEmpty()) {
+            undos.removeFirst().run();
+        }
+    }
+
+    void undoAfter(long durationNs, Runnable undo) {
+        undos.add(undo);
+        world.after(durationNs, () -> {
+            if (undos.remove(undo)) {
+                undo.run();
+            }
+        });
+    }
+
+    void pause(Program program, long durationNs) {
+        world.note("%s is paused for %d ms", program, durationNs / MS);
+        program.pause();
+        undoAfter(durationNs, program::resume);
+    }
+
+    /** Nothing gets from the first hosts to the second. */
+    void cut(List<Machine> from, List<Machine> to, long durationNs) {
+        world.note("%s cannot reach %s for %d ms", from, to, durationNs / MS);
+        from.forEach(one -> to.forEach(other -> venue.fabric.cut(one, other)));
+        undoAfter(durationNs, () -> from.forEach(one -> to.forEach(other -> venue.fabric.mend(one, other))));
+    }
+
+    void partition(List<Machine> side, List<Machine> otherSide, long durationNs) {
+        cut(side, otherSide, durationNs);
+        cut(otherSide, side, durationNs);
+    }
+
+    void isolate(Member member, long durationNs) {
+        partition(List.of(member.machine), allBut(List.of(member.machine)), durationNs);
+    }
+
+    /** Cut off for a period, back for a period, and so on. */
+    void flap(Member member, long periodNs, int times) {
+        boolean[] ended = {false};
+        undoAfter(2 * periodNs * times, () -> ended[0] = true);
+        for (int i = 0; i < times; i++) {
+            world.after(2 * periodNs * i, () -> {
+                if (!ended[0]) {
+                    isolate(member, periodNs);
+                }
+            });
+        }
+    }
+
+    void throttle(Machine from, Machine to, long bytesPerSecond, long queueBytes, long durationNs) {
+        world.note("%s reaches %s at %d bytes a second for %d ms", from, to, bytesPerSecond, durationNs / MS);
+        venue.fabric.throttle(from, to, bytesPerSecond, queueBytes);
+        undoAfter(durationNs, () -> venue.fabric.throttle(from, to, 0, 0));
+    }
+
+    void storm(Weather weather, Weather afterwards, long durationNs) {
+        world.note("%s for %d ms", weather, durationNs / MS);
+        venue.fabric.setWeather(weather);
+        undoAfter(durationNs, () -> venue.fabric.setWeather(afterwards));
+    }
+
+    void slowDisk(Member member, long extraNs, long durationNs) {
+        world.note("the disk of %s takes up to %d ms a call for %d ms", member, extraNs / MS, durationNs / MS);
+        member.drive.slowBy(extraNs);
+        undoAfter(durationNs, () -> member.drive.slowBy(0));
+    }
+
+    void fillDisk(Member member, long leftBytes, long durationNs) {
+        world.note("the disk of %s has %d bytes left for %d ms", member, leftBytes, durationNs / MS);
+        member.drive.fill(leftBytes);
+        undoAfter(durationNs, member.drive::makeRoom);
+    }
+
+    void failDisk(Member member, double syncs, double others, long durationNs) {
+        world.note("the disk of %s is failing for %d ms", member, durationNs / MS);
+        member.drive.fail(syncs, others);
+        undoAfter(durationNs, () -> member.drive.fail(0, 0));
+    }
+
+    void crashInDiskCall(Member member, int steps, Runnable crash) {
+        member.drive.crashAfter(steps, crash);
+        undos.add(() -> member.drive.crashAfter(0, null));
+    }
+
+    /** What a node has said so far arrives once more, spread over that time. */
+    void echo(Member member, long durationNs) {
+        for (Datagram datagram : venue.wiretap.tape(member)) {
+            world.mark(Mark.DATAGRAM_FROM_EARLIER_LIFE);
+            venue.fabric.deliver(datagram, world.random().nextLong(durationNs));
+        }
+    }
+
+    List<Machine> allBut(List<Machine> side) {
+        return venue.fabric.machines().stream()
+                .filter(machine -> !side.contains(machine))
+                .toList();
+    }
+}

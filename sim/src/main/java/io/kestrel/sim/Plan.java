@@ -1,0 +1,133 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static io.kestrel.sim.world.World.US;
+
+import io.kestrel.client.Settings;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Impairment;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The shape of one run. Everything is tiny, so that seconds of virtual time go round the terms and the archive.
+ *
+ * @param interleaving the share of disk calls during which other workers run
+ */
+record Plan(
+        int nodes,
+        int relays,
+        Retention retention,
+        Settings settings,
+        long networkLatencyNs,
+        long diskLatencyNs,
+        double interleaving) {
+    private static final int MIN_BUDGET_SEGMENTS = 12;
+
+    /** What becomes of old segments. */
+    enum Retention {
+        KEEP_ALL,
+        EXPIRE_BY_SIZE,
+        EXPIRE_BY_AGE,
+        /** Nothing expires, and the budget runs out. */
+        FILL_UP
+    }
+
+    static Plan random(World world) {
+        Retention retention = world.oneOf(List.of(
+                Retention.KEEP_ALL,
+                Retention.KEEP_ALL,
+                Retention.KEEP_ALL,
+                Retention.EXPIRE_BY_SIZE,
+                Retention.EXPIRE_BY_SIZE,
+                Retention.EXPIRE_BY_AGE,
+                Retention.FILL_UP));
+        int segmentBytes = world.oneOf(List.of(16, 16, 32, retention == Retention.KEEP_ALL ? 64 : 16)) << 10;
+        int terms = world.oneOf(List.of(4, 4, 8));
+        int budgetSegments = MIN_BUDGET_SEGMENTS + terms - 4 + world.random().nextInt(6);
+        boolean budgeted = retention == Retention.EXPIRE_BY_SIZE || retention == Retention.FILL_UP;
+        Settings settings = new Settings(
+                segmentBytes,
+                terms,
+                world.oneOf(List.of(600, 1500, 1500, 9000)),
+                world.oneOf(List.of(20, 30, 30, 100)) * MS,
+                1 + world.random().nextInt(3),
+                0,
+                segmentBytes / world.oneOf(List.of(1, 2)),
+                256,
+                retention == Retention.EXPIRE_BY_AGE ? world.spread(200 * MS, SECOND) : TimeUnit.DAYS.toNanos(30),
+                budgeted ? (long) budgetSegments * segmentBytes : Long.MAX_VALUE,
+                retention == Retention.EXPIRE_BY_SIZE,
+                1 + world.random().nextInt(2),
+                world.spread(2 << 20, 1 << 30),
+                segmentBytes / 4 * world.spread(400, 1500),
+                "",
+                Impairment.NONE);
+        return new Plan(
+                world.chance(0.65) ? 3 : 5,
+                world.oneOf(List.of(0, 0, 1, 2)),
+                retention,
+                settings,
+                world.spread(20 * US, 500 * US),
+                world.spread(30 * US, MS),
+                world.oneOf(List.of(0.0, 0.02, 0.2)));
+    }
+
+    /** For scenarios: the default timing, and everything is kept. */
+    static Plan plain(int nodes) {
+        Settings settings = new Settings(
+                32 << 10,
+                4,
+                1500,
+                Settings.defaults(32).electionTimeoutNs(),
+                2,
+                0,
+                32 << 10,
+                1024,
+                TimeUnit.DAYS.toNanos(30),
+                Long.MAX_VALUE,
+                false,
+                2,
+                1 << 30,
+                8 << 20,
+                "",
+                Impairment.NONE);
+        return new Plan(nodes, 0, Retention.KEEP_ALL, settings, 50 * US, 100 * US, 0);
+    }
+
+    /**
+     * Nothing from this position on may have expired when the committed stream ends at {@code end}. The budget also
+     * pays for spares, for an uncommitted tail, and for the partly used segment at each end.
+     */
+    long keptFrom(long end) {
+        long segmentBytes = settings.segmentBytes();
+        long keptSegments = settings.diskBudgetBytes() / segmentBytes - settings.spareSegments() - settings.terms() - 2;
+        return switch (retention) {
+            case KEEP_ALL, FILL_UP -> 0;
+            case EXPIRE_BY_SIZE -> Math.max(0, end / segmentBytes - keptSegments) * segmentBytes;
+            case EXPIRE_BY_AGE -> Math.max(0, end - 1) / segmentBytes * segmentBytes;
+        };
+    }
+
+    /** What an operator does about a full archive. */
+    Settings withoutBudget() {
+        return new Settings(
+                settings.segmentBytes(),
+                settings.terms(),
+                settings.mtu(),
+                settings.electionTimeoutNs(),
+                settings.lanes(),
+                settings.spinNs(),
+                settings.sessionWindowBytes(),
+                settings.maxSessions(),
+                settings.retentionNs(),
+                Long.MAX_VALUE,
+                false,
+                settings.spareSegments(),
+                settings.replayBytesPerSecond(),
+                settings.scrubBytesPerSecond(),
+                settings.sharedMemory(),
+                settings.impairment());
+    }
+}

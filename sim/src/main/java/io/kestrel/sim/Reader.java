@@ -1,0 +1,98 @@
+package io.kestrel.sim;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.From;
+import io.kestrel.sim.check.Entry;
+import io.kestrel.sim.check.Reading;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A process that subscribes. */
+final class Reader extends Actor {
+    private final Reading check;
+    private final Subscriber subscriber;
+
+    private Reader(Venue venue, Machine machine, From from, Subscriber.Options options) {
+        super(venue, machine, "reader");
+        this.check = new Reading(world, venue.chronicle, from, program.toString());
+        Key key = venue.key(Grant.Role.SUBSCRIBE, 0, 0);
+        this.subscriber = new Subscriber(program.host(), network(), venue.cluster, key, from, options);
+    }
+
+    static Reader start(Venue venue, Machine machine, From from, Subscriber.Options options) {
+        Reader reader = new Reader(venue, machine, from, options);
+        venue.world.note("%s starts with %s", reader.check, options);
+        reader.program.run(reader);
+        venue.readers.add(reader);
+        return reader;
+    }
+
+    /** On any host, from any kind of place, by any route. */
+    static Reader startAnywhere(Venue venue) {
+        World world = venue.world;
+        List<From> places = new ArrayList<>(List.of(From.START, From.LIVE, From.LIVE));
+        if (!venue.chronicle.entries().isEmpty()) {
+            Entry entry =
+                    world.chance(0.3) ? venue.chronicle.entries().getLast() : world.oneOf(venue.chronicle.entries());
+            places.add(From.position(entry.position()));
+            places.add(From.position(entry.end()));
+            places.add(From.number(entry.number()));
+            places.add(From.time(
+                    Instant.EPOCH.plusNanos(entry.timeNs() - world.random().nextInt(2))));
+        }
+        long oneFeed = venue.cluster.feedAddress(world.oneOf(venue.members).id);
+        Subscriber.Options options = new Subscriber.Options(
+                world.chance(0.7) ? Via.AUTO : Via.UDP, world.chance(0.2) ? List.of(oneFeed) : List.of());
+        return start(venue, venue.anyHost(), world.oneOf(places), options);
+    }
+
+    long position() {
+        return subscriber.position();
+    }
+
+    Via via() {
+        return subscriber.via();
+    }
+
+    boolean isFinished() {
+        return !isAlive() || check.hasReachedTheEnd();
+    }
+
+    @Override
+    public int doWork() {
+        try {
+            long before = world.count(Mark.DELIVERED);
+            int work = subscriber.poll(check);
+            if (subscriber.isLocated()) {
+                check.onPosition(subscriber.position());
+            }
+            if (world.count(Mark.DELIVERED) > before && via() == Via.SHM) {
+                world.mark(Mark.DELIVERED_THROUGH_MEMORY);
+            }
+            return work;
+        } catch (KestrelException error) {
+            check.onError(error, subscriber.isLocated(), subscriber.position());
+            subscriber.close();
+            program.kill();
+            return 0;
+        }
+    }
+
+    @Override
+    public long patienceNs() {
+        return subscriber.patienceNs();
+    }
+
+    @Override
+    public String toString() {
+        return check + " via " + via() + " at " + (subscriber.isLocated() ? position() : "no position");
+    }
+}

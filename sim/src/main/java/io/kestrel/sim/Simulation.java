@@ -1,0 +1,91 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.log.Counter;
+import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.Violation;
+import io.kestrel.sim.world.World;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** One seed's run: a random installation, load and faults, and then recovery. */
+public final class Simulation {
+    /** The counters that show that a node took a rare path. */
+    static final List<Counter> RARE = List.of(
+            Counter.MALFORMED_DATAGRAMS,
+            Counter.ELECTIONS_WON,
+            Counter.UNANIMOUS_ELECTIONS,
+            Counter.HANDOVERS,
+            Counter.QUORUMS_LOST,
+            Counter.WITNESSED_STARTS,
+            Counter.RECOVERIES,
+            Counter.TRUNCATIONS,
+            Counter.RESETS,
+            Counter.CATCH_UPS,
+            Counter.NAKS_RECEIVED,
+            Counter.DUPLICATES,
+            Counter.CONFLICTS,
+            Counter.ARCHIVE_LOOKUPS,
+            Counter.FENCES,
+            Counter.PUBLISHERS_FENCED,
+            Counter.REFUSED_FOR_ROOM,
+            Counter.SESSIONS_EXPELLED,
+            Counter.DAMAGED_STRIDES,
+            Counter.REPAIRED_STRIDES,
+            Counter.SEGMENTS_RECYCLED);
+
+    /**
+     * @param violation null if every promise held
+     * @param hash sums up every event; a seed always gives the same
+     * @param paths how often each rare path was taken
+     */
+    public record Result(long seed, Violation violation, long hash, long virtualNs, Map<String, Long> paths) {}
+
+    private Simulation() {}
+
+    /** @param trace takes a line for each event of note, or is null */
+    public static Result run(long seed, Consumer<String> trace) {
+        World world = new World(seed, trace);
+        Venue venue = null;
+        Violation violation = null;
+        try {
+            venue = new Venue(world, Plan.random(world));
+            play(venue);
+        } catch (Violation broken) {
+            violation = broken;
+        } catch (RuntimeException failure) {
+            violation = new Violation(failure, "the run");
+        }
+        Map<String, Long> paths = new LinkedHashMap<>();
+        for (Counter counter : RARE) {
+            paths.put(counter.name().toLowerCase(Locale.ROOT), venue == null ? 0 : venue.count(counter));
+        }
+        for (Mark mark : Mark.values()) {
+            paths.put(mark.name().toLowerCase(Locale.ROOT), world.count(mark));
+        }
+        return new Result(seed, violation, world.hash(), world.nowNs(), paths);
+    }
+
+    private static void play(Venue venue) {
+        World world = venue.world;
+        Nemesis nemesis = new Nemesis(venue, new Crowd(venue));
+        nemesis.start();
+        world.runFor(world.random().nextLong(1000 * MS, 2500 * MS));
+        nemesis.stop();
+        if (venue.plan.retention() == Plan.Retention.FILL_UP) {
+            Cluster old = venue.cluster;
+            venue.cluster = new Cluster(old.id(), old.nodes(), old.relays(), venue.plan.withoutBudget());
+            venue.members.forEach(Member::kill);
+        }
+        Aftermath aftermath = new Aftermath(venue);
+        if (world.chance(0.4)) {
+            aftermath.requireServiceFromBareMajority();
+        }
+        aftermath.requireFullRecovery();
+    }
+}

@@ -1,0 +1,166 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.log.Counter;
+import io.kestrel.server.Relay;
+import io.kestrel.sim.check.Chronicle;
+import io.kestrel.sim.check.Elections;
+import io.kestrel.sim.check.History;
+import io.kestrel.sim.check.Holder;
+import io.kestrel.sim.world.Fabric;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.TraceLogging;
+import io.kestrel.sim.world.Violation;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** One simulated installation: its hosts, nodes, relays and clients, and the checks that watch them. */
+final class Venue {
+    private static final int CLIENT_HOSTS = 3;
+    private static final int RELAY_PORT = 8000;
+    private static final long AUDIT_GAP_NS = 5 * MS;
+
+    final World world;
+    final Plan plan;
+    final Fabric fabric;
+    final Key nodeKey;
+    final List<Member> members = new ArrayList<>();
+    final List<Machine> clientHosts = new ArrayList<>();
+    final List<Gateway> gateways = new ArrayList<>();
+    final List<Reader> readers = new ArrayList<>();
+    final Program[] relays;
+    final Chronicle chronicle;
+    final History history;
+    final Elections elections = new Elections();
+    final Wiretap wiretap;
+    Cluster cluster;
+
+    private BiConsumer<Moment, Member> aim;
+
+    /** Formats and starts the nodes and relays. */
+    Venue(World world, Plan plan) {
+        this.world = world;
+        this.plan = plan;
+        this.fabric = new Fabric(world, plan.networkLatencyNs());
+        this.nodeKey = Key.found(world.random().nextLong(), world.random());
+        this.relays = new Program[plan.relays()];
+        IntStream.range(0, plan.nodes()).forEach(id -> members.add(new Member(this, id)));
+        IntStream.range(0, CLIENT_HOSTS).forEach(i -> clientHosts.add(fabric.addMachine()));
+        this.cluster = new Cluster(
+                nodeKey.clusterId(),
+                members.stream().map(Member::address).toList(),
+                clientHosts.stream()
+                        .limit(plan.relays())
+                        .map(host -> host.address(RELAY_PORT))
+                        .toList(),
+                plan.settings());
+        List<Holder> disks = members.stream().map(member -> member.holder).toList();
+        this.chronicle = new Chronicle(disks, plan.settings().segmentBytes(), plan::keptFrom);
+        this.history = new History(world, chronicle);
+        this.wiretap = new Wiretap(this);
+        TraceLogging.sendTo(world);
+        world.note("%s", plan);
+        fabric.tap(wiretap::onDatagram);
+        members.forEach(Member::format);
+        members.forEach(Member::start);
+        startRelays();
+        audit();
+    }
+
+    /** Starts those that are not running. Each prefers the one before it, so two make a chain. */
+    void startRelays() {
+        for (int i = 0; i < relays.length; i++) {
+            if (relays[i] == null || !relays[i].isAlive()) {
+                relays[i] = clientHosts.get(i).start("relay " + i);
+                List<Long> addresses = cluster.relays();
+                Key key = key(Grant.Role.RELAY, 0, 0);
+                Relay relay = new Relay(relays[i].host(), cluster, key, addresses.get(i), addresses.subList(0, i));
+                relay.workers().forEach(relays[i]::run);
+            }
+        }
+    }
+
+    Key key(Grant.Role role, int firstClient, int lastClient) {
+        return nodeKey.issue(new Grant(world.random().nextLong(), role, firstClient, lastClient));
+    }
+
+    Machine anyHost() {
+        return world.oneOf(fabric.machines());
+    }
+
+    int majority() {
+        return members.size() / 2 + 1;
+    }
+
+    /** Of the nodes that believe that they lead, the one with the latest epoch. */
+    Optional<Member> leader() {
+        return members.stream()
+                .filter(Member::leads)
+                .max(Comparator.comparingInt(member -> member.state().epoch()));
+    }
+
+    /** The node that has that address among its ports, or null. */
+    Member memberAt(long address) {
+        for (Member member : members) {
+            if (address >= member.address() && address < member.address() + Cluster.PORTS) {
+                return member;
+            }
+        }
+        return null;
+    }
+
+    long count(Counter counter) {
+        return members.stream().mapToLong(member -> member.count(counter)).sum();
+    }
+
+    /** The listener is called from the middle of a worker's cycle, so it may only schedule. Null stops it. */
+    void aim(BiConsumer<Moment, Member> listener) {
+        aim = listener;
+    }
+
+    boolean isAiming() {
+        return aim != null;
+    }
+
+    void announce(Moment moment, Member member) {
+        if (aim != null) {
+            aim.accept(moment, member);
+        }
+    }
+
+    void onLeading(Member member, int epoch) {
+        if (elections.onLeading(member.id, epoch)) {
+            announce(Moment.ELECTED, member);
+        }
+    }
+
+    /** Runs the world until that has come about, which it must within the limit. */
+    void await(String what, long limitNs, BooleanSupplier condition) {
+        world.note("waiting until %s", what);
+        if (!world.runUntil(condition, limitNs)) {
+            members.forEach(member -> world.note("%s, running: %s, %s", member, member.isRunning(), member.state()));
+            gateways.forEach(gateway -> world.note("%s", gateway));
+            readers.forEach(reader -> world.note("%s", reader));
+            throw new Violation("no progress: waited %d ms in vain until %s", limitNs / MS, what);
+        }
+    }
+
+    private void audit() {
+        chronicle.audit(world.random());
+        members.forEach(Member::checkHealing);
+        gateways.removeIf(gateway -> !gateway.isAlive());
+        readers.removeIf(reader -> !reader.isAlive());
+        world.after(AUDIT_GAP_NS, this::audit);
+    }
+}

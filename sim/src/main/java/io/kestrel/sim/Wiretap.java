@@ -1,0 +1,96 @@
+package io.kestrel.sim;
+
+import io.kestrel.sim.world.Datagram;
+import io.kestrel.sim.world.Violation;
+import io.kestrel.transport.wire.CanvassDecoder;
+import io.kestrel.transport.wire.HeartbeatDecoder;
+import io.kestrel.transport.wire.MessageHeaderDecoder;
+import io.kestrel.transport.wire.ReportDecoder;
+import io.kestrel.transport.wire.SupplyDecoder;
+import io.kestrel.transport.wire.TakeOverDecoder;
+import io.kestrel.transport.wire.VoteDecoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Reads what nodes send, to check it and to spot the moments that are worth a fault. */
+final class Wiretap {
+    private static final int TAPE_DATAGRAMS = 48;
+
+    private final Venue venue;
+    private final UnsafeBuffer view = new UnsafeBuffer(new byte[0]);
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
+    private final ReportDecoder report = new ReportDecoder();
+    private final VoteDecoder vote = new VoteDecoder();
+    private final List<Queue<Datagram>> ballots = new ArrayList<>();
+    private final List<Queue<Datagram>> chatter = new ArrayList<>();
+
+    Wiretap(Venue venue) {
+        this.venue = venue;
+        for (int i = 0; i < venue.plan.nodes(); i++) {
+            ballots.add(new ArrayDeque<>());
+            chatter.add(new ArrayDeque<>());
+        }
+    }
+
+    /** The last that this node said to its peers, its votes first. */
+    List<Datagram> tape(Member member) {
+        List<Datagram> tape = new ArrayList<>(ballots.get(member.id));
+        tape.addAll(chatter.get(member.id));
+        return tape;
+    }
+
+    void onDatagram(Datagram datagram) {
+        if (datagram.bytes().length > venue.plan.settings().datagramBytes()) {
+            throw new Violation("a datagram of %d bytes does not fit the MTU", datagram.bytes().length);
+        }
+        Member sender = venue.memberAt(datagram.from());
+        if (sender == null) {
+            return;
+        }
+        view.wrap(datagram.bytes());
+        int type = header.wrap(view, 0).templateId();
+        switch (type) {
+            case SupplyDecoder.TEMPLATE_ID -> sender.onServed("part of the stream");
+            case HeartbeatDecoder.TEMPLATE_ID ->
+                venue.onLeading(
+                        sender, heartbeat.wrapAndApplyHeader(view, 0, header).epoch());
+            case ReportDecoder.TEMPLATE_ID -> onReport(sender);
+            case VoteDecoder.TEMPLATE_ID -> onVote(sender, venue.memberAt(datagram.to()));
+            case CanvassDecoder.TEMPLATE_ID -> venue.announce(Moment.CANVASSED, sender);
+            case TakeOverDecoder.TEMPLATE_ID -> venue.announce(Moment.HANDED_OVER, sender);
+            default -> {}
+        }
+        if (datagram.from() == sender.address()) {
+            boolean ballot = type == VoteDecoder.TEMPLATE_ID || type == CanvassDecoder.TEMPLATE_ID;
+            Queue<Datagram> tape = (ballot ? ballots : chatter).get(sender.id);
+            tape.add(datagram);
+            if (tape.size() > TAPE_DATAGRAMS) {
+                tape.remove();
+            }
+        }
+    }
+
+    private void onReport(Member sender) {
+        if (report.wrapAndApplyHeader(view, 0, header).standing() != 0) {
+            sender.onServed("a report that counts");
+        } else {
+            venue.announce(Moment.REPORTED_WHILE_RECOVERING, sender);
+        }
+    }
+
+    private void onVote(Member sender, Member candidate) {
+        vote.wrapAndApplyHeader(view, 0, header);
+        if (vote.granted() == 0 || vote.trial() != 0 || candidate == null) {
+            return;
+        }
+        if (vote.standing() != 0) {
+            sender.onServed("a vote that counts");
+        }
+        venue.elections.onVote(sender.id, vote.askedEpoch(), candidate.id);
+        venue.announce(Moment.VOTED, sender);
+    }
+}

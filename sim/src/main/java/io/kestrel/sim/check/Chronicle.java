@@ -1,0 +1,183 @@
+package io.kestrel.sim.check;
+
+import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Violation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * The one true stream. It grows only when somebody claims that more is committed, and then only by batches that a
+ * majority of disks hold, synced, at that very moment. It never shrinks, so whatever is lost or moved shows.
+ */
+public final class Chronicle {
+    private final List<Holder> disks;
+    private final int segmentBytes;
+    private final LongUnaryOperator keptFrom;
+    private final List<StoredBatch> batches = new ArrayList<>();
+    private final List<Entry> entries = new ArrayList<>();
+    private final Int2ObjectHashMap<List<Entry>> byClient = new Int2ObjectHashMap<>();
+    private Consumer<Entry> listener = entry -> {};
+
+    /** @param keptFrom given the stream's end, the position from which the settings let nothing expire */
+    public Chronicle(List<Holder> disks, int segmentBytes, LongUnaryOperator keptFrom) {
+        this.disks = disks;
+        this.segmentBytes = segmentBytes;
+        this.keptFrom = keptFrom;
+    }
+
+    public long end() {
+        return batches.isEmpty() ? 0 : batches.getLast().end();
+    }
+
+    public List<Entry> entries() {
+        return entries;
+    }
+
+    /** One client's messages, by sequence number less one. */
+    public List<Entry> entries(int client) {
+        return byClient.computeIfAbsent(client, absent -> new ArrayList<>());
+    }
+
+    /** Nothing from here on may have expired. */
+    public long keptFrom() {
+        return keptFrom.applyAsLong(end());
+    }
+
+    /** Somebody says that everything before that position is committed. */
+    public void claim(long position, Object who) {
+        while (end() < position) {
+            extend(who);
+        }
+    }
+
+    /** Somebody says that this number is committed. */
+    public Entry claim(int client, long seq, Object who) {
+        while (entries(client).size() < seq) {
+            extend(who);
+        }
+        return entries(client).get((int) seq - 1);
+    }
+
+    /** Checks that the newest batch, and one other that must be kept, are still on a majority. */
+    public void audit(RandomGenerator random) {
+        int first = firstBatchFrom(keptFrom());
+        if (first < batches.size()) {
+            requireMajority(batches.getLast());
+            requireMajority(batches.get(random.nextInt(first, batches.size())));
+        }
+    }
+
+    /** The first position from {@code from} and before {@code to} that the disk lacks, or -1. */
+    public long firstLacking(Holder holder, long from, long to) {
+        for (int i = firstBatchFrom(from); i < batches.size() && batches.get(i).position() < to; i++) {
+            if (!batches.get(i).isIn(holder.folder())) {
+                return batches.get(i).position();
+            }
+        }
+        return -1;
+    }
+
+    /** Whether the disk has, or had until it was damaged, the batch that ends there. */
+    public boolean reaches(Holder holder, long end) {
+        return end <= keptFrom() || holder.holdsOrWasRobbedOf(batches.get(firstBatchFrom(end) - 1));
+    }
+
+    void onEntry(Consumer<Entry> newListener) {
+        listener = newListener;
+    }
+
+    /** The index of the first entry for which something that never turns false again is true. */
+    int firstEntry(Predicate<Entry> isReached) {
+        return first(entries, isReached);
+    }
+
+    private int firstBatchFrom(long position) {
+        return first(batches, batch -> batch.position() >= position);
+    }
+
+    private static <T> int first(List<T> sorted, Predicate<T> isReached) {
+        int low = 0;
+        int high = sorted.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (isReached.test(sorted.get(middle))) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+
+    private void extend(Object who) {
+        for (Holder holder : disks) {
+            StoredBatch batch = next(holder.folder());
+            if (batch != null && isMajority(holders(batch, false))) {
+                append(batch);
+                return;
+            }
+        }
+        // Only damage lets two batches at one position both have had a majority; the later epoch's is the one.
+        List<Folder> folders = new ArrayList<>();
+        disks.forEach(holder -> folders.add(holder.folder()));
+        disks.forEach(holder -> folders.addAll(holder.beforeDamage()));
+        append(folders.stream()
+                .map(this::next)
+                .filter(batch -> batch != null && isMajority(holders(batch, true)))
+                .max(Comparator.comparingInt(StoredBatch::epoch))
+                .orElseThrow(() -> new Violation(
+                        "%s took position %d for committed, but no majority has synced a batch there", who, end())));
+    }
+
+    private StoredBatch next(Folder folder) {
+        StoredBatch batch = StoredBatch.read(folder, segmentBytes, end());
+        boolean joins = batch != null
+                && (batches.isEmpty()
+                        || batch.previousCrc() == batches.getLast().crc());
+        return joins ? batch : null;
+    }
+
+    private void append(StoredBatch batch) {
+        StoredBatch last = batches.isEmpty() ? batch : batches.getLast();
+        if (batch.timeNs() < last.timeNs() || batch.epoch() < last.epoch()) {
+            throw new Violation("the time or the epoch goes back at position %d", batch.position());
+        }
+        if (batch.messagesBefore() != entries.size()) {
+            throw new Violation("the batch at %d miscounts the messages before it", batch.position());
+        }
+        batches.add(batch);
+        for (Entry entry : batch.messages()) {
+            List<Entry> ofClient = entries(entry.client());
+            if (entry.seq() != ofClient.size() + 1) {
+                throw new Violation("%s follows that client's number %d", entry, ofClient.size());
+            }
+            ofClient.add(entry);
+            entries.add(entry);
+            listener.accept(entry);
+        }
+    }
+
+    private void requireMajority(StoredBatch batch) {
+        if (!isMajority(holders(batch, true))) {
+            throw new Violation("the sequenced batch at %d is no longer on a majority of disks", batch.position());
+        }
+    }
+
+    private int holders(StoredBatch batch, boolean countRobbed) {
+        int count = 0;
+        for (Holder holder : disks) {
+            count += (countRobbed ? holder.holdsOrWasRobbedOf(batch) : batch.isIn(holder.folder())) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private boolean isMajority(int count) {
+        return count > disks.size() / 2;
+    }
+}

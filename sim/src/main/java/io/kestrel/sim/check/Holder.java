@@ -1,0 +1,46 @@
+package io.kestrel.sim.check;
+
+import io.kestrel.sim.world.Drive;
+import io.kestrel.sim.world.Folder;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+
+/** One node's disk, and what it held before the simulator damaged it: a node is not to blame for losing that. */
+public final class Holder {
+    private final Drive drive;
+    private final List<Folder> beforeDamage = new ArrayList<>();
+
+    public Holder(Drive drive) {
+        this.drive = drive;
+    }
+
+    public static String segmentName(long position) {
+        return HexFormat.of().toHexDigits(position) + ".segment";
+    }
+
+    /** To be called just before any damage is done. */
+    public void willBeDamaged() {
+        beforeDamage.add(drive.folder().copy());
+    }
+
+    public void hasHealed() {
+        beforeDamage.clear();
+    }
+
+    public boolean isFaulty() {
+        return !beforeDamage.isEmpty();
+    }
+
+    Folder folder() {
+        return drive.folder();
+    }
+
+    List<Folder> beforeDamage() {
+        return beforeDamage;
+    }
+
+    boolean holdsOrWasRobbedOf(StoredBatch batch) {
+        return batch.isIn(drive.folder()) || beforeDamage.stream().anyMatch(batch::isIn);
+    }
+}

@@ -1,0 +1,150 @@
+package io.kestrel.sim.check;
+
+import io.kestrel.client.Failure;
+import io.kestrel.client.Publisher;
+import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.Violation;
+import io.kestrel.sim.world.World;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+
+/** Checks all that one publisher is told. */
+public final class Publishing implements Publisher.Listener {
+    private static final long NOT_YET = Long.MAX_VALUE;
+
+    /** Once a successor has opened: the last number that it was told of. */
+    long lastAllowedSeq = Long.MAX_VALUE;
+
+    private final History history;
+    private final World world;
+    private final Chronicle chronicle;
+    private final int client;
+    private final boolean twin;
+    private final long createdNs;
+    private final long sequencedAtCreation;
+    private final Queue<History.Offer> unanswered = new ArrayDeque<>();
+    private long openedNs = NOT_YET;
+    private long goneNs = NOT_YET;
+    private long acknowledged;
+
+    Publishing(History history, int client, boolean twin) {
+        this.history = history;
+        this.world = history.world;
+        this.chronicle = history.chronicle;
+        this.client = client;
+        this.twin = twin;
+        this.createdNs = world.nowNs();
+        this.sequencedAtCreation = chronicle.entries(client).size();
+    }
+
+    public boolean hasOpened() {
+        return openedNs != NOT_YET;
+    }
+
+    /** How many offers have been acknowledged. */
+    public long acknowledged() {
+        return acknowledged;
+    }
+
+    public int unanswered() {
+        return unanswered.size();
+    }
+
+    public void onOpened(long lastSeq) {
+        world.note("%s opens after number %d", this, lastSeq);
+        openedNs = world.nowNs();
+        if (lastSeq < sequencedAtCreation) {
+            throw new Violation("%s opened after number %d, but %d was sequenced", this, lastSeq, sequencedAtCreation);
+        }
+        if (lastSeq > 0) {
+            chronicle.claim(client, lastSeq, this);
+        }
+        for (Publishing other : history.publishers(client)) {
+            if (!twin && Math.min(other.openedNs, other.goneNs) < createdNs) {
+                other.lastAllowedSeq = Math.min(other.lastAllowedSeq, lastSeq);
+            }
+        }
+        history.recheck(client, lastSeq + 1, Long.MAX_VALUE);
+    }
+
+    /** Its connection is closed, or its process dead. */
+    public void onGone() {
+        goneNs = Math.min(goneNs, world.nowNs());
+    }
+
+    public void onOffered(long seq, byte[] payload) {
+        boolean sequenced = seq <= chronicle.entries(client).size();
+        History.Offer offer = new History.Offer(this, seq, payload, world.nowNs(), sequenced);
+        unanswered.add(offer);
+        history.add(client, offer);
+    }
+
+    /** Just after a poll that began at that time, no offer may have waited longer than the timeout. */
+    public void requireAnswersWithin(long timeoutNs, long polledNs) {
+        if (!unanswered.isEmpty() && polledNs - unanswered.peek().atNs > timeoutNs) {
+            throw new Violation("%s has no outcome for number %d after its timeout", this, unanswered.peek().seq);
+        }
+    }
+
+    @Override
+    public void onSequenced(long seq, long position, boolean duplicate) {
+        History.Offer offer = answer(seq);
+        Entry entry = chronicle.claim(client, seq, this);
+        if (position == Publisher.EXPIRED) {
+            world.mark(Mark.ACKNOWLEDGED_AS_EXPIRED);
+            if (entry.position() >= chronicle.keptFrom()) {
+                throw new Violation("%s was told that %s has expired, but it must be kept", this, entry);
+            }
+        } else if (position != entry.position()) {
+            throw new Violation("%s was told position %d for %s", this, position, entry);
+        } else if (!Arrays.equals(offer.payload, entry.payload())) {
+            throw new Violation("%s took %s, which has other bytes, for its own", this, entry);
+        }
+        if (offer.wasSequencedBefore && !duplicate) {
+            throw new Violation("%s was not told that %s is a duplicate", this, entry);
+        }
+        acknowledged++;
+        world.mark(duplicate ? Mark.ACKNOWLEDGED_AS_DUPLICATE : Mark.ACKNOWLEDGED);
+    }
+
+    @Override
+    public void onFailed(long seq, Failure failure) {
+        History.Offer offer = answer(seq);
+        world.note("%s is told %s for number %d", this, failure, seq);
+        if (failure == Failure.CONFLICT
+                && Arrays.equals(chronicle.claim(client, seq, this).payload(), offer.payload)) {
+            throw new Violation("%s was told of a conflict for number %d, which has the same bytes", this, seq);
+        }
+        if (failure == Failure.FENCED && history.publishers(client).stream().noneMatch(this::mayBeFencedBy)) {
+            throw new Violation("%s was fenced, but has no successor", this);
+        }
+        if (failure.isRefusal()) {
+            history.refuse(client, offer);
+        }
+        world.mark(
+                switch (failure) {
+                    case CONFLICT -> Mark.REFUSED_AS_CONFLICT;
+                    case FULL, AFTER_GAP -> Mark.REFUSED_AS_FULL;
+                    case FENCED -> Mark.PUBLISHER_TOLD_FENCED;
+                    default -> Mark.OUTCOME_UNKNOWN;
+                });
+    }
+
+    private boolean mayBeFencedBy(Publishing other) {
+        return other != this && !twin && Math.min(other.openedNs, other.goneNs) >= createdNs;
+    }
+
+    private History.Offer answer(long seq) {
+        History.Offer offer = unanswered.poll();
+        if (offer == null || offer.seq != seq) {
+            throw new Violation("%s got an outcome for number %d out of turn", this, seq);
+        }
+        return offer;
+    }
+
+    @Override
+    public String toString() {
+        return "publisher " + client + "." + history.publishers(client).indexOf(this);
+    }
+}

@@ -1,0 +1,135 @@
+package io.kestrel.sim.check;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Message;
+import io.kestrel.client.Subscriber;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.Violation;
+import io.kestrel.sim.world.World;
+import java.util.Arrays;
+import java.util.List;
+
+/** Checks all that one subscriber is told. */
+public final class Reading implements Subscriber.Handler {
+    private final World world;
+    private final Chronicle chronicle;
+    private final From from;
+    private final String name;
+
+    /** The index of the entry that must come next; negative until the start is known. */
+    private int next = -1;
+
+    private boolean behind;
+
+    public Reading(World world, Chronicle chronicle, From from, String name) {
+        this.world = world;
+        this.chronicle = chronicle;
+        this.from = from;
+        this.name = name;
+    }
+
+    public boolean hasReachedTheEnd() {
+        return next == chronicle.entries().size();
+    }
+
+    /** The subscriber says that it has delivered all that it was asked for before that position. */
+    public void onPosition(long position) {
+        chronicle.claim(position, this);
+        if (next < 0) {
+            start(position);
+        }
+        List<Entry> entries = chronicle.entries();
+        while (next < entries.size() && isTooEarly(entries.get(next))) {
+            next++;
+        }
+        if (next < entries.size() && entries.get(next).position() < position) {
+            throw new Violation("%s is at %d, and has skipped %s", this, position, entries.get(next));
+        }
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        chronicle.claim(message.nextPosition(), this);
+        onPosition(message.position());
+        Entry due = next < chronicle.entries().size() ? chronicle.entries().get(next++) : null;
+        if (due == null
+                || due.position() != message.position()
+                || due.number() != message.number()
+                || due.client() != message.client()
+                || due.seq() != message.seq()
+                || due.timeNs() != message.timeNs()
+                || !Arrays.equals(due.payload(), message.bytes())) {
+            throw new Violation(
+                    "%s got message %d:%d at %d, which is not the %s that was due",
+                    this, message.client(), message.seq(), message.position(), due);
+        }
+        world.mark(Mark.DELIVERED);
+    }
+
+    @Override
+    public void onFellBehind(long position) {
+        turn(true, Mark.SUBSCRIBER_FELL_BEHIND);
+    }
+
+    @Override
+    public void onCaughtUp(long position) {
+        turn(false, Mark.SUBSCRIBER_CAUGHT_UP);
+    }
+
+    /** Subscribers start only at places that exist, so expiry is the one reason to give up. */
+    public void onError(KestrelException error, boolean located, long position) {
+        long needed = located ? position : chronicle.keptFrom();
+        if (!located
+                && from.kind() != From.Kind.LIVE
+                && firstWanted() < chronicle.entries().size()) {
+            needed = chronicle.entries().get(firstWanted()).position();
+        }
+        if (!located && from.kind() == From.Kind.POSITION) {
+            needed = from.value();
+        }
+        if (!error.getMessage().contains("expired") || needed >= chronicle.keptFrom()) {
+            throw new Violation("%s needs position %d, and was told: %s", this, needed, error.getMessage());
+        }
+        world.mark(Mark.SUBSCRIBER_TOLD_EXPIRED);
+    }
+
+    /** Only a reader from the start, or from a time, may begin later than it asked, and only past what has expired. */
+    private void start(long position) {
+        int found = chronicle.firstEntry(entry -> entry.position() >= position);
+        next = switch (from.kind()) {
+            case LIVE -> found;
+            case POSITION, NUMBER -> firstWanted();
+            case START, TIME ->
+                Math.max(
+                        firstWanted(),
+                        Math.min(found, chronicle.firstEntry(e -> e.position() >= chronicle.keptFrom())));
+        };
+    }
+
+    private int firstWanted() {
+        return switch (from.kind()) {
+            case START, LIVE -> 0;
+            case POSITION -> chronicle.firstEntry(entry -> entry.position() >= from.value());
+            case NUMBER -> (int) from.value() - 1;
+            case TIME -> chronicle.firstEntry(entry -> !isTooEarly(entry));
+        };
+    }
+
+    private boolean isTooEarly(Entry entry) {
+        return from.kind() == From.Kind.TIME && entry.timeNs() < from.value();
+    }
+
+    private void turn(boolean nowBehind, Mark mark) {
+        if (behind == nowBehind) {
+            throw new Violation("%s was told %s twice running", this, mark);
+        }
+        behind = nowBehind;
+        world.mark(mark);
+    }
+
+    @Override
+    public String toString() {
+        return name + " from " + from.kind() + " " + from.value();
+    }
+}

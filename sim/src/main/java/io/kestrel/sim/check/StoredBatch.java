@@ -1,0 +1,89 @@
+package io.kestrel.sim.check;
+
+import io.kestrel.sim.world.Folder;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** A batch as read from a disk, by the format's description and not by the product's code. */
+record StoredBatch(long position, String file, int offset, byte[] bytes) {
+    private static final int HEADER_BYTES = 40;
+    private static final int FRAME_HEADER_BYTES = 16;
+    private static final int MESSAGE = 1;
+
+    /** Null unless a whole batch that names that position is synced there. */
+    static StoredBatch read(Folder folder, int segmentBytes, long position) {
+        int offset = (int) (position % segmentBytes);
+        String file = Holder.segmentName(position - offset);
+        byte[] segment = folder.syncedBytes(file);
+        if (segment == null || offset + HEADER_BYTES > segment.length) {
+            return null;
+        }
+        ByteBuffer view = ByteBuffer.wrap(segment).order(ByteOrder.LITTLE_ENDIAN);
+        int length = view.getInt(offset + 4);
+        if (length < HEADER_BYTES || length > segment.length - offset || view.getLong(offset + 8) != position) {
+            return null;
+        }
+        CRC32C crc = new CRC32C();
+        crc.update(segment, offset + 4, length - 4);
+        return (int) crc.getValue() == view.getInt(offset)
+                ? new StoredBatch(position, file, offset, Arrays.copyOfRange(segment, offset, offset + length))
+                : null;
+    }
+
+    static int frameBytes(int payloadBytes) {
+        return FRAME_HEADER_BYTES + (payloadBytes + 7) / 8 * 8;
+    }
+
+    boolean isIn(Folder folder) {
+        return folder.holds(file, offset, bytes);
+    }
+
+    long end() {
+        return position + bytes.length;
+    }
+
+    int crc() {
+        return view().getInt(0);
+    }
+
+    int previousCrc() {
+        return view().getInt(16);
+    }
+
+    int epoch() {
+        return view().getInt(20);
+    }
+
+    long timeNs() {
+        return view().getLong(24);
+    }
+
+    long messagesBefore() {
+        return view().getLong(32);
+    }
+
+    List<Entry> messages() {
+        ByteBuffer view = view();
+        List<Entry> messages = new ArrayList<>();
+        for (int at = HEADER_BYTES; at < bytes.length && view.getInt(at) != 0; ) {
+            int payloadBytes = view.getInt(at) & 0xFF_FFFF;
+            if (view.get(at + 3) == MESSAGE) {
+                int start = at + FRAME_HEADER_BYTES;
+                byte[] payload = Arrays.copyOfRange(bytes, start, start + payloadBytes);
+                long number = messagesBefore() + messages.size() + 1;
+                messages.add(
+                        new Entry(position + at, number, timeNs(), view.getInt(at + 4), view.getLong(at + 8), payload));
+            }
+            at += frameBytes(payloadBytes);
+        }
+        return messages;
+    }
+
+    private ByteBuffer view() {
+        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+}

@@ -1,0 +1,142 @@
+package io.kestrel.sim.world;
+
+import io.kestrel.transport.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** The hosts, and everything between their sockets. */
+public final class Fabric {
+    private static final int MAX_MACHINES = 16;
+    private static final long LOOPBACK_NS = 5 * World.US;
+    private static final long MAX_STRAGGLE_NS = 2 * World.SECOND;
+
+    private final World world;
+    private final long latencyNs;
+    private final List<Machine> machines = new ArrayList<>();
+    private final Link[] links = new Link[MAX_MACHINES * MAX_MACHINES];
+    private final Long2ObjectHashMap<SimSocket> sockets = new Long2ObjectHashMap<>();
+    private Weather weather = Weather.CALM;
+    private Consumer<Datagram> tap = datagram -> {};
+
+    public Fabric(World world, long latencyNs) {
+        this.world = world;
+        this.latencyNs = latencyNs;
+        Arrays.setAll(links, i -> new Link());
+    }
+
+    public Machine addMachine() {
+        machines.add(new Machine(world, this, machines.size()));
+        return machines.getLast();
+    }
+
+    public List<Machine> machines() {
+        return machines;
+    }
+
+    /** Shows every datagram as it is sent. */
+    public void tap(Consumer<Datagram> listener) {
+        tap = listener;
+    }
+
+    public void setWeather(Weather newWeather) {
+        weather = newWeather;
+    }
+
+    /** Cuts one direction. Cuts add up, and each needs its own {@link #mend}. */
+    public void cut(Machine from, Machine to) {
+        link(from.index, to.index).cuts++;
+    }
+
+    public void mend(Machine from, Machine to) {
+        link(from.index, to.index).cuts--;
+    }
+
+    /** A rate of 0 lifts the limit. */
+    public void throttle(Machine from, Machine to, long bytesPerSecond, long queueBytes) {
+        link(from.index, to.index).bytesPerSecond = bytesPerSecond;
+        link(from.index, to.index).queueBytes = queueBytes;
+    }
+
+    /** Hands a datagram to whoever has its address by then, whatever is cut. */
+    public void deliver(Datagram datagram, long delayNs) {
+        world.after(delayNs, () -> {
+            SimSocket socket = sockets.get(datagram.to());
+            if (socket != null) {
+                socket.deliver(datagram);
+            }
+        });
+    }
+
+    void bind(SimSocket socket) {
+        if (sockets.containsKey(socket.address())) {
+            throw new UncheckedIOException(new IOException(Address.toString(socket.address()) + " is in use"));
+        }
+        sockets.put(socket.address(), socket);
+    }
+
+    void unbind(SimSocket socket) {
+        sockets.remove(socket.address());
+    }
+
+    void send(Datagram datagram) {
+        byte[] bytes = datagram.bytes();
+        // A datagram ends in a tag over all of it.
+        world.absorb(ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES) ^ datagram.to());
+        tap.accept(datagram);
+        int from = Machine.indexOf(datagram.from());
+        int to = Machine.indexOf(datagram.to());
+        if (from == to) {
+            deliver(datagram, LOOPBACK_NS);
+        } else if (link(from, to).cuts == 0) {
+            long waitNs = link(from, to).enqueue(bytes.length, world.nowNs());
+            if (waitNs < 0) {
+                world.mark(Mark.LINK_QUEUE_OVERFLOWED);
+            } else {
+                carry(datagram, waitNs + latencyNs);
+            }
+        }
+    }
+
+    private void carry(Datagram datagram, long delayNs) {
+        if (world.chance(weather.stragglers())) {
+            world.mark(Mark.DATAGRAM_STRAGGLED);
+            deliver(datagram, world.spread(World.MS, MAX_STRAGGLE_NS));
+        }
+        if (world.chance(weather.corruption())) {
+            world.mark(Mark.DATAGRAM_CORRUPTED);
+            deliver(corrupt(datagram), delayNs);
+        } else if (world.chance(weather.loss())) {
+            world.mark(Mark.DATAGRAM_LOST);
+        } else {
+            deliver(datagram, delayNs + jitterNs());
+            if (world.chance(weather.duplication())) {
+                world.mark(Mark.DATAGRAM_DUPLICATED);
+                deliver(datagram, 2 * delayNs + jitterNs());
+            }
+        }
+    }
+
+    private long jitterNs() {
+        return weather.jitterNs() == 0 ? 0 : world.random().nextLong(weather.jitterNs());
+    }
+
+    private Datagram corrupt(Datagram datagram) {
+        SplittableRandom random = world.random();
+        int length = datagram.bytes().length;
+        byte[] bytes = Arrays.copyOf(datagram.bytes(), random.nextInt(4) == 0 ? 1 + random.nextInt(length) : length);
+        int reach = random.nextBoolean() ? Math.min(64, bytes.length) : bytes.length;
+        bytes[random.nextInt(reach)] ^= (byte) (1 << random.nextInt(8));
+        return new Datagram(datagram.from(), datagram.to(), bytes);
+    }
+
+    private Link link(int from, int to) {
+        return links[from * MAX_MACHINES + to];
+    }
+}

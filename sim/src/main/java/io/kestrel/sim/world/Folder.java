@@ -1,0 +1,115 @@
+package io.kestrel.sim.world;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What is on one disk: names and bytes, of which the unsynced may not survive a power loss. */
+public final class Folder {
+    private final World world;
+    private final Map<String, Inode> live = new TreeMap<>();
+    private final Map<String, Inode> synced = new TreeMap<>();
+    private final List<Change> unsynced = new ArrayList<>();
+
+    /** Gives a file a name, or takes away its name if that is null. */
+    private record Change(Inode file, String name) {
+        void applyTo(Map<String, Inode> names) {
+            names.values().remove(file);
+            if (name != null) {
+                names.put(name, file);
+            }
+        }
+    }
+
+    public Folder(World world) {
+        this.world = world;
+    }
+
+    public List<String> names() {
+        return List.copyOf(live.keySet());
+    }
+
+    /** The synced bytes of the file that has this name for certain, or null. The caller must not change them. */
+    public byte[] syncedBytes(String name) {
+        Inode file = synced.get(name);
+        return file == null ? null : file.synced;
+    }
+
+    /** Whether those bytes are in that file, and would be after a power loss. */
+    public boolean holds(String name, int offset, byte[] bytes) {
+        Inode certain = synced.get(name);
+        Inode present = live.get(name);
+        return certain != null
+                && present != null
+                && certain.holds(offset, bytes)
+                && (present == certain || present.holds(offset, bytes));
+    }
+
+    /** A backup of what is synced. */
+    public Folder copy() {
+        Folder copy = new Folder(world);
+        synced.forEach((name, file) -> copy.synced.put(name, new Inode(file.synced.clone())));
+        copy.live.putAll(copy.synced);
+        return copy;
+    }
+
+    public void losePower() {
+        for (Change change : unsynced) {
+            if (world.chance(0.5)) {
+                change.applyTo(synced);
+            } else {
+                world.mark(Mark.FOLDER_CHANGE_LOST);
+            }
+        }
+        unsynced.clear();
+        live.clear();
+        live.putAll(synced);
+        live.values().forEach(file -> file.loseUnsynced(world));
+    }
+
+    public int length(String name) {
+        return live.get(name).live.length;
+    }
+
+    public void flipBit(String name, int offset, int bit) {
+        Inode file = live.get(name);
+        for (byte[] content : List.of(file.live, file.synced)) {
+            if (offset < content.length) {
+                content[offset] ^= (byte) (1 << bit);
+            }
+        }
+    }
+
+    public void truncate(String name, int bytes) {
+        Inode file = live.get(name);
+        file.live = Arrays.copyOf(file.live, bytes);
+        file.synced = Arrays.copyOf(file.synced, bytes);
+    }
+
+    public void lose(String name) {
+        Inode file = live.remove(name);
+        synced.values().remove(file);
+        unsynced.removeIf(change -> change.file == file);
+    }
+
+    Inode find(String name) {
+        return live.get(name);
+    }
+
+    void name(Inode file, String name) {
+        unsynced.add(new Change(file, name));
+        unsynced.getLast().applyTo(live);
+    }
+
+    void sync() {
+        unsynced.clear();
+        synced.clear();
+        synced.putAll(live);
+    }
+
+    long usedBytes() {
+        return live.values().stream().mapToLong(file -> file.live.length).sum();
+    }
+}

@@ -1,0 +1,67 @@
+package io.kestrel.sim.world;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A file's bytes, both as they read now and as they are certain to read after a power loss. */
+final class Inode {
+    static final int SECTOR_BYTES = 512;
+
+    byte[] live;
+    byte[] synced;
+
+    private final List<Write> unsynced = new ArrayList<>();
+
+    private record Write(int offset, byte[] bytes) {}
+
+    Inode(byte[] content) {
+        this.live = content;
+        this.synced = content.clone();
+    }
+
+    void write(int offset, byte[] bytes) {
+        Write write = new Write(offset, bytes);
+        unsynced.add(write);
+        live = apply(live, write, 0, bytes.length);
+    }
+
+    void sync() {
+        unsynced.forEach(write -> synced = apply(synced, write, 0, write.bytes.length));
+        unsynced.clear();
+    }
+
+    /** Each unsynced write of each sector lands or does not. */
+    void loseUnsynced(World world) {
+        if (unsynced.isEmpty()) {
+            return;
+        }
+        double landing = world.oneOf(List.of(0.0, 0.5, 0.9, 1.0));
+        for (Write write : unsynced) {
+            for (int at = 0; at < write.bytes.length; at += SECTOR_BYTES) {
+                if (world.chance(landing)) {
+                    synced = apply(synced, write, at, SECTOR_BYTES);
+                } else if (landing > 0) {
+                    world.mark(Mark.WRITE_TORN);
+                }
+            }
+        }
+        unsynced.clear();
+        live = synced.clone();
+    }
+
+    /** Whether those bytes are here now, and will be after a power loss. */
+    boolean holds(int offset, byte[] bytes) {
+        int end = offset + bytes.length;
+        return end <= Math.min(live.length, synced.length)
+                && Arrays.equals(synced, offset, end, bytes, 0, bytes.length)
+                && (unsynced.isEmpty() || Arrays.equals(live, offset, end, bytes, 0, bytes.length));
+    }
+
+    private static byte[] apply(byte[] content, Write write, int from, int length) {
+        int end = write.offset + from + length;
+        byte[] grown = end > content.length ? Arrays.copyOf(content, end) : content;
+        System.arraycopy(write.bytes, from, grown, write.offset + from, length);
+        return grown;
+    }
+}

@@ -1,0 +1,26 @@
+package io.kestrel.sim.world;
+
+/** One direction between two hosts. */
+final class Link {
+    /** How many partitions cut it at present. */
+    int cuts;
+
+    /** 0 unless it is slow. */
+    long bytesPerSecond;
+
+    long queueBytes;
+    long busyUntilNs;
+
+    /** How long the datagram waits and takes to send; negative if the queue has no room for it. */
+    long enqueue(int bytes, long nowNs) {
+        long waitNs = Math.max(0, busyUntilNs - nowNs);
+        if (bytesPerSecond == 0) {
+            return waitNs;
+        }
+        if (waitNs * bytesPerSecond / World.SECOND > queueBytes) {
+            return -1;
+        }
+        busyUntilNs = nowNs + waitNs + bytes * World.SECOND / bytesPerSecond;
+        return busyUntilNs - nowNs;
+    }
+}

@@ -1,0 +1,85 @@
+package io.kestrel.sim.world;
+
+import io.kestrel.transport.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A host: an address, two clocks, and shared memory that outlives processes but not the power. */
+public final class Machine {
+    private static final int FIRST_IP = 10 << 24 | 1;
+    private static final long WALL_START_NS = 1_800_000_000L * World.SECOND;
+
+    final World world;
+    final Fabric fabric;
+    final int index;
+    final Map<String, byte[]> regions = new TreeMap<>();
+    final List<Program> programs = new ArrayList<>();
+
+    private long clockOffsetNs;
+    private long wallOffsetNs;
+    private int nextPort = 20_000;
+
+    Machine(World world, Fabric fabric, int index) {
+        this.world = world;
+        this.fabric = fabric;
+        this.index = index;
+        this.wallOffsetNs = WALL_START_NS + world.random().nextLong(20 * World.MS);
+        boot();
+    }
+
+    static int indexOf(long address) {
+        return Address.ip(address) - FIRST_IP;
+    }
+
+    public long address(int port) {
+        return Address.of(FIRST_IP + index, port);
+    }
+
+    public Program start(String name) {
+        Program program = new Program(this, name);
+        programs.add(program);
+        return program;
+    }
+
+    /** Its disk, if it has one, is its owner's to cut off. */
+    public void losePower() {
+        List.copyOf(programs).forEach(Program::kill);
+        regions.clear();
+        boot();
+    }
+
+    public void jumpWallClock(long byNs) {
+        wallOffsetNs += byNs;
+    }
+
+    public boolean hasRegion(String name) {
+        return regions.containsKey(name);
+    }
+
+    public void removeRegion(String name) {
+        regions.remove(name);
+    }
+
+    long nanoTime() {
+        return world.nowNs() + clockOffsetNs;
+    }
+
+    long wallTimeNs() {
+        return world.nowNs() + wallOffsetNs;
+    }
+
+    int freePort() {
+        return nextPort++;
+    }
+
+    private void boot() {
+        clockOffsetNs = world.spread(World.SECOND, 1_000_000 * World.SECOND) - world.nowNs();
+    }
+
+    @Override
+    public String toString() {
+        return "host " + index;
+    }
+}

@@ -1,0 +1,113 @@
+package io.kestrel.sim.world;
+
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A process: workers that are paused and killed together, and the {@link Host} that they see. */
+public final class Program {
+    final World world;
+    final Machine machine;
+    final List<SimNetwork> networks = new ArrayList<>();
+
+    /** How many of its threads are inside a disk call that they may be making under a lock. */
+    int lockedCalls;
+
+    private final String name;
+    private final SimMemory memory;
+    private final Host host;
+    private final List<Task> tasks = new ArrayList<>();
+    private Predicate<Throwable> isExpected = failure -> false;
+    private boolean alive = true;
+    private boolean paused;
+
+    Program(Machine machine, String name) {
+        this.world = machine.world;
+        this.machine = machine;
+        this.name = name;
+        this.memory = new SimMemory(machine);
+        this.host =
+                new Host(machine::nanoTime, machine::wallTimeNs, world.random().split(), memory, this::newNetwork);
+    }
+
+    public Host host() {
+        return host;
+    }
+
+    public Task run(Worker worker) {
+        Task task = new Task(this, worker);
+        tasks.add(task);
+        return task;
+    }
+
+    public List<Task> tasks() {
+        return tasks;
+    }
+
+    /** Names the throwables that may end this process. Any other is a violation. */
+    public void mayDieOf(Predicate<Throwable> expected) {
+        isExpected = expected;
+    }
+
+    /** Runs some of the process's own code. Returns whether it is still alive. */
+    public boolean execute(Runnable code) {
+        try {
+            code.run();
+        } catch (Violation violation) {
+            throw violation;
+        } catch (Killed killed) {
+            return false;
+        } catch (RuntimeException | Error failure) {
+            if (alive && !isExpected.test(failure)) {
+                throw new Violation(failure, world.running == null ? name : world.running.toString());
+            }
+            world.note("%s stops: %s", name, failure);
+            kill();
+        }
+        return alive;
+    }
+
+    public boolean isAlive() {
+        return alive;
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
+    public void pause() {
+        paused = true;
+    }
+
+    public void resume() {
+        paused = false;
+        tasks.forEach(Task::resume);
+    }
+
+    /** Its sockets close, and its shared regions stay. */
+    public void kill() {
+        alive = false;
+        networks.forEach(SimNetwork::close);
+        machine.programs.remove(this);
+    }
+
+    /** The shared regions that it has made and still maps. */
+    public List<UnsafeBuffer> regions() {
+        return memory.created;
+    }
+
+    private Network newNetwork() {
+        SimNetwork network = new SimNetwork(this);
+        networks.add(network);
+        return network;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

@@ -1,0 +1,200 @@
+package io.kestrel.sim.world;
+
+import io.kestrel.archive.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * One process's handle on a {@link Drive}. Before and after the effect of any call, the process may die or the rest of
+ * the world may run.
+ */
+final class SimDisk implements Disk {
+    private static final long MAX_INTERLEAVE_NS = 600 * World.US;
+
+    private final Drive drive;
+    private final Folder folder;
+    private final Program program;
+    private final World world;
+
+    SimDisk(Drive drive, Program program) {
+        this.drive = drive;
+        this.folder = drive.folder;
+        this.program = program;
+        this.world = drive.world;
+    }
+
+    @Override
+    public int blockBytes() {
+        return Inode.SECTOR_BYTES;
+    }
+
+    @Override
+    public List<String> list() {
+        begin("list");
+        return folder.names();
+    }
+
+    @Override
+    public File open(String name) {
+        begin("open");
+        Inode inode = folder.find(name);
+        step();
+        return inode == null ? null : new OpenFile(inode);
+    }
+
+    @Override
+    public File create(String name, long bytes) {
+        delete(name);
+        if (bytes > freeBytes()) {
+            throw failure("No space left on device");
+        }
+        Inode inode = new Inode(new byte[Math.toIntExact(bytes)]);
+        folder.name(inode, name);
+        world.note("creates %s", name);
+        step();
+        return new OpenFile(inode);
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        begin("rename");
+        if (folder.find(from) == null) {
+            throw new UncheckedIOException(new IOException("cannot rename " + from + ", which is missing"));
+        }
+        folder.name(folder.find(from), to);
+        world.note("renames %s to %s", from, to);
+        step();
+    }
+
+    @Override
+    public void delete(String name) {
+        begin("delete");
+        if (folder.find(name) != null) {
+            folder.name(folder.find(name), null);
+            world.note("deletes %s", name);
+        }
+        step();
+    }
+
+    @Override
+    public void syncFolder() {
+        begin("folder sync");
+        folder.sync();
+        step();
+    }
+
+    @Override
+    public long freeBytes() {
+        return Math.max(0, drive.capacityBytes - folder.usedBytes());
+    }
+
+    private void begin(String call) {
+        step();
+        mayFail(call);
+    }
+
+    private void mayFail(String call) {
+        if (world.chance(drive.otherFailures)) {
+            throw failure(call + " failed: Input/output error");
+        }
+    }
+
+    /** Any call but a read may be made under a lock that the process's other disk threads need. */
+    private void step() {
+        program.lockedCalls++;
+        stepUnlocked();
+        program.lockedCalls--;
+    }
+
+    private void stepUnlocked() {
+        requireAlive();
+        drive.step();
+        Task caller = world.running;
+        if (caller != null && program.isAlive() && world.chance(drive.interleaving)) {
+            world.mark(Mark.RAN_DURING_DISK_CALL);
+            world.running = null;
+            world.runFor(world.random().nextLong(MAX_INTERLEAVE_NS));
+            world.running = caller;
+        }
+        requireAlive();
+    }
+
+    private void requireAlive() {
+        if (!program.isAlive()) {
+            throw new Killed();
+        }
+    }
+
+    /** The call returns at once, and its thread pays before its next cycle. */
+    private void takeTime() {
+        if (world.running != null) {
+            world.running.hold(world.random().nextLong(2 * drive.latencyNs + drive.slownessNs));
+        }
+    }
+
+    private UncheckedIOException failure(String message) {
+        world.mark(Mark.DISK_CALL_FAILED);
+        world.note("%s", message);
+        return new UncheckedIOException(message, new Drive.Failure(message));
+    }
+
+    private final class OpenFile implements File {
+        private final Inode inode;
+        private boolean closed;
+
+        OpenFile(Inode inode) {
+            this.inode = inode;
+        }
+
+        @Override
+        public int read(long offset, UnsafeBuffer into, int at, int length) {
+            requireUsable(offset | at | length);
+            stepUnlocked();
+            mayFail("read");
+            int bytes = Math.clamp(inode.live.length - offset, 0, length);
+            if (bytes > 0) {
+                into.putBytes(at, inode.live, (int) offset, bytes);
+            }
+            takeTime();
+            stepUnlocked();
+            return bytes;
+        }
+
+        @Override
+        public void write(long offset, UnsafeBuffer from, int at, int length) {
+            requireUsable(offset | at | length);
+            begin("write");
+            byte[] bytes = new byte[length];
+            from.getBytes(at, bytes);
+            inode.write(Math.toIntExact(offset), bytes);
+            takeTime();
+            step();
+        }
+
+        @Override
+        public void sync() {
+            requireUsable(0);
+            step();
+            if (world.chance(drive.syncFailures)) {
+                // A later sync would succeed, and would not bring these back.
+                inode.loseUnsynced(world);
+                throw failure("sync failed: Input/output error");
+            }
+            inode.sync();
+            step();
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+
+        private void requireUsable(long offsetsAndLength) {
+            if (closed || offsetsAndLength % Inode.SECTOR_BYTES != 0) {
+                throw new Violation("%s used a closed file, or made an unaligned call", program);
+            }
+        }
+    }
+}

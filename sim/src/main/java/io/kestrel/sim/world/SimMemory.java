@@ -1,0 +1,62 @@
+package io.kestrel.sim.world;
+
+import io.kestrel.log.Memory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One process's view of its host's memory, on the heap. */
+final class SimMemory implements Memory {
+    /** The shared regions that this process has made and still maps. */
+    final List<UnsafeBuffer> created = new ArrayList<>();
+
+    private final Map<String, byte[]> regions;
+
+    SimMemory(Machine machine) {
+        this.regions = machine.regions;
+    }
+
+    @Override
+    public UnsafeBuffer allocate(int bytes) {
+        return new UnsafeBuffer(new byte[bytes]);
+    }
+
+    @Override
+    public Region create(String name, int bytes) {
+        regions.put(name, new byte[bytes]);
+        Region region = open(name, true);
+        created.add(region.buffer());
+        return region;
+    }
+
+    @Override
+    public Region open(String name, boolean writable) {
+        byte[] bytes = regions.get(name);
+        return bytes == null ? null : new Mapping(new UnsafeBuffer(bytes));
+    }
+
+    @Override
+    public void remove(String name) {
+        regions.remove(name);
+    }
+
+    private final class Mapping implements Region {
+        private final UnsafeBuffer buffer;
+
+        Mapping(UnsafeBuffer buffer) {
+            this.buffer = buffer;
+        }
+
+        @Override
+        public UnsafeBuffer buffer() {
+            return buffer;
+        }
+
+        @Override
+        public void close() {
+            created.removeIf(other -> other == buffer);
+            buffer.wrap(new byte[0]);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.kestrel.sim.world;
+
+import io.kestrel.transport.Worker;
+
+/** A worker's thread. It runs when woken, when a datagram waits, or when its patience is up, but always a bit late. */
+public final class Task {
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long MAX_SLEEP_NS = 3600 * World.SECOND;
+    private static final long WAKE_NS = 30 * World.US;
+    private static final long TIMER_SLACK_NS = 400 * World.US;
+    private static final long PREEMPTION_NS = 3 * World.MS;
+    private static final double PREEMPTIONS = 0.001;
+
+    final Program program;
+
+    private final World world;
+    private final Worker worker;
+    private final SimNetwork network;
+    private final Runnable cycle = this::cycle;
+    private final Runnable work = this::work;
+    private final boolean usesDisk;
+    private Runnable afterCycle = () -> {};
+    private long dueNs = NEVER;
+    private long heldUntilNs;
+    private boolean inCycle;
+    private boolean woken;
+    private int sleeplessCycles;
+
+    Task(Program program, Worker worker) {
+        this.program = program;
+        this.world = program.world;
+        this.worker = worker;
+        this.network = (SimNetwork) worker.network();
+        this.usesDisk = worker.name().startsWith("disk");
+        network.task = this;
+        runWithin(WAKE_NS);
+    }
+
+    public String name() {
+        return worker.name();
+    }
+
+    /** Keeps this one thread off the processor. */
+    public void hold(long durationNs) {
+        heldUntilNs = Math.max(heldUntilNs, world.nowNs() + durationNs);
+    }
+
+    public void afterEachCycle(Runnable action) {
+        afterCycle = action;
+    }
+
+    public void wake() {
+        woken = true;
+        if (!inCycle && dueNs - world.nowNs() > WAKE_NS) {
+            runWithin(world.chance(PREEMPTIONS) ? PREEMPTION_NS : WAKE_NS);
+        }
+    }
+
+    void resume() {
+        if (!inCycle) {
+            runWithin(TIMER_SLACK_NS);
+        }
+    }
+
+    private void runWithin(long windowNs) {
+        runAfter(world.random().nextLong(windowNs));
+    }
+
+    private void runAfter(long delayNs) {
+        long atNs = Math.max(world.nowNs() + delayNs, heldUntilNs);
+        if (atNs < dueNs) {
+            dueNs = atNs;
+            world.after(atNs - world.nowNs(), cycle);
+        }
+    }
+
+    private void cycle() {
+        if (world.nowNs() < dueNs || inCycle || !program.isAlive()) {
+            return;
+        }
+        dueNs = NEVER;
+        if (program.isPaused()) {
+            return;
+        }
+        if (world.nowNs() < heldUntilNs) {
+            runAfter(0);
+            return;
+        }
+        if (usesDisk && program.lockedCalls > 0) {
+            // All threads are one here, so a lock would not keep it out.
+            runAfter(WAKE_NS);
+            return;
+        }
+        Task outer = world.running;
+        world.running = this;
+        inCycle = true;
+        boolean alive = program.execute(work);
+        inCycle = false;
+        if (alive) {
+            afterCycle.run();
+        }
+        world.running = outer;
+    }
+
+    private void work() {
+        woken = false;
+        if (worker.doWork() > 0) {
+            sleeplessCycles = 0;
+            runWithin(WAKE_NS);
+            return;
+        }
+        long patienceNs = Math.min(worker.patienceNs(), MAX_SLEEP_NS);
+        if (woken || patienceNs <= 0 || network.hasInput()) {
+            // A thread that spins would otherwise take most of the simulator's time.
+            runWithin(Math.min(TIMER_SLACK_NS, WAKE_NS * ++sleeplessCycles));
+        } else {
+            sleeplessCycles = 0;
+            runAfter(patienceNs + world.random().nextLong(TIMER_SLACK_NS));
+        }
+        network.sleep();
+    }
+
+    @Override
+    public String toString() {
+        return program + "/" + worker.name();
+    }
+}

@@ -1,0 +1,119 @@
+package io.kestrel.sim.world;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Virtual time, the events that wait in it, and the one source of chance. */
+public final class World {
+    public static final long US = 1_000;
+    public static final long MS = 1_000_000;
+    public static final long SECOND = 1_000_000_000;
+
+    /** Every event takes this long, so that a worker which never sleeps still sees its deadlines pass. */
+    private static final long TICK_NS = 20;
+
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final SplittableRandom random;
+    private final Consumer<String> trace;
+    private final long[] marks = new long[Mark.values().length];
+    private long nowNs;
+    private long serial;
+    private long hash;
+
+    /** The worker whose cycle is running, if any. */
+    Task running;
+
+    private record Event(long atNs, long serial, Runnable action) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return atNs != other.atNs ? Long.compare(atNs, other.atNs) : Long.compare(serial, other.serial);
+        }
+    }
+
+    /** @param trace takes a line for each event of note; null if nobody reads them */
+    public World(long seed, Consumer<String> trace) {
+        this.random = new SplittableRandom(seed);
+        this.trace = trace;
+    }
+
+    public long nowNs() {
+        return nowNs;
+    }
+
+    public void after(long delayNs, Runnable action) {
+        events.add(new Event(nowNs + delayNs, serial++, action));
+    }
+
+    public void runFor(long durationNs) {
+        long endNs = nowNs + durationNs;
+        while (!events.isEmpty() && events.peek().atNs <= endNs) {
+            Event event = events.poll();
+            nowNs = Math.max(nowNs + TICK_NS, event.atNs);
+            absorb(event.serial ^ nowNs);
+            event.action.run();
+        }
+        nowNs = Math.max(nowNs, endNs);
+    }
+
+    /** Returns false if the condition did not come true in time. */
+    public boolean runUntil(BooleanSupplier condition, long limitNs) {
+        long endNs = nowNs + limitNs;
+        while (!condition.getAsBoolean()) {
+            if (nowNs >= endNs) {
+                return false;
+            }
+            runFor(MS);
+        }
+        return true;
+    }
+
+    public SplittableRandom random() {
+        return random;
+    }
+
+    public boolean chance(double probability) {
+        return probability > 0 && random.nextDouble() < probability;
+    }
+
+    /** From {@code least} to {@code most}, with every order of magnitude as likely as any other. */
+    public long spread(long least, long most) {
+        return (long) (least * StrictMath.pow((double) most / least, random.nextDouble()));
+    }
+
+    public <T> T oneOf(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    public void mark(Mark mark) {
+        marks[mark.ordinal()]++;
+    }
+
+    public long count(Mark mark) {
+        return marks[mark.ordinal()];
+    }
+
+    public boolean isTraced() {
+        return trace != null;
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // the annotation would be a dependency of its own
+    public void note(String format, Object... arguments) {
+        if (trace != null) {
+            String who = running == null ? "-" : running.toString();
+            trace.accept(String.format(Locale.ROOT, "%11.6f %-24s %s", nowNs / 1e9, who, format.formatted(arguments)));
+        }
+    }
+
+    /** Sums up every event and datagram so far, so that two runs can be compared. */
+    public long hash() {
+        return hash;
+    }
+
+    void absorb(long value) {
+        hash = Long.rotateLeft((hash ^ value) * 0x9E37_79B9_7F4A_7C15L, 29);
+    }
+}

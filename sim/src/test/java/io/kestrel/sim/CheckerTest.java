@@ -1,0 +1,65 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.client.Failure;
+import io.kestrel.log.From;
+import io.kestrel.sim.check.Entry;
+import io.kestrel.sim.check.Holder;
+import io.kestrel.sim.check.Publishing;
+import io.kestrel.sim.check.Reading;
+import io.kestrel.sim.world.Violation;
+import org.junit.jupiter.api.Test;
+
+/** The checks themselves must be able to fail. */
+class CheckerTest {
+    private final Stage stage = new Stage(3);
+    private final Venue venue = stage.venue;
+
+    @Test
+    void aClaimBeyondWhatIsSyncedIsAViolation() {
+        assertThatThrownBy(() -> venue.chronicle.claim(venue.chronicle.end() + 100_000, "somebody"))
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("no majority has synced");
+    }
+
+    @Test
+    void losingSequencedBytesFromAMajorityIsAViolation() {
+        venue.members.forEach(Member::kill);
+        venue.members.subList(0, 2).forEach(member -> member.drive.folder().lose(Holder.segmentName(0)));
+
+        assertThatThrownBy(() -> stage.world.runFor(10 * MS)).hasMessageContaining("no longer on a majority");
+    }
+
+    @Test
+    void anAcknowledgmentOfOtherBytesOrAnotherPositionIsAViolation() {
+        Entry entry = venue.chronicle.entries().getFirst();
+        Publishing check = venue.history.open(entry.client(), false);
+        check.onOffered(entry.seq(), new byte[] {1});
+        check.onOffered(entry.seq(), entry.payload());
+
+        assertThatThrownBy(() -> check.onSequenced(entry.seq(), entry.position(), true))
+                .hasMessageContaining("other bytes");
+        assertThatThrownBy(() -> check.onSequenced(entry.seq(), entry.end(), true))
+                .hasMessageContaining("was told position");
+    }
+
+    @Test
+    void refusingAMessageThatIsInTheStreamIsAViolation() {
+        Entry entry = venue.chronicle.entries().getFirst();
+        Publishing check = venue.history.open(entry.client(), false);
+        check.onOffered(entry.seq(), entry.payload());
+
+        assertThatThrownBy(() -> check.onFailed(entry.seq(), Failure.FULL)).hasMessageContaining("it was refused");
+    }
+
+    @Test
+    void aGapInASubscriptionIsAViolation() {
+        Reading check = new Reading(stage.world, venue.chronicle, From.START, "reader");
+
+        assertThatThrownBy(
+                        () -> check.onPosition(venue.chronicle.entries().get(1).position()))
+                .hasMessageContaining("has skipped");
+    }
+}

@@ -1,0 +1,84 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Publisher;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.Program;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Clients that misbehave, or that all come at once. All times are virtual. */
+class ClientScenarioTest {
+    private final Stage stage = new Stage(3);
+    private final Venue venue = stage.venue;
+
+    @Test
+    void newerProcessFencesTheOlderWhichIsTold() {
+        Gateway newer = Gateway.start(venue, stage.leader().machine, stage.gateway.load, Via.AUTO);
+
+        stage.await("the older is told", () -> stage.gateway.desks.getFirst().state() == Publisher.State.FENCED);
+
+        stage.finish();
+        assertThat(newer.desks.getFirst().state()).isEqualTo(Publisher.State.OPEN);
+    }
+
+    @Test
+    void fourHundredGatewaysComeBackAtOnceAndRetryAcrossAFailOver() {
+        List<Gateway.Load> loads = IntStream.range(100, 500)
+                .mapToObj(client -> new Gateway.Load(client, 1, false, 50 * MS, 2, 0.3, 5 * SECOND))
+                .toList();
+        List<Gateway> old = startAll(loads);
+        old.forEach(gateway -> gateway.stop(false));
+        stage.leader().kill();
+
+        List<Gateway> fresh = startAll(loads);
+
+        stage.finish();
+        assertThat(fresh).allMatch(gateway -> gateway.desks.getFirst().state() == Publisher.State.OPEN);
+        assertThat(stage.world.count(Mark.ACKNOWLEDGED_AS_DUPLICATE)).isPositive();
+    }
+
+    @Test
+    void publishersThatScribbleOnTheirMemoryHarmNobodyElse() {
+        int epochs = venue.elections.count();
+        for (int i = 0; i < 20; i++) {
+            Program scribbler = Scribbler.start(venue, stage.leader().machine);
+            assertThat(stage.committedDuring(80 * MS)).isPositive();
+            scribbler.kill();
+        }
+
+        stage.finish();
+        assertThat(venue.count(Counter.SESSIONS_EXPELLED)).isPositive();
+        assertThat(venue.elections.count()).isEqualTo(epochs);
+    }
+
+    @Test
+    void stalledSubscriberIsToldThatItFellBehindAndResumesFromTheArchive() {
+        Reader reader = Reader.start(venue, stage.leader().machine, From.LIVE, Subscriber.Options.DEFAULTS);
+        stage.await("it reads shared memory", () -> reader.via() == Via.SHM);
+
+        reader.program.pause();
+        stage.awaitSegments(2 * venue.plan.settings().terms());
+        reader.program.resume();
+
+        stage.finish();
+        assertThat(stage.world.count(Mark.SUBSCRIBER_FELL_BEHIND)).isEqualTo(1);
+        assertThat(stage.world.count(Mark.SUBSCRIBER_CAUGHT_UP)).isEqualTo(1);
+    }
+
+    private List<Gateway> startAll(List<Gateway.Load> loads) {
+        List<Gateway> gateways = loads.stream()
+                .map(load -> Gateway.start(venue, stage.world.oneOf(venue.clientHosts), load, Via.UDP))
+                .toList();
+        stage.await("all are served", () -> gateways.stream().allMatch(gateway -> gateway.acknowledged() > 0));
+        return gateways;
+    }
+}

@@ -1,0 +1,52 @@
+package io.kestrel.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    private static final int SHORT_SHARE = 300;
+
+    @Test
+    void theFirstSeedsKeepEveryPromise() {
+        assertThat(failuresOf(LongStream.rangeClosed(1, SHORT_SHARE))).isEmpty();
+    }
+
+    @Test
+    void seedsThatOnceFailedKeepEveryPromise() throws IOException {
+        try (InputStream file = SimulationTest.class.getResourceAsStream("/failed-seeds.txt")) {
+            LongStream seeds = new String(file.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("#"))
+                    .mapToLong(line -> Long.parseLong(line.split(" ")[0]));
+            assertThat(failuresOf(seeds)).isEmpty();
+        }
+    }
+
+    @Test
+    void aSeedRepeatsExactlyWhetherOrNotItIsTraced() {
+        for (long seed = 1; seed <= 10; seed++) {
+            List<String> first = new ArrayList<>();
+            List<String> second = new ArrayList<>();
+            long hash = Simulation.run(seed, null).hash();
+
+            assertThat(Simulation.run(seed, first::add).hash()).isEqualTo(hash);
+            assertThat(Simulation.run(seed, second::add).hash()).isEqualTo(hash);
+            assertThat(second).isNotEmpty().isEqualTo(first);
+            assertThat(Simulation.run(seed + 1, null).hash()).isNotEqualTo(hash);
+        }
+    }
+
+    private static List<String> failuresOf(LongStream seeds) {
+        int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+        return Campaign.run(seeds, threads, null, result -> {}).failures().stream()
+                .map(result -> "./kestrel sim --seed " + result.seed() + " --trace: " + result.violation())
+                .toList();
+    }
+}

@@ -1,0 +1,68 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.World;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** A serving cluster under load for a scripted scenario, with all the checks of a random run. */
+final class Stage {
+    final World world;
+    final Venue venue;
+    final Faults faults;
+    final Damage damage;
+    final Gateway gateway;
+
+    Stage(int nodes) {
+        world = new World(nodes, Boolean.getBoolean("sim.trace") ? System.err::println : null);
+        venue = new Venue(world, Plan.plain(nodes));
+        faults = new Faults(venue);
+        damage = new Damage(venue);
+        gateway = Gateway.start(venue, venue.clientHosts.getFirst(), Gateway.Load.steady(1), Via.UDP);
+        Reader.start(venue, venue.clientHosts.getLast(), From.START, Subscriber.Options.DEFAULTS);
+        await("all are in good standing", () -> venue.members.stream().allMatch(Member::hasStanding));
+        awaitService();
+    }
+
+    Member leader() {
+        return venue.leader().orElseThrow();
+    }
+
+    List<Member> followers() {
+        return venue.members.stream().filter(member -> member != leader()).toList();
+    }
+
+    void await(String what, BooleanSupplier condition) {
+        venue.await(what, Aftermath.LIMIT_NS, condition);
+    }
+
+    /** Until messages offered from now on have been acknowledged. */
+    void awaitService() {
+        long target = gateway.acknowledged() + gateway.desks.getFirst().check.unanswered() + 20;
+        await("messages are acknowledged", () -> gateway.acknowledged() >= target);
+    }
+
+    void awaitSegments(int count) {
+        long target =
+                venue.chronicle.end() + (long) count * venue.plan.settings().segmentBytes();
+        await(count + " more segments are full", () -> venue.chronicle.end() >= target);
+    }
+
+    /** How many bytes are committed in that time, once what was under way has settled. */
+    long committedDuring(long durationNs) {
+        world.runFor(20 * MS);
+        long before = venue.chronicle.end();
+        world.runFor(durationNs);
+        return venue.chronicle.end() - before;
+    }
+
+    /** Ends the faults, and requires that everything and everybody recovers. */
+    void finish() {
+        faults.heal();
+        new Aftermath(venue).requireFullRecovery();
+    }
+}

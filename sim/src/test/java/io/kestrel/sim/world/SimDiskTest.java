@@ -1,0 +1,63 @@
+package io.kestrel.sim.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.Disk;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class SimDiskTest {
+    private static final int SECTOR = 512;
+    private static final int ROUNDS = 200;
+
+    private final World world = new World(1, null);
+    private final Program program = new Fabric(world, 1).addMachine().start("test");
+
+    @Test
+    void powerLossKeepsWhatWasSyncedAndAnySubsetOfTheOtherSectors() {
+        Set<String> outcomes = new HashSet<>();
+        for (int i = 0; i < ROUNDS; i++) {
+            Drive drive = new Drive(world, 1, 0);
+            Disk disk = drive.mount(program);
+            Disk.File file = disk.create("a", 3 * SECTOR);
+            disk.syncFolder();
+            file.write(0, filled(1), 0, 3 * SECTOR);
+            file.sync();
+            file.write(SECTOR, filled(2), 0, 2 * SECTOR);
+
+            drive.folder().losePower();
+
+            byte[] bytes = drive.folder().syncedBytes("a");
+            outcomes.add("" + bytes[0] + bytes[SECTOR] + bytes[2 * SECTOR]);
+        }
+        assertThat(outcomes).containsExactlyInAnyOrder("111", "112", "121", "122");
+    }
+
+    @Test
+    void powerLossKeepsAnySubsetOfUnsyncedFolderChanges() {
+        Set<List<String>> outcomes = new HashSet<>();
+        for (int i = 0; i < ROUNDS; i++) {
+            Drive drive = new Drive(world, 1, 0);
+            Disk disk = drive.mount(program);
+            disk.create("a", SECTOR).close();
+            disk.syncFolder();
+            disk.rename("a", "b");
+            disk.create("c", SECTOR).close();
+
+            drive.folder().losePower();
+
+            outcomes.add(disk.list());
+        }
+        assertThat(outcomes)
+                .containsExactlyInAnyOrder(List.of("a"), List.of("b"), List.of("a", "c"), List.of("b", "c"));
+    }
+
+    private static UnsafeBuffer filled(int value) {
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[3 * SECTOR]);
+        buffer.setMemory(0, buffer.capacity(), (byte) value);
+        return buffer;
+    }
+}
