@@ -21,7 +21,7 @@ record Scribe(DiskWriter writer, Witness witness, Network network) implements Wo
         } catch (UncheckedIOException e) {
             witness.withdraw();
             throw new KestrelException("The disk failed (" + e.getMessage()
-                    + "); free space on it or replace it, then start the node again.");
+                    + "); free space on it or replace it, then start the node again.", e);
         }
     }
 
