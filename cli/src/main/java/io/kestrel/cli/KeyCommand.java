@@ -46,7 +46,11 @@ final class KeyCommand {
                 description = "The nodes' key, from which all others descend. Default: beside the cluster file.")
         Path nodeKey;
 
-        @Option(names = "--role", required = true, description = "publish, subscribe, relay or admin.")
+        @Option(
+                names = "--role",
+                paramLabel = "ROLE",
+                required = true,
+                description = "publish, subscribe, relay or admin.")
         Role role;
 
         @Option(
@@ -99,7 +103,11 @@ final class KeyCommand {
         @Parameters(paramLabel = "FILE|ID", description = "The key to revoke, or the ID that `key add` printed.")
         String target;
 
-        @Option(names = "--timeout", defaultValue = "5s", description = "Default: ${DEFAULT-VALUE}.")
+        @Option(
+                names = "--timeout",
+                paramLabel = "TIME",
+                defaultValue = "5s",
+                description = "Default: ${DEFAULT-VALUE}.")
         Duration timeout;
 
         @Mixin

@@ -19,7 +19,11 @@ import picocli.CommandLine.TypeConversionException;
         description = "A sequenced log for an exchange.",
         footer = {"", "Start with `kestrel dev`. Every verb has a --help of its own."},
         subcommands = {
+            DevCommand.class,
             InitCommand.class,
+            FormatCommand.class,
+            NodeCommand.class,
+            RelayCommand.class,
             PubCommand.class,
             SubCommand.class,
             StatusCommand.class,
@@ -47,6 +51,9 @@ public final class Main {
                 .registerConverter(From.class, converter(SubCommand::parsePlace))
                 .setParameterExceptionHandler((e, _) -> Errors.reportUsage(e))
                 .setExecutionExceptionHandler((e, _, _) -> Errors.report(e));
+        if (args.length == 0) {
+            line.usage(System.err);
+        }
         Termination.exit(line.execute(args));
     }
 

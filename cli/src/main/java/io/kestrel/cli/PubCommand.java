@@ -51,11 +51,16 @@ final class PubCommand implements Callable<Integer> {
 
     @Option(
             names = "--timeout",
+            paramLabel = "TIME",
             defaultValue = "5s",
             description = "How long a message may wait for its outcome. Default: ${DEFAULT-VALUE}.")
     Duration timeout;
 
-    @Option(names = "--via", defaultValue = "auto", description = "shm, udp, or auto (the default).")
+    @Option(
+            names = "--via",
+            paramLabel = "WAY",
+            defaultValue = "auto",
+            description = "shm, udp, or auto (the default).")
     Via via;
 
     @Option(names = "--twin", description = "Share the client ID with twins instead of fencing them. Needs --seq.")

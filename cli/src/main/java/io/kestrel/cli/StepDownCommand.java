@@ -20,7 +20,7 @@ final class StepDownCommand implements Runnable {
     @Option(names = "--to", paramLabel = "N", description = "The next leader. Default: the leader chooses.")
     Integer to;
 
-    @Option(names = "--timeout", defaultValue = "5s", description = "Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--timeout", paramLabel = "TIME", defaultValue = "5s", description = "Default: ${DEFAULT-VALUE}.")
     Duration timeout;
 
     @Mixin

@@ -63,11 +63,16 @@ final class SubCommand implements Runnable {
     @Option(names = "--client", paramLabel = "ID", description = "Print only that client's messages. Repeatable.")
     List<Integer> clients = new ArrayList<>();
 
-    @Option(names = "--via", defaultValue = "auto", description = "shm, udp, or auto (the default).")
+    @Option(
+            names = "--via",
+            paramLabel = "WAY",
+            defaultValue = "auto",
+            description = "shm, udp, or auto (the default).")
     Via via;
 
     @Option(
             names = "--timeout",
+            paramLabel = "TIME",
             description = "How long --to-end waits for a leader (default 5s), and then for each message (15s).")
     Duration timeout;
 

@@ -1,0 +1,87 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.NodeState;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.server.Node;
+import io.kestrel.server.Relay;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Set;
+
+/** A node's or relay's counters and state in Prometheus's terms. They are read at each scrape, so they cost nothing. */
+final class Metrics {
+    private static final String PREFIX = "kestrel_";
+    private static final double SECOND_NS = 1e9;
+    private static final Set<Counter> GAUGES =
+            EnumSet.of(Counter.SUBSCRIBERS, Counter.SUBSCRIBERS_BEHIND, Counter.ARCHIVE_ROOM_BYTES);
+
+    private Metrics() {}
+
+    static MultiCollector of(Node node) {
+        return () -> {
+            NodeState state = node.state();
+            GaugeSnapshot.Builder roles = GaugeSnapshot.builder().name(PREFIX + "role");
+            for (NodeState.Role role : NodeState.Role.values()) {
+                roles.dataPoint(GaugeDataPointSnapshot.builder()
+                        .labels(Labels.of("role", role.name().toLowerCase(Locale.ROOT)))
+                        .value(state.role() == role ? 1 : 0)
+                        .build());
+            }
+            return counters(node.counters())
+                    .metricSnapshot(roles.build())
+                    .metricSnapshot(gauge("epoch", state.epoch()))
+                    .metricSnapshot(gauge("leader", state.leader()))
+                    .metricSnapshot(gauge("commit_position", (double) state.commit()))
+                    .metricSnapshot(gauge("durable_position", (double) state.durable()))
+                    .metricSnapshot(gauge("oldest_position", (double) state.oldest()))
+                    .metricSnapshot(gauge("behind_bytes", (double) state.behindBytes()))
+                    .metricSnapshot(gauge("catch_up_seconds", state.catchUpNs() / SECOND_NS))
+                    .build();
+        };
+    }
+
+    static MultiCollector of(Relay relay) {
+        return () -> counters(relay.counters())
+                .metricSnapshot(gauge("relay_current", relay.isCurrent() ? 1 : 0))
+                .build();
+    }
+
+    private static MetricSnapshots.Builder counters(Counters counters) {
+        MetricSnapshots.Builder all = MetricSnapshots.builder();
+        for (Counter counter : Counter.values()) {
+            String name = counter.name().toLowerCase(Locale.ROOT);
+            double value = (double) counters.get(counter);
+            if (GAUGES.contains(counter)) {
+                all.metricSnapshot(gauge(name, value));
+            } else if (name.endsWith("_ns")) {
+                all.metricSnapshot(total(name.replaceFirst("_ns$", "_seconds"), value / SECOND_NS));
+            } else {
+                all.metricSnapshot(total(name, value));
+            }
+        }
+        return all;
+    }
+
+    private static MetricSnapshot gauge(String name, double value) {
+        return GaugeSnapshot.builder()
+                .name(PREFIX + name)
+                .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
+                .build();
+    }
+
+    private static MetricSnapshot total(String name, double value) {
+        return CounterSnapshot.builder()
+                .name(PREFIX + name)
+                .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
+                .build();
+    }
+}

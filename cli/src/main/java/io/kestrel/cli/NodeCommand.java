@@ -1,0 +1,94 @@
+package io.kestrel.cli;
+
+import io.kestrel.archive.os.FolderDisk;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.NodeState;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.server.Node;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Key;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "node",
+        description = "Run a node. On an empty folder it recovers from its peers; it never starts a new history.",
+        footer = {
+            "",
+            "On SIGTERM a leader hands over before it stops. Metrics and /ready are served",
+            "over HTTP at the node's own address.",
+            "",
+            "Example:",
+            "  kestrel node --cluster venue/cluster.toml --id 0 --data /data/kestrel"
+        })
+final class NodeCommand implements Runnable {
+    private static final Duration HAND_OVER_PATIENCE = Duration.ofSeconds(1);
+    private static final long HAND_OVER_POLL_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final int NO_LEADER = -1;
+
+    @Mixin
+    ClusterOption options;
+
+    @Option(names = "--id", required = true, paramLabel = "N", description = "The node's id, counted from 0.")
+    int id;
+
+    @Option(names = "--data", required = true, paramLabel = "D", description = "The node's data folder.")
+    Path data;
+
+    @Option(names = "--key", paramLabel = "FILE", description = "The nodes' key. Default: beside the cluster file.")
+    Path keyFile;
+
+    @Option(
+            names = "--trust-disk",
+            description = "Vouch, this once, that the folder is as the node last wrote it. If it is an older copy,"
+                    + " sequenced messages may be lost.")
+    boolean trustDisk;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        Cluster cluster = options.cluster();
+        long address = cluster.peerAddress(options.node("--id", id));
+        Key key = options.nodeKey(keyFile);
+        CompletableFuture<Void> stop = Termination.intercept();
+        try (FolderDisk disk = new FolderDisk(data);
+                Node node = new Node(Hosts.of(cluster), cluster, key, id, disk, trustDisk);
+                MetricsServer metrics = new MetricsServer(address, Metrics.of(node), () -> isReady(node.state()));
+                Crew _ = new Crew(node.workers(), cluster.settings())) {
+            output.print(
+                    "Node " + id + " runs at " + Address.toString(address) + "; metrics are at " + metrics.url() + ".",
+                    Output.object()
+                            .put("id", id)
+                            .put("pid", ProcessHandle.current().pid())
+                            .put("metrics", metrics.url()));
+            stop.join();
+            handOver(node);
+        }
+    }
+
+    private static boolean isReady(NodeState state) {
+        return state.role() == NodeState.Role.LEADER
+                || (state.role() == NodeState.Role.FOLLOWER && state.leader() != NO_LEADER);
+    }
+
+    /** A leader gives up its role before its successor has won, and may be needed for the vote. */
+    private void handOver(Node node) {
+        boolean led = node.state().role() == NodeState.Role.LEADER;
+        node.retire();
+        for (Deadline deadline = new Deadline(HAND_OVER_PATIENCE); led && !deadline.hasPassed(); ) {
+            NodeState state = node.state();
+            if (state.leader() != NO_LEADER && state.leader() != id) {
+                return;
+            }
+            LockSupport.parkNanos(HAND_OVER_POLL_NS);
+        }
+    }
+}

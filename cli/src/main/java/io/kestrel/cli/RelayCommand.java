@@ -1,0 +1,84 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.Endpoint;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.client.os.KeyFile;
+import io.kestrel.server.Relay;
+import io.kestrel.transport.Key;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "relay",
+        description = "Serve the committed stream to further subscribers and relays.",
+        footer = {
+            "",
+            "Subscribers prefer the relays that their cluster file lists. Metrics and /ready",
+            "are served over HTTP at the same address.",
+            "",
+            "Example:",
+            "  kestrel key add --role relay --out relay.key",
+            "  kestrel relay --key relay.key --listen 127.0.0.1:7600"
+        })
+final class RelayCommand implements Runnable {
+    private static final String RELAY_KEY = "relay.key";
+
+    @Mixin
+    ClusterOption options;
+
+    @Option(names = "--listen", required = true, paramLabel = "HOST:PORT", description = "The relay's own address.")
+    Endpoint listen;
+
+    @Option(
+            names = "--upstream",
+            paramLabel = "HOST:PORT",
+            description = "A relay or node to read from, in order of preference. The nodes are the last resort.")
+    List<Endpoint> upstreams = new ArrayList<>();
+
+    @Option(
+            names = "--key",
+            paramLabel = "FILE",
+            description = "A relay's key. Default: " + RELAY_KEY + ", or else the nodes' key, beside the cluster file.")
+    Path keyFile;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        Cluster cluster = options.cluster();
+        long address = listen.resolve();
+        List<Long> feeds = upstreams.stream()
+                .map(Endpoint::resolve)
+                .map(at -> cluster.nodes().contains(at)
+                        ? cluster.feedAddress(cluster.nodes().indexOf(at))
+                        : at)
+                .toList();
+        CompletableFuture<Void> stop = Termination.intercept();
+        try (Relay relay = new Relay(Hosts.of(cluster), cluster, key(), address, feeds);
+                MetricsServer metrics = new MetricsServer(address, Metrics.of(relay), relay::isCurrent);
+                Crew _ = new Crew(relay.workers(), cluster.settings())) {
+            output.print(
+                    "The relay runs at " + listen + "; metrics are at " + metrics.url() + ".",
+                    Output.object().put("pid", ProcessHandle.current().pid()).put("metrics", metrics.url()));
+            stop.join();
+        }
+    }
+
+    private Key key() {
+        boolean hasOwn = Files.exists(options.file().resolveSibling(RELAY_KEY));
+        Key key = options.key(keyFile, hasOwn ? RELAY_KEY : KeyFile.NODE);
+        if (key.root() == null) {
+            throw new KestrelException("This key cannot run a relay; make one with `kestrel key add --role relay`.");
+        }
+        return key;
+    }
+}
