@@ -20,8 +20,10 @@ record Scribe(DiskWriter writer, Witness witness, Network network) implements Wo
             return writer.doWork();
         } catch (UncheckedIOException e) {
             witness.withdraw();
-            throw new KestrelException("The disk failed (" + e.getMessage()
-                    + "); free space on it or replace it, then start the node again.", e);
+            throw new KestrelException(
+                    "The disk failed (" + e.getMessage()
+                            + "); free space on it or replace it, then start the node again.",
+                    e);
         }
     }
 

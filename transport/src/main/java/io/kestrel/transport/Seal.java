@@ -1,48 +1,123 @@
 package io.kestrel.transport;
 
-import java.security.DigestException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.util.Arrays;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
+import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
-/** A key that puts a tag on datagrams: HMAC-SHA256, cut to 128 bits. It belongs to one thread. */
+/**
+ * A key that puts a 128-bit tag on datagrams: PMAC (Black and Rogaway) over the JDK's AES. It needs no nonce, and its
+ * blocks are independent, so one call of the cipher pipelines them all. It belongs to one thread.
+ */
 public final class Seal {
     public static final int TAG_BYTES = 16;
 
-    private static final int BLOCK_BYTES = 64;
-    private static final int DIGEST_BYTES = 32;
+    private static final int BLOCK = 16;
+    private static final int LEVELS = 13;
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private final MessageDigest sha256;
-    private final byte[] innerPad = new byte[BLOCK_BYTES];
-    private final byte[] outerPad = new byte[BLOCK_BYTES];
+    /** Working space that a thread's seals share. The JDK would copy if a cipher's input and output overlapped. */
+    static final class Scratch {
+        private final byte[] in;
+        private final byte[] out;
 
-    public Seal(Secret secret) {
-        byte[] key = Arrays.copyOf(secret.bytes(), BLOCK_BYTES);
-        for (int i = 0; i < BLOCK_BYTES; i++) {
-            innerPad[i] = (byte) (key[i] ^ 0x36);
-            outerPad[i] = (byte) (key[i] ^ 0x5C);
+        Scratch(int maxBytes) {
+            this.in = new byte[maxBytes + BLOCK];
+            this.out = new byte[maxBytes + BLOCK];
         }
-        try {
-            sha256 = MessageDigest.getInstance("SHA-256");
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("this JDK lacks SHA-256", e);
+
+        /** The first or second half of the last tag. */
+        long tagWord(int half) {
+            return (long) WORD.get(out, half * Long.BYTES);
         }
     }
 
-    /** Leaves the tag at the start of {@code scratch}, which must wrap an array larger than the input. */
-    void tag(DirectBuffer buffer, int offset, int length, UnsafeBuffer scratch) {
-        byte[] bytes = scratch.byteArray();
-        buffer.getBytes(offset, bytes, 0, length);
+    private final Cipher aes;
+    /** L times each power of x in GF(2^128), two words each, where L is the encryption of zero. */
+    private final long[] levels = new long[2 * LEVELS];
+    /** L divided by x, which marks a full last block. */
+    private final long[] full = new long[2];
+    /** Each block's mask, for the longest datagram so far. */
+    private byte[] masks = {};
+
+    public Seal(Secret secret) {
+        this(Arrays.copyOf(secret.derive("seal").bytes(), BLOCK));
+    }
+
+    Seal(byte[] aesKey) {
         try {
-            sha256.update(innerPad);
-            sha256.update(bytes, 0, length);
-            sha256.digest(bytes, 0, DIGEST_BYTES);
-            sha256.update(outerPad);
-            sha256.update(bytes, 0, DIGEST_BYTES);
-            sha256.digest(bytes, 0, DIGEST_BYTES);
-        } catch (DigestException e) {
+            aes = Cipher.getInstance("AES/ECB/NoPadding");
+            aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(aesKey, "AES"));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("this JDK lacks AES", e);
+        }
+        Scratch zero = new Scratch(0);
+        encrypt(zero, BLOCK);
+        long high = Long.reverseBytes(zero.tagWord(0));
+        long low = Long.reverseBytes(zero.tagWord(1));
+        long odd = -(low & 1);
+        full[0] = Long.reverseBytes(high >>> 1 ^ (odd & Long.MIN_VALUE));
+        full[1] = Long.reverseBytes((low >>> 1 | high << 63) ^ (odd & 0x43));
+        for (int i = 0; i < LEVELS; i++) {
+            levels[2 * i] = Long.reverseBytes(high);
+            levels[2 * i + 1] = Long.reverseBytes(low);
+            long carry = high >> 63;
+            high = high << 1 | low >>> 63;
+            low = low << 1 ^ (carry & 0x87);
+        }
+    }
+
+    /** Leaves the tag in the scratch. Plain array loops, because the compiler vectorises those. */
+    void tag(DirectBuffer buffer, int offset, int length, Scratch scratch) {
+        int body = Math.max(0, length - 1) & -BLOCK;
+        byte[] in = scratch.in;
+        byte[] out = scratch.out;
+        if (masks.length < body) {
+            extendMasks(in.length);
+        }
+        byte[] mask = masks;
+        WORD.set(in, body, 0L);
+        WORD.set(in, body + Long.BYTES, 0L);
+        buffer.getBytes(offset, in, 0, length);
+        for (int at = 0; at < body; at++) {
+            in[at] ^= mask[at];
+        }
+        encrypt(scratch, body);
+        boolean lastIsFull = length - body == BLOCK;
+        in[length] = (byte) 0x80;
+        long sum0 = (long) WORD.get(in, body) ^ (lastIsFull ? full[0] : 0);
+        long sum1 = (long) WORD.get(in, body + Long.BYTES) ^ (lastIsFull ? full[1] : 0);
+        for (int at = 0; at < body; at += BLOCK) {
+            sum0 ^= (long) WORD.get(out, at);
+            sum1 ^= (long) WORD.get(out, at + Long.BYTES);
+        }
+        WORD.set(in, 0, sum0);
+        WORD.set(in, Long.BYTES, sum1);
+        encrypt(scratch, BLOCK);
+    }
+
+    private void extendMasks(int bytes) {
+        masks = new byte[BitUtil.align(bytes, BLOCK)];
+        long mask0 = 0;
+        long mask1 = 0;
+        for (int at = 0; at < masks.length; at += BLOCK) {
+            int level = 2 * Integer.numberOfTrailingZeros(at / BLOCK + 1);
+            mask0 ^= levels[level];
+            mask1 ^= levels[level + 1];
+            WORD.set(masks, at, mask0);
+            WORD.set(masks, at + Long.BYTES, mask1);
+        }
+    }
+
+    private void encrypt(Scratch scratch, int length) {
+        try {
+            int _ = aes.update(scratch.in, 0, length, scratch.out, 0);
+        } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
     }

@@ -12,11 +12,9 @@ public final class Wire {
     public static final int HEADER_BYTES = MessageHeaderEncoder.ENCODED_LENGTH;
     public static final int MALFORMED = -1;
 
-    private static final int SCRATCH_SLACK_BYTES = 1024;
-
     private final int datagramBytes;
     private final UnsafeBuffer out;
-    private final UnsafeBuffer scratch;
+    private final Seal.Scratch scratch;
     private final MessageHeaderEncoder headerOut = new MessageHeaderEncoder();
     private final MessageHeaderDecoder headerIn = new MessageHeaderDecoder();
 
@@ -29,7 +27,7 @@ public final class Wire {
     public Wire(int datagramBytes) {
         this.datagramBytes = datagramBytes;
         this.out = new UnsafeBuffer(new byte[datagramBytes]);
-        this.scratch = new UnsafeBuffer(new byte[datagramBytes + datagramBytes / 2 + SCRATCH_SLACK_BYTES]);
+        this.scratch = new Seal.Scratch(datagramBytes);
     }
 
     public static byte flag(boolean value) {
@@ -71,8 +69,8 @@ public final class Wire {
     /** Tags the datagram and returns its whole length. */
     public int finish(Seal seal) {
         seal.tag(out, 0, outBytes, scratch);
-        out.putLong(outBytes, scratch.getLong(0));
-        out.putLong(outBytes + Long.BYTES, scratch.getLong(Long.BYTES));
+        out.putLong(outBytes, scratch.tagWord(0));
+        out.putLong(outBytes + Long.BYTES, scratch.tagWord(1));
         return outBytes + Seal.TAG_BYTES;
     }
 
@@ -112,7 +110,7 @@ public final class Wire {
     public boolean bears(Seal seal) {
         seal.tag(in, inOffset, inBytes, scratch);
         int tag = inOffset + inBytes;
-        return (scratch.getLong(0) ^ in.getLong(tag) | scratch.getLong(Long.BYTES) ^ in.getLong(tag + Long.BYTES)) == 0;
+        return (scratch.tagWord(0) ^ in.getLong(tag) | scratch.tagWord(1) ^ in.getLong(tag + Long.BYTES)) == 0;
     }
 
     public DirectBuffer in() {
