@@ -1,0 +1,222 @@
+package io.kestrel.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Via;
+import io.kestrel.client.os.ClusterFile;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.client.os.KeyFile;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Key;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+
+/** A cluster of real processes on free loopback ports. Closing it leaves no process, file or shared memory. */
+final class ProcessCluster implements AutoCloseable {
+    /** Segments so small that a few megabytes push the start of the stream out of memory. */
+    private static final List<String> SETTINGS = List.of("segment=1MiB", "lanes=2", "spin=0", "election_timeout=150ms");
+
+    final Path folder;
+    final Path file;
+    final Cluster cluster;
+    private final Run[] nodes;
+    private final List<Run> runs = new ArrayList<>();
+
+    private ProcessCluster(int size, String... settings) {
+        folder = temporaryFolder();
+        file = folder.resolve(ClusterFile.NAME);
+        nodes = new Run[size];
+        int port = freePorts(size * Cluster.PORTS);
+        List<Object> init = new ArrayList<>(List.of("init", "--dir", folder));
+        ids().forEach(id -> init.add("--node=127.0.0.1:" + (port + id * Cluster.PORTS)));
+        Stream.concat(SETTINGS.stream(), Stream.of(settings)).forEach(setting -> init.add("--set=" + setting));
+        run(init.toArray()).succeeds();
+        cluster = ClusterFile.read(file);
+    }
+
+    /** Only the cluster file and the keys. Settings read {@code name=value}. */
+    static ProcessCluster planned(int size, String... settings) {
+        return new ProcessCluster(size, settings);
+    }
+
+    /** Formatted, running, and with every node in good standing. */
+    static ProcessCluster started(int size, String... settings) {
+        ProcessCluster made = planned(size, settings);
+        try {
+            made.ids().stream()
+                    .map(id -> made.run("format", "--id", id, "--data", made.data(id)))
+                    .toList()
+                    .forEach(Run::succeeds);
+            made.ids().forEach(made::start);
+            made.awaitHealthy();
+            return made;
+        } catch (RuntimeException | AssertionError e) {
+            made.close();
+            throw e;
+        }
+    }
+
+    /** The first of that many free ports, below those that the system hands out by itself. */
+    static int freePorts(int count) {
+        return IntStream.generate(() -> ThreadLocalRandom.current().nextInt(20_000, 32_000))
+                .limit(100)
+                .filter(first -> IntStream.range(first, first + count).allMatch(ProcessCluster::isFree))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Under the build's folder, which is on a real disk more often than the system's is. */
+    static Path temporaryFolder() {
+        try {
+            return Files.createTempDirectory(Path.of("target").toAbsolutePath(), "cluster-");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static String get(String url) {
+        try (InputStream body = URI.create(url).toURL().openStream()) {
+            return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            return e.toString();
+        }
+    }
+
+    List<Integer> ids() {
+        return IntStream.range(0, nodes.length).boxed().toList();
+    }
+
+    Path data(int id) {
+        return folder.resolve("node-" + id);
+    }
+
+    /** Starts a verb against this cluster. */
+    Run run(Object... arguments) {
+        ProcessBuilder builder = Run.launcher(arguments);
+        builder.environment().put("KESTREL_CLUSTER", file.toString());
+        runs.add(new Run(folder, builder));
+        return runs.getLast();
+    }
+
+    /** Runs {@code pub --json} on that input. */
+    Run pub(String input, Object... flags) {
+        return run(Stream.concat(Stream.of("pub", "--json"), Stream.of(flags)).toArray())
+                .type(input)
+                .endInput();
+    }
+
+    /** Everything that is committed, by way of {@code sub}. */
+    List<Entry> replay(Object... flags) {
+        return Entry.all(run(Stream.concat(Stream.of("sub", "--json", "--from=start", "--to-end"), Stream.of(flags))
+                        .toArray())
+                .succeeds());
+    }
+
+    JsonNode status() {
+        return run("status", "--json").succeeds().json().getFirst();
+    }
+
+    Kestrel connect(Via via) {
+        return Kestrel.connect(cluster, key(), new Kestrel.Options(via, Run.PATIENCE));
+    }
+
+    Key key() {
+        return KeyFile.read(folder.resolve(KeyFile.OPERATOR));
+    }
+
+    Run start(int id, String... flags) {
+        nodes[id] = run(Stream.concat(Stream.of("node", "--id", id, "--data", data(id)), Stream.of(flags))
+                .toArray());
+        return nodes[id];
+    }
+
+    Run node(int id) {
+        return nodes[id];
+    }
+
+    /** All at once, as far as signals allow. */
+    void kill(List<Integer> ids) {
+        ids.forEach(id -> nodes[id].process.toHandle().destroyForcibly());
+        ids.forEach(id -> nodes[id].close());
+    }
+
+    /** What a reboot does to a stopped node. */
+    void forgetWitness(int id) {
+        Hosts.of(cluster).memory().remove(Cluster.witnessName(id));
+    }
+
+    int leader() {
+        return await("a leader", answers -> answers.leader().isPresent())
+                .leader()
+                .orElseThrow()
+                .node();
+    }
+
+    void awaitHealthy() {
+        await(
+                "a leader and every node in good standing",
+                answers ->
+                        answers.leader().isPresent() && answers.inGoodStanding().size() == nodes.length);
+    }
+
+    Operator.Answers await(String what, Predicate<Operator.Answers> condition) {
+        Operator.Answers answers = new Operator(cluster, key()).survey(condition, Run.PATIENCE);
+        if (!condition.test(answers)) {
+            List<String> logs =
+                    Stream.of(nodes).filter(Objects::nonNull).map(Run::stderr).toList();
+            throw new AssertionError("waited in vain for " + what + ": " + answers + "\n" + logs);
+        }
+        return answers;
+    }
+
+    /** A metric's sum over the nodes that run. */
+    double metric(String name) {
+        return cluster.nodes().stream()
+                .flatMap(node ->
+                        get("http://" + Address.toString(node) + "/metrics").lines())
+                .filter(line -> line.startsWith(name + " "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                .sum();
+    }
+
+    /** Fails if a node crashed, even though the others covered for it. */
+    @Override
+    public void close() {
+        List<String> crashes = Stream.of(nodes)
+                .filter(node -> node != null && !node.process.isAlive() && node.process.exitValue() == Errors.FAILURE)
+                .map(Run::stderr)
+                .toList();
+        runs.forEach(Run::close);
+        IoUtil.delete(Hosts.sharedMemoryFolder(cluster).toFile(), false);
+        IoUtil.delete(folder.toFile(), false);
+        if (!crashes.isEmpty()) {
+            throw new AssertionError("a node stopped by itself: " + crashes);
+        }
+    }
+
+    private static boolean isFree(int port) {
+        try (var _ = new DatagramSocket(port, InetAddress.getLoopbackAddress());
+                var _ = new ServerSocket(port, 0, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

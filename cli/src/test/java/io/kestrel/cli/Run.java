@@ -1,0 +1,155 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** One run of the launcher, with its output in files so that nothing ever blocks on a pipe. */
+final class Run implements AutoCloseable {
+    /** Far longer than anything takes; it only keeps a broken system from hanging the build. */
+    static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    final Process process;
+    private final String name;
+    private final Path out;
+    private final Path err;
+
+    Run(Path folder, ProcessBuilder builder) {
+        try {
+            name = String.join(" ", builder.command());
+            out = Files.createTempFile(folder, builder.command().get(1) + "-", ".out");
+            err = Path.of(out.toString().replaceFirst("out$", "err"));
+            process = builder.redirectOutput(out.toFile())
+                    .redirectError(err.toFile())
+                    .start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static ProcessBuilder launcher(Object... arguments) {
+        ProcessBuilder builder = new ProcessBuilder(
+                Stream.concat(Stream.of(System.getProperty("kestrel.launcher")), Stream.of(arguments))
+                        .map(String::valueOf)
+                        .toList());
+        // Nodes then end with this JVM, however it ends.
+        builder.environment().put(Termination.STOP_AT_EOF, "1");
+        return builder;
+    }
+
+    static void until(String what, BooleanSupplier condition) {
+        await(what)
+                .atMost(PATIENCE)
+                .pollInterval(Duration.ofMillis(10))
+                .pollInSameThread()
+                .until(condition::getAsBoolean);
+    }
+
+    /** Writes to its stdin, and leaves that open. */
+    Run type(String text) {
+        return type(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    Run type(byte[] bytes) {
+        try {
+            process.getOutputStream().write(bytes);
+            process.getOutputStream().flush();
+        } catch (IOException e) {
+            // It has ended without reading everything, which its exit code will show.
+            exitCode();
+        }
+        return this;
+    }
+
+    Run endInput() {
+        try {
+            process.getOutputStream().close();
+        } catch (IOException e) {
+            exitCode();
+        }
+        return this;
+    }
+
+    int exitCode() {
+        until("the end of " + name, () -> !process.isAlive());
+        return process.exitValue();
+    }
+
+    Run succeeds() {
+        assertThat(exitCode()).as("%s said %s", name, stderr()).isZero();
+        return this;
+    }
+
+    /** Its last words are one sentence with those phrases, and there is no stack trace. */
+    Run failsWith(int exitCode, String... phrases) {
+        assertThat(exitCode()).as("%s said %s", name, stderr()).isEqualTo(exitCode);
+        assertThat(stderr()).doesNotContain("Exception", "\tat ", "internal error");
+        assertThat(stderr().lines().toList().getLast()).startsWith("kestrel: ").contains(phrases);
+        return this;
+    }
+
+    String stdout() {
+        return read(out);
+    }
+
+    String stderr() {
+        return read(err);
+    }
+
+    /** The whole lines that it has printed so far. */
+    List<JsonNode> json() {
+        String text = stdout();
+        return text.substring(0, text.lastIndexOf('\n') + 1)
+                .lines()
+                .map(Run::parse)
+                .toList();
+    }
+
+    List<JsonNode> awaitJson(int lines) {
+        until(
+                lines + " lines from " + name,
+                () -> stdout().chars().filter(c -> c == '\n').count() >= lines);
+        return json();
+    }
+
+    /** SIGTERM. */
+    Run terminate() {
+        process.toHandle().destroy();
+        return this;
+    }
+
+    /** SIGKILL. */
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    private static JsonNode parse(String line) {
+        try {
+            return JSON.readTree(line);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static String read(Path file) {
+        try {
+            return Files.readString(file, StandardCharsets.ISO_8859_1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

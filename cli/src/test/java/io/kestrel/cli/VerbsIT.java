@@ -1,0 +1,171 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What scripts rely on. The tests share a cluster, and each has client IDs of its own. */
+class VerbsIT {
+    private static ProcessCluster cluster;
+
+    @BeforeAll
+    static void start() {
+        cluster = ProcessCluster.started(3);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"shm", "udp"})
+    void linesAreBytesNotText(String via) {
+        String client = via.equals("shm") ? "--client=1" : "--client=2";
+        List<String> lines = List.of("\u00ff\u00fe\0", "crlf\r", " ", "y".repeat(64 << 10), "no newline");
+
+        Run pub = cluster.run("pub", "--json", client, "--via", via)
+                .type(String.join("\n", lines).getBytes(StandardCharsets.ISO_8859_1))
+                .endInput()
+                .succeeds();
+
+        List<Entry> stream = cluster.replay(client, "--via", via);
+        assertThat(stream).map(Entry::payload).isEqualTo(lines);
+        assertThat(pub.stdout().lines())
+                .isEqualTo(stream.stream()
+                        .map(it -> "{\"seq\":%d,\"outcome\":\"sequenced\",\"position\":%d,\"duplicate\":false}"
+                                .formatted(it.seq(), it.position()))
+                        .toList());
+    }
+
+    @Test
+    void pubCarriesOnAfterTheLastNumberAndARetryGetsItsFirstPosition() {
+        List<JsonNode> first = cluster.pub("a\nb\n", "--client=3").succeeds().json();
+        List<JsonNode> again =
+                cluster.pub("a\nb\nc\n", "--client=3", "--seq=1").succeeds().json();
+        List<JsonNode> next = cluster.pub("d\n", "--client=3").succeeds().json();
+
+        assertThat(again).map(line -> line.get("duplicate").asBoolean()).containsExactly(true, true, false);
+        assertThat(again.get(1).get("position")).isEqualTo(first.get(1).get("position"));
+        assertThat(next.getFirst().get("seq").asLong()).isEqualTo(4);
+        assertThat(cluster.replay("--client=3")).map(Entry::payload).containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
+    void subStartsAndStopsAtAPositionOrATime() {
+        Run pub = cluster.run("pub", "--json", "--client=4");
+        IntStream.rangeClosed(1, 4).forEach(i -> pub.type(i + "\n").awaitJson(i));
+        List<Entry> all = cluster.replay("--client=4");
+
+        Run byPosition = cluster.run(
+                "sub",
+                "--json",
+                "--from",
+                all.get(1).position(),
+                "--to",
+                all.get(3).position());
+        Run byTime = cluster.run("sub", "--json", "--from", time(all.get(1)), "--to", time(all.get(3)));
+        Run pastTheLast = cluster.run(
+                "sub",
+                "--json",
+                "--from",
+                time(all.get(3)),
+                "--to",
+                time(all.get(3)).plusNanos(1));
+
+        assertThat(Entry.all(byPosition.succeeds())).isEqualTo(all.subList(1, 3));
+        assertThat(Entry.all(byTime.succeeds())).isEqualTo(all.subList(1, 3));
+        assertThat(Entry.all(pastTheLast.succeeds())).isEqualTo(all.subList(3, 4));
+    }
+
+    @Test
+    void subEndsQuietlyWhenItsReaderDoes() throws IOException {
+        cluster.pub("one\n", "--client=5").succeeds();
+        Process sub =
+                Run.launcher("sub", "--from=start", "--cluster", cluster.file).start();
+        try {
+            assertThat(sub.getInputStream().read()).isPositive();
+            sub.getInputStream().close();
+
+            Run.until("sub has ended", () -> !sub.isAlive());
+            assertThat(sub.exitValue()).isZero();
+            assertThat(sub.getErrorStream()).isEmpty();
+        } finally {
+            sub.destroyForcibly();
+        }
+    }
+
+    @Test
+    void statusNamesTheLeaderAndWhereTheMetricsAre() {
+        long position = cluster.pub("one\n", "--client=6")
+                .succeeds()
+                .json()
+                .getFirst()
+                .get("position")
+                .asLong();
+
+        JsonNode status = cluster.status();
+
+        assertThat(status.get("commit").asLong()).isGreaterThan(position);
+        assertThat(status.get("nodes"))
+                .map(node -> node.get("role").asText())
+                .containsExactlyInAnyOrder("leader", "follower", "follower");
+        String url = status.at("/nodes/" + status.get("leader") + "/metrics").asText();
+        assertThat(ProcessCluster.get(url)).contains("kestrel_role{role=\"leader\"} 1.0");
+        assertThat(ProcessCluster.get(url.replace("metrics", "ready"))).isEqualTo("ready\n");
+        assertThat(cluster.metric("kestrel_messages_sequenced_total")).isPositive();
+    }
+
+    @Test
+    void aChainOfRelaysServesTheSameStream() {
+        Path key = cluster.folder.resolve("for-relays.key");
+        cluster.run("key", "add", "--role=relay", "--out", key).succeeds();
+        int port = ProcessCluster.freePorts(2);
+        String near = "127.0.0.1:" + port;
+        String far = "127.0.0.1:" + (port + 1);
+        Run first = cluster.run("relay", "--key", key, "--listen", near);
+        Run second = cluster.run("relay", "--key", key, "--listen", far, "--upstream", near);
+        for (String relay : List.of(near, far)) {
+            Run.until(
+                    relay,
+                    () -> ProcessCluster.get("http://" + relay + "/ready").equals("ready\n"));
+        }
+        long from = cluster.pub("a\nb\n", "--client=7")
+                .succeeds()
+                .json()
+                .getFirst()
+                .get("position")
+                .asLong();
+
+        Run sub = cluster.run("sub", "--json", "--from", from, "--to-end", "--via=udp", "--relay", far);
+
+        assertThat(Entry.all(sub.succeeds())).hasSize(2).isEqualTo(cluster.replay("--client=7"));
+        assertThat(ProcessCluster.get("http://" + far + "/metrics")).contains("kestrel_relay_current 1.0");
+        first.terminate().succeeds();
+        second.terminate().succeeds();
+    }
+
+    @Test
+    void everyVerbHasHelpWithAnExample() {
+        List.of("dev", "init", "format", "node", "relay", "pub", "sub", "status", "step-down", "key add", "key revoke")
+                .stream()
+                .map(verb -> cluster.run((Object[]) (verb + " --help").split(" ")))
+                .toList()
+                .forEach(help -> assertThat(help.succeeds().stdout()).contains("Usage: kestrel", "Example"));
+    }
+
+    private static Instant time(Entry entry) {
+        return Instant.ofEpochSecond(0, entry.timeNs());
+    }
+}
