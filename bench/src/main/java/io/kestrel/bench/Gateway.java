@@ -35,13 +35,14 @@ final class Gateway implements Publisher.Listener, Comparable<Gateway> {
         return publisher.state();
     }
 
-    Publisher.Offer offer(Payloads payloads, UnsafeBuffer scratch) {
+    Publisher.Offer offer(Payloads payloads, UnsafeBuffer scratch, long nowNs) {
         long seq = publisher.nextSeq();
         int bytes = arrivals.bytes();
         payloads.fill(scratch, bytes, ledger.client, seq, nextDueNs);
         Publisher.Offer offer = publisher.offer(scratch, 0, bytes);
         if (offer == Publisher.Offer.ACCEPTED) {
             ledger.onOffered(seq, nextDueNs, Payloads.digest(scratch, 0, bytes));
+            tally.onOffered(nextDueNs, nowNs);
             advance();
         }
         return offer;

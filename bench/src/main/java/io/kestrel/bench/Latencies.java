@@ -15,7 +15,7 @@ final class Latencies {
     static final long SLOT_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long AROUND_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final long MAX_NS = TimeUnit.MINUTES.toNanos(10);
+    static final long MAX_NS = TimeUnit.MINUTES.toNanos(10);
     private static final int BEFORE_FAULT = 2;
     private static final int AFTER_FAULT = 3;
 
@@ -101,7 +101,7 @@ final class Latencies {
         return OptionalLong.empty();
     }
 
-    private static Histogram fine() {
+    static Histogram fine() {
         return new Histogram(64, MAX_NS, 3);
     }
 

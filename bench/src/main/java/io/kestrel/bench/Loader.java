@@ -160,7 +160,7 @@ final class Loader implements Worker {
         for (; offers < MAX_OFFERS_PER_CYCLE && nextDueNs() <= nowNs; offers++) {
             Gateway gateway = byDueTime.remove();
             Link link = gateway.link;
-            Publisher.Offer offer = gateway.offer(payloads, scratch);
+            Publisher.Offer offer = gateway.offer(payloads, scratch, nowNs);
             if (offer == Publisher.Offer.ACCEPTED) {
                 accepted++;
                 byDueTime.add(gateway);

@@ -44,6 +44,7 @@ public final class Result {
         json.put("caught_up", subscribers.total(Reader::caughtUp));
         json.put("subscribers_complete", complete);
         json.put("offered", acks.getTotalCount()).put("sequenced", tally.sequenced);
+        putPercentiles(json.putObject("offer_us"), tally.offerDelays());
         json.put("refused", tally.refused).put("unknown", tally.unknown);
         publishers
                 .runawayTally()

@@ -1,6 +1,7 @@
 package io.kestrel.bench;
 
 import java.util.Arrays;
+import org.HdrHistogram.Histogram;
 
 /** What became of one loader's messages. Failures count over the whole run; the rest, over its measured part. */
 final class Tally {
@@ -8,6 +9,9 @@ final class Tally {
     final Silences silences;
     /** By the slot in which the acknowledgment came. */
     final long[] sequencedBySlot;
+
+    /** The warm-up's, and then the rest. */
+    private final Histogram[] offerDelays = {Latencies.fine(), Latencies.fine()};
 
     long sequenced;
     long lastSequencedNs;
@@ -24,10 +28,18 @@ final class Tally {
         sequencedBySlot = new long[(int) (endNs / Latencies.SLOT_NS) + 1];
     }
 
+    void onOffered(long dueNs, long nowNs) {
+        offerDelays[isMeasured(dueNs)].recordValue(Math.min(nowNs - dueNs, Latencies.MAX_NS));
+    }
+
+    /** From due until the client library took the message: back-pressure, or else a loader that cannot keep up. */
+    Histogram offerDelays() {
+        return offerDelays[1];
+    }
+
     void onSequenced(long dueNs, long nowNs) {
-        long measured = ~dueNs >>> 63;
-        sequenced += measured;
-        sequencedBySlot[Math.clamp(nowNs / Latencies.SLOT_NS, 0, sequencedBySlot.length - 1)] += measured;
+        sequenced += isMeasured(dueNs);
+        sequencedBySlot[Math.clamp(nowNs / Latencies.SLOT_NS, 0, sequencedBySlot.length - 1)] += isMeasured(nowNs);
         lastSequencedNs = nowNs;
         latencies.record(dueNs, nowNs);
     }
@@ -38,6 +50,7 @@ final class Tally {
 
     void add(Tally other) {
         latencies.add(other.latencies);
+        offerDelays().add(other.offerDelays());
         silences.add(other.silences);
         Arrays.setAll(sequencedBySlot, slot -> sequencedBySlot[slot] + other.sequencedBySlot[slot]);
         sequenced += other.sequenced;
@@ -45,5 +58,10 @@ final class Tally {
         refused += other.refused;
         unknown += other.unknown;
         neverSent += other.neverSent;
+    }
+
+    /** 1 or 0, without a branch, for the reason given in {@link Latencies}. */
+    private static int isMeasured(long atNs) {
+        return (int) (~atNs >>> 63);
     }
 }
