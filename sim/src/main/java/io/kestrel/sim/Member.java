@@ -42,6 +42,7 @@ final class Member {
     private long owedEnd;
 
     private boolean hasStanding;
+    private boolean hasCounted;
 
     /** Its disk has healed once it has all of the stream up to here. */
     private long damagedEnd;
@@ -73,7 +74,12 @@ final class Member {
             return;
         }
         world.note("%s starts", this);
+        if (holder.isFaulty() && hasCounted) {
+            // Recovery ends the log at the damage, which also costs what the node has synced since.
+            willBeDamaged(venue.chronicle.end(), false);
+        }
         retireCounters();
+        hasCounted = false;
         state = null;
         hasStanding = false;
         mustRestartToHeal = false;
@@ -168,6 +174,14 @@ final class Member {
                 + (node == null ? 0 : node.counters().get(counter));
     }
 
+    String describe() {
+        if (!isRunning() || state == null) {
+            return this + " is down";
+        }
+        return "%s is %s in epoch %d of leader %d: oldest %d, commit %d, durable %d, first lacking %d"
+                .formatted(this, state.role(), state.epoch(), state.leader(), state.oldest(), state.commit(), state.durable(), firstLacking(Long.MAX_VALUE));
+    }
+
     private void retireCounters() {
         for (Counter counter : Counter.values()) {
             earlierCounts[counter.ordinal()] = count(counter);
@@ -203,6 +217,7 @@ final class Member {
                 throw new Violation("%s left recovery without the stream up to %d", this, owedEnd);
             }
             hasStanding = true;
+            hasCounted = true;
             venue.announce(Moment.GAINED_STANDING, this);
         }
     }
@@ -216,6 +231,7 @@ final class Member {
 
     /** It has just sent part of the stream or an answer, or has claimed good standing to a peer. */
     void onServed(String what) {
+        hasCounted = true;
         if (!hasStanding && owedEnd > 0 && !venue.chronicle.reaches(holder, owedEnd)) {
             throw new Violation("%s sent %s before it had caught up to %d", this, what, owedEnd);
         }

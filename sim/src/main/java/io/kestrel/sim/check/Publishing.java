@@ -27,6 +27,7 @@ public final class Publishing implements Publisher.Listener {
     private long openedNs = NOT_YET;
     private long goneNs = NOT_YET;
     private long acknowledged;
+    private Failure lastFailure;
 
     Publishing(History history, int client, boolean twin) {
         this.history = history;
@@ -105,13 +106,17 @@ public final class Publishing implements Publisher.Listener {
             throw new Violation("%s was not told that %s is a duplicate", this, entry);
         }
         acknowledged++;
+        lastFailure = null;
         world.mark(duplicate ? Mark.ACKNOWLEDGED_AS_DUPLICATE : Mark.ACKNOWLEDGED);
     }
 
     @Override
     public void onFailed(long seq, Failure failure) {
         History.Offer offer = answer(seq);
-        world.note("%s is told %s for number %d", this, failure, seq);
+        if (failure != lastFailure) {
+            world.note("%s is told %s from number %d on", this, failure, seq);
+        }
+        lastFailure = failure;
         if (failure == Failure.CONFLICT
                 && Arrays.equals(chronicle.claim(client, seq, this).payload(), offer.payload)) {
             throw new Violation("%s was told of a conflict for number %d, which has the same bytes", this, seq);

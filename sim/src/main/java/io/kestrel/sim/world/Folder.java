@@ -74,12 +74,7 @@ public final class Folder {
     }
 
     public void flipBit(String name, int offset, int bit) {
-        Inode file = live.get(name);
-        for (byte[] content : List.of(file.live, file.synced)) {
-            if (offset < content.length) {
-                content[offset] ^= (byte) (1 << bit);
-            }
-        }
+        live.get(name).flipBit(offset, bit);
     }
 
     public void truncate(String name, int bytes) {

@@ -50,12 +50,25 @@ final class Inode {
         live = synced.clone();
     }
 
+    /** In every version of the byte, so that the file reads the same whichever lands. */
+    void flipBit(int offset, int bit) {
+        flipBit(live, offset, bit);
+        flipBit(synced, offset, bit);
+        unsynced.forEach(write -> flipBit(write.bytes, offset - write.offset, bit));
+    }
+
     /** Whether those bytes are here now, and will be after a power loss. */
     boolean holds(int offset, byte[] bytes) {
         int end = offset + bytes.length;
         return end <= Math.min(live.length, synced.length)
                 && Arrays.equals(synced, offset, end, bytes, 0, bytes.length)
                 && (unsynced.isEmpty() || Arrays.equals(live, offset, end, bytes, 0, bytes.length));
+    }
+
+    private static void flipBit(byte[] content, int offset, int bit) {
+        if (offset >= 0 && offset < content.length) {
+            content[offset] ^= (byte) (1 << bit);
+        }
     }
 
     private static byte[] apply(byte[] content, Write write, int from, int length) {
