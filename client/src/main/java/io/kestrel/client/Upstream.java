@@ -143,18 +143,9 @@ public final class Upstream implements AutoCloseable {
         return fitness(active).compareTo(Source.Fitness.LEADER) >= 0;
     }
 
-    /** If every source that answers has long been past the position needed: the oldest that any has. Otherwise -1. */
+    /** If the position needed has long been gone from every node that got past it: the oldest kept. Otherwise -1. */
     public long expiredBefore() {
-        if (lackingSinceNs == NEVER || nowNs - lackingSinceNs < LACKING_IS_FINAL_NS) {
-            return -1;
-        }
-        long oldest = NEVER;
-        for (Source source : sources) {
-            if (fitness(source) != Source.Fitness.SILENT && !source.has(Feeds.RELAY)) {
-                oldest = Math.min(oldest, source.oldest);
-            }
-        }
-        return oldest != NEVER && oldest > needed() ? oldest : -1;
+        return lackingSinceNs == NEVER || nowNs - lackingSinceNs < LACKING_IS_FINAL_NS ? -1 : oldestIfExpired();
     }
 
     /** What a source has claimed to be wrong with this reader, if any has: a hint for an error message. */
@@ -218,6 +209,18 @@ public final class Upstream implements AutoCloseable {
         return seeking != null && seeking.kind() == From.Kind.POSITION ? seeking.value() : -1;
     }
 
+    /** A node that has not got that far has no say: it may be waiting for the very same bytes. */
+    private long oldestIfExpired() {
+        long oldest = NEVER;
+        for (Source source : sources) {
+            boolean past = fitness(source) != Source.Fitness.SILENT && source.commit > needed();
+            if (past && (!source.has(Feeds.RELAY) || source.oldest <= needed())) {
+                oldest = Math.min(oldest, source.oldest);
+            }
+        }
+        return needed() >= 0 && oldest != NEVER && oldest > needed() ? oldest : -1;
+    }
+
     private Source.Fitness fitness(Source source) {
         return source.fitness(needed(), SILENCE_NS + 2 * spreadNs, nowNs);
     }
@@ -236,7 +239,7 @@ public final class Upstream implements AutoCloseable {
             ask(left, 0);
         }
         Source.Fitness fitness = fitness(active);
-        lackingSinceNs = fitness == Source.Fitness.LACKING ? Math.min(lackingSinceNs, nowNs) : NEVER;
+        lackingSinceNs = oldestIfExpired() >= 0 ? Math.min(lackingSinceNs, nowNs) : NEVER;
         long gapNs = ASK_GAP_NS + spreadNs;
         boolean urgent = fitness.compareTo(Source.Fitness.USEFUL) < 0;
         boolean patient = fitness == Source.Fitness.SILENT && nowNs - startedNs < ASK_GAP_NS;
