@@ -240,6 +240,10 @@ public final class Upstream implements AutoCloseable {
         }
         Source.Fitness fitness = fitness(active);
         lackingSinceNs = oldestIfExpired() >= 0 ? Math.min(lackingSinceNs, nowNs) : NEVER;
+        if (seeking != null && expiredBefore() >= 0) {
+            place = Place.failure(Place.Result.EXPIRED, expiredBefore());
+            seeking = null;
+        }
         long gapNs = ASK_GAP_NS + spreadNs;
         boolean urgent = fitness.compareTo(Source.Fitness.USEFUL) < 0;
         boolean patient = fitness == Source.Fitness.SILENT && nowNs - startedNs < ASK_GAP_NS;
@@ -386,7 +390,7 @@ public final class Upstream implements AutoCloseable {
         if (result == Place.Result.UNAVAILABLE) {
             source.shunnedUntilNs = nowNs + SHUN_NS;
             reviewDueNs = Long.MIN_VALUE;
-        } else if (!othersMayKnow || expiredBefore() >= 0) {
+        } else if (!othersMayKnow) {
             place = new Place(result, found.batch(), found.position());
             seeking = null;
         }
