@@ -101,8 +101,9 @@ final class Mender {
                 segments.damaged().remove(stride);
             }
         } else if (upstream.expiredBefore() > stride && segments.oldest() <= stride && mayExpire()) {
-            LOG.warn("No node keeps position {} any more, so this one gives it up too", stride);
-            segments.expireBefore(geometry.segmentStart(stride) + geometry.segmentBytes(), resets);
+            long kept = geometry.segmentStart(Math.min(upstream.expiredBefore(), terms.floor() - geometry.segmentBytes()));
+            LOG.warn("No node keeps position {} any more, so this one gives up all before {} too", stride, kept);
+            segments.expireBefore(kept, resets);
         } else if (nowNs < deadlineNs && segments.damaged().contains(stride)) {
             return;
         }
