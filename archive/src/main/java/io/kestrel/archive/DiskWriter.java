@@ -36,6 +36,7 @@ public final class DiskWriter implements AutoCloseable {
     private final AtomicLong target;
     private final AtomicLong durable;
 
+    private volatile boolean tailIsDamaged;
     private Disk.File file;
     private long fileSegment = NOTHING;
     private long written = NOTHING;
@@ -90,6 +91,11 @@ public final class DiskWriter implements AutoCloseable {
         });
     }
 
+    /** For any thread: has the last stride, which only this writer may touch, written again from memory. */
+    public void rewriteTail() {
+        tailIsDamaged = true;
+    }
+
     /** Runs a small write of the caller's on the disk's thread, after the orders before it. */
     public void order(Runnable order) {
         ordersLeft.incrementAndGet();
@@ -110,6 +116,11 @@ public final class DiskWriter implements AutoCloseable {
         }
         long from = durable.getPlain();
         long to = target.get();
+        if (tailIsDamaged) {
+            tailIsDamaged = false;
+            to = Math.max(to, from);
+            from = geometry.strideStart(from);
+        }
         if (to <= from) {
             return 0;
         }

@@ -3,6 +3,7 @@ package io.kestrel.server;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.client.Upstream;
+import io.kestrel.log.Counter;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
@@ -22,6 +23,7 @@ final class Mender {
     private final Context node;
     private final Network network;
     private final Segments segments;
+    private final Runnable rewriteTail;
     private final TermBuffers terms;
     private final StreamReader reader;
     private final Geometry geometry;
@@ -37,10 +39,11 @@ final class Mender {
     private int resets;
     private long deadlineNs;
 
-    Mender(Context node, Network network, Segments segments, TermBuffers terms) {
+    Mender(Context node, Network network, Segments segments, TermBuffers terms, Runnable rewriteTail) {
         this.node = node;
         this.network = network;
         this.segments = segments;
+        this.rewriteTail = rewriteTail;
         this.terms = terms;
         this.geometry = node.geometry();
         this.reader = new StreamReader(terms, segments, geometry);
@@ -75,6 +78,7 @@ final class Mender {
         long end = Math.min(durable, terms.commit());
         if (scrubAt + geometry.strideBytes() > end) {
             if (end > 0 && nowNs - roundStartedNs >= MIN_ROUND_STRIDES * scrubGapNs) {
+                scrubTail(end);
                 scrubAt = 0;
                 roundStartedNs = nowNs;
             }
@@ -86,6 +90,17 @@ final class Mender {
             scrubDueNs = nowNs;
         }
         scrubAt += geometry.strideBytes();
+    }
+
+    /** On a quiet stream the last stride may stay unfinished for days. */
+    private void scrubTail(long end) {
+        long start = geometry.strideStart(end);
+        int bytes = (int) (end - start);
+        if (bytes > 0 && !(segments.read(start, scrubbed) && reader.verifies(start, scrubbed, bytes))) {
+            LOG.warn("The archive is damaged at or after position {}; it will be written again", start);
+            node.counters().increment(Counter.DAMAGED_STRIDES);
+            rewriteTail.run();
+        }
     }
 
     private void mend(long nowNs) {
@@ -101,7 +116,8 @@ final class Mender {
                 segments.damaged().remove(stride);
             }
         } else if (upstream.expiredBefore() > stride && segments.oldest() <= stride && mayExpire()) {
-            long kept = geometry.segmentStart(Math.min(upstream.expiredBefore(), terms.floor() - geometry.segmentBytes()));
+            long kept =
+                    geometry.segmentStart(Math.min(upstream.expiredBefore(), terms.floor() - geometry.segmentBytes()));
             LOG.warn("No node keeps position {} any more, so this one gives up all before {} too", stride, kept);
             segments.expireBefore(kept, resets);
         } else if (nowNs < deadlineNs && segments.damaged().contains(stride)) {

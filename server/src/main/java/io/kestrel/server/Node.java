@@ -133,7 +133,7 @@ public final class Node implements AutoCloseable {
         Spares spares = new Spares(storage.segments, policy, host.memory(), writer.durable(), node.nowNs());
         resources.add(spares::close);
         Network network = resources.network();
-        Mender mender = new Mender(node, network, storage.segments, storage.terms);
+        Mender mender = new Mender(node, network, storage.segments, storage.terms, writer::rewriteTail);
         workers.add(new Housekeeping(host.clock(), network, writer, retention, spares, mender));
         return retention;
     }
