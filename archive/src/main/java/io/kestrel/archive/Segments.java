@@ -112,6 +112,15 @@ public final class Segments implements Shelf {
         damaged.remove(stride);
     }
 
+    /** Makes durable what a killed process left of a repair, which reads as intact but may not stay so. */
+    public void settle(long segment) {
+        try (Disk.File file = disk.open(name(segment))) {
+            if (file != null) {
+                file.sync();
+            }
+        }
+    }
+
     /** Gives up everything before that segment. */
     public synchronized void expireBefore(long segment, int expectedResets) {
         if (resets == expectedResets && segment > oldest) {

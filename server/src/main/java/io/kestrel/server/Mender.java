@@ -32,6 +32,7 @@ final class Mender {
     private final long scrubGapNs;
 
     private long scrubAt;
+    private long settledEnd;
     private long scrubDueNs;
     private long roundStartedNs;
     private Upstream upstream;
@@ -83,6 +84,10 @@ final class Mender {
                 roundStartedNs = nowNs;
             }
             return;
+        }
+        if (scrubAt >= settledEnd) {
+            segments.settle(geometry.segmentStart(scrubAt));
+            settledEnd = geometry.segmentStart(scrubAt) + geometry.segmentBytes();
         }
         boolean intact = segments.read(scrubAt, scrubbed) && reader.verifies(scrubAt, scrubbed, scrubbed.capacity());
         if (!intact && scrubAt >= segments.oldest() && resetsBefore == segments.resets()) {
