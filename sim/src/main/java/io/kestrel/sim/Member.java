@@ -179,7 +179,15 @@ final class Member {
             return this + " is down";
         }
         return "%s is %s in epoch %d of leader %d: oldest %d, commit %d, durable %d, first lacking %d"
-                .formatted(this, state.role(), state.epoch(), state.leader(), state.oldest(), state.commit(), state.durable(), firstLacking(Long.MAX_VALUE));
+                .formatted(
+                        this,
+                        state.role(),
+                        state.epoch(),
+                        state.leader(),
+                        state.oldest(),
+                        state.commit(),
+                        state.durable(),
+                        firstLacking(Long.MAX_VALUE));
     }
 
     private void retireCounters() {

@@ -77,7 +77,7 @@ record Plan(
     /** For scenarios: the default timing, and everything is kept. */
     static Plan plain(int nodes) {
         Settings settings = new Settings(
-                32 << 10,
+                64 << 10,
                 4,
                 1500,
                 Settings.defaults(32).electionTimeoutNs(),
@@ -90,7 +90,7 @@ record Plan(
                 false,
                 2,
                 1 << 30,
-                8 << 20,
+                16 << 20,
                 "",
                 Impairment.NONE);
         return new Plan(nodes, 0, Retention.KEEP_ALL, settings, 50 * US, 100 * US, 0);

@@ -30,7 +30,8 @@ class LeadershipScenarioTest {
         Member old = stage.leader();
         Gateway local = Gateway.start(stage.venue, old.machine, Gateway.Load.steady(2), Via.AUTO);
         Reader reader = Reader.start(stage.venue, old.machine, From.LIVE, Subscriber.Options.DEFAULTS);
-        stage.await("clients share its memory", () -> local.via() == Via.SHM && reader.via() == Via.SHM);
+        stage.await("clients share its memory", () -> local.acknowledged() > 0 && reader.via() == Via.SHM);
+        assertThat(local.via()).isEqualTo(Via.SHM);
 
         // Its host is cut off too, so that it wakes with nobody to tell it.
         stage.faults.pause(old.program(), 300 * MS);

@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-    private static final int SHORT_SHARE = 300;
+    private static final int SHORT_SHARE = 500;
 
     @Test
     void theFirstSeedsKeepEveryPromise() {

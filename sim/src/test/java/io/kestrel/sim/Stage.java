@@ -44,6 +44,10 @@ final class Stage {
     void awaitService() {
         long target = gateway.acknowledged() + gateway.desks.getFirst().check.unanswered() + 20;
         await("messages are acknowledged", () -> gateway.acknowledged() >= target);
+        long end = venue.chronicle.end();
+        await(
+                "the leader says so",
+                () -> venue.leader().isPresent() && leader().state().commit() >= end);
     }
 
     void awaitSegments(int count) {
