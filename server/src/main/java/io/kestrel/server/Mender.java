@@ -109,6 +109,11 @@ final class Mender {
     }
 
     private void mend(long nowNs) {
+        if (stride >= terms.floor() && reader.read(stride, scrubbed) == geometry.strideBytes()) {
+            segments.repair(stride, scrubbed, resets);
+            fetchNext(nowNs);
+            return;
+        }
         upstream.poll(stride + geometry.strideBytes(), nowNs);
         if (upstream.received() == stride + geometry.strideBytes()) {
             if (!reader.verifies(stride, ring.buffer(), geometry.strideBytes())) {
@@ -120,19 +125,14 @@ final class Mender {
             } else {
                 segments.damaged().remove(stride);
             }
-        } else if (upstream.expiredBefore() > stride && segments.oldest() <= stride && mayExpire()) {
-            long kept =
-                    geometry.segmentStart(Math.min(upstream.expiredBefore(), terms.floor() - geometry.segmentBytes()));
+        } else if (upstream.expiredBefore() > stride && segments.oldest() <= stride && stride < terms.floor()) {
+            long kept = geometry.segmentStart(Math.min(upstream.expiredBefore(), terms.floor()));
             LOG.warn("No node keeps position {} any more, so this one gives up all before {} too", stride, kept);
             segments.expireBefore(kept, resets);
         } else if (nowNs < deadlineNs && segments.damaged().contains(stride)) {
             return;
         }
         fetchNext(nowNs);
-    }
-
-    private boolean mayExpire() {
-        return stride + 2L * geometry.segmentBytes() <= terms.floor();
     }
 
     /** In rotation, so that a stride which no peer can supply does not hold up the rest. */
