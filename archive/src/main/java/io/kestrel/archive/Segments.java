@@ -209,8 +209,10 @@ public final class Segments implements Shelf {
         return startWasRecorded;
     }
 
+    /** The oldest file may have been lost with the record, so all is claimed until the peers show what has expired. */
     synchronized void recordStart() {
-        startFile.write(oldest);
+        startFile.write(0);
+        oldest = 0;
     }
 
     Disk disk() {
