@@ -1,0 +1,60 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.NodeState;
+import io.kestrel.client.Settings;
+import io.kestrel.transport.Address;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class StatusTest {
+    private static final Cluster CLUSTER = new Cluster(
+            1, List.of(Address.of(1, 100), Address.of(2, 100), Address.of(3, 100)), List.of(), Settings.defaults(2));
+
+    @Test
+    void aRecoveringNodesNumbersAreNotTheClusters() {
+        NodeState recovering = state(1, NodeState.Role.RECOVERING, 9, 9000, 0, 0);
+        NodeState candidate = state(0, NodeState.Role.CANDIDATE, 2, 500, 0, 0);
+
+        JsonNode alone = status(null, null, recovering, null).json();
+        JsonNode withAnother = status(null, candidate, recovering, null).json();
+
+        assertThat(List.of(alone.get("epoch"), alone.get("commit"))).allMatch(JsonNode::isNull);
+        assertThat(withAnother.toString()).startsWith("{\"leader\":null,\"epoch\":2,\"commit\":500,");
+    }
+
+    @Test
+    void aLeaderThatNoMajorityConfirmsIsNotTheClusters() {
+        Status status = status(null, state(0, NodeState.Role.LEADER, 2, 500, 0, 0), null, null);
+
+        assertThat(status.json().get("leader").isNull()).isTrue();
+        assertThat(status.text()).contains("waits for nodes 1, 2", "1 more").doesNotContain("--trust-disk");
+    }
+
+    @Test
+    void aNodeThatCatchesUpShowsHowFarAndHowLong() {
+        NodeState leader = state(0, NodeState.Role.LEADER, 2, 30_000_000, 0, 0);
+        NodeState behind = state(1, NodeState.Role.RECOVERING, 2, 5_000_000, 25_000_000, 2_500_000_000L);
+
+        Status status = status(leader, leader, behind, null);
+
+        assertThat(status.text()).contains("25.0 MB behind, about 3s left");
+        assertThat(status.json().at("/nodes/1/catch_up_ms").asLong()).isEqualTo(2500);
+    }
+
+    private static Status status(NodeState confirmed, NodeState... nodes) {
+        List<Optional<NodeState>> answers =
+                Arrays.stream(nodes).map(Optional::ofNullable).toList();
+        return new Status(CLUSTER, new Operator.Answers(answers, Optional.ofNullable(confirmed)));
+    }
+
+    private static NodeState state(int id, NodeState.Role role, int epoch, long commit, long behindBytes, long leftNs) {
+        return new NodeState(id, role, epoch, -1, commit, commit, 0, behindBytes, leftNs, false, Map.of());
+    }
+}
