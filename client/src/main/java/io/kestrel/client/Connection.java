@@ -66,6 +66,7 @@ public final class Connection implements AutoCloseable {
     private boolean begun;
     private long waitingSinceNs;
     private long usualWaitNs;
+    private boolean polling;
     private boolean closed;
 
     public Connection(Host host, Network network, Cluster cluster, Key key, Options options) {
@@ -105,17 +106,31 @@ public final class Connection implements AutoCloseable {
         return requests.command(Request.REVOKE, 0, keyId);
     }
 
-    /** Sends, receives and calls the listeners. Returns 0 if there was nothing to do. */
+    /** Sends, receives and calls the listeners. Returns 0 if there was nothing to do. If a listener throws, the next poll goes on with the outcome after. */
     public int poll() {
         return poll(clock.nanoTime());
     }
 
     /** For a thread that polls many connections and has just read the host's clock. */
     public int poll(long atNs) {
-        nowNs = atNs;
-        if (closed) {
-            return 0;
+        if (polling) {
+            throw new IllegalStateException("A listener may offer, but not poll; return from it first.");
         }
+        polling = true;
+        try {
+            return closed ? 0 : cycle(atNs);
+        } catch (RuntimeException | Error thrown) {
+            // A listener may have broken off a run of answers, and the next would be taken for the rest of it.
+            beginAgain(atNs);
+            touch();
+            throw thrown;
+        } finally {
+            polling = false;
+        }
+    }
+
+    private int cycle(long atNs) {
+        nowNs = atNs;
         int work = socket.receive(receiver);
         boolean watchesMemory = leader != null && leader.sharesMemory() && !requests.isEmpty();
         if (work == 0 && atNs < dueNs && !watchesMemory) {
@@ -125,6 +140,9 @@ public final class Connection implements AutoCloseable {
             work += readAnswers(line);
         }
         work += requests.expire(atNs);
+        if (closed) {
+            return work;
+        }
         work += sendRequests();
         long nextNs = Math.min(Math.min(requests.deadlineNs(), probeIfOverdue()), Math.max(beginDueNs, atNs + 1));
         for (Line line : lines) {
