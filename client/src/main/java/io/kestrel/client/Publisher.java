@@ -46,7 +46,7 @@ public final class Publisher {
         OPENING,
         OPEN,
         FENCED,
-        /** The cluster has no room for another client ID. */
+        /** The cluster has no room for another client ID, or for the record that hands this one over. */
         REFUSED,
         CLOSED
     }
@@ -60,6 +60,9 @@ public final class Publisher {
     private State state = State.OPENING;
     private long lastSequenced;
     private long highestOffered;
+    /** A copy of any number up to this one may still be on its way, though a leader has turned another down. */
+    private long highestUnsettled;
+
     private int unanswered;
     private boolean numberWasRefused;
 
@@ -116,7 +119,7 @@ public final class Publisher {
         if (seq > nextSeq()) {
             return Offer.SKIPS_AHEAD;
         }
-        boolean isNew = seq == nextSeq() && token != Request.TWIN_TOKEN;
+        boolean isNew = seq == nextSeq() && seq > highestUnsettled && token != Request.TWIN_TOKEN;
         if (!connection.enqueue(this, Request.MESSAGE, seq, isNew, buffer, offset, length)) {
             return Offer.BACK_PRESSURED;
         }
@@ -140,7 +143,11 @@ public final class Publisher {
     }
 
     /** After a hole in the numbers, nothing more is taken until all that followed it has been answered. */
-    void onAnswered(long seq, boolean numberIsTaken) {
+    void onAnswered(long seq, Failure failure) {
+        boolean numberIsTaken = failure == null || failure == Failure.CONFLICT;
+        if (failure == Failure.UNSETTLED) {
+            highestUnsettled = Math.max(highestUnsettled, seq);
+        }
         if (numberIsTaken) {
             lastSequenced = Math.max(lastSequenced, seq);
         }

@@ -119,7 +119,7 @@ final class Requests {
         if (failure == Failure.FENCED) {
             publisher.end(Publisher.State.FENCED);
         }
-        publisher.onAnswered(seq, failure == null || failure == Failure.CONFLICT);
+        publisher.onAnswered(seq, failure);
         if (reported) {
             return;
         }
