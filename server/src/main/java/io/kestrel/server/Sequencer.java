@@ -38,6 +38,9 @@ final class Sequencer {
     private final int epoch;
     private final int maxUncommittedBytes;
     private final int slackBytes;
+    /** How far fences may go on after messages are refused. Any publisher can cause them, so they too must end. */
+    private final int fenceReserveBytes;
+
     private final UnsafeBuffer terms;
     /** For each lane, the highest gate among the replies that it has been given. */
     private final long[] gates;
@@ -67,6 +70,7 @@ final class Sequencer {
         this.terms = appender.buffer();
         this.maxUncommittedBytes = node.geometry().segmentBytes() / 2;
         this.slackBytes = 3 * node.geometry().strideBytes();
+        this.fenceReserveBytes = node.geometry().segmentBytes() / 4;
         this.gates = new long[handoffs.length];
     }
 
@@ -244,7 +248,8 @@ final class Sequencer {
         Client client = ledger.client(id);
         int generation = client == null ? 0 : client.generation();
         long previous = client == null ? 0 : client.token();
-        if (client == null && !ledger.hasRoomForClient()) {
+        boolean archiveIsFull = appender.position() - fenceReserveBytes >= roomEnd;
+        if (archiveIsFull || generation == Integer.MAX_VALUE || (client == null && !ledger.hasRoomForClient())) {
             return Answer.FULL;
         }
         if (client != null && previous != token && expectedGeneration != generation) {
