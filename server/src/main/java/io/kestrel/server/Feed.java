@@ -48,6 +48,7 @@ final class Feed implements Worker, Gate.Sessions {
     private static final long REPAIR_BYTES_PER_SECOND = 128 << 20;
     private static final int BURST_BYTES = 1 << 20;
     private static final int SPREAD_US_PER_READER = 8;
+    private static final int PLACES_FOR_PEERS = 64;
     private static final int MAX_SEARCHES = 16;
     private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long BUDGET_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -192,7 +193,7 @@ final class Feed implements Worker, Gate.Sessions {
         if (byId.containsKey(session.id())) {
             close(byId.get(session.id()));
         }
-        if (outlets.size() >= maxSessions && session.grant().role() != Grant.Role.NODE) {
+        if (outlets.size() >= maxSessions + (session.grant().role() == Grant.Role.NODE ? PLACES_FOR_PEERS : 0)) {
             return false;
         }
         Outlet outlet = new Outlet(session, this, atNs);

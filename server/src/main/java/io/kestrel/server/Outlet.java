@@ -21,6 +21,8 @@ final class Outlet implements Outflow.Source {
     private static final int REPAIR_TURN_BYTES = 16 << 10;
     private static final long FREE_REPAIR_BYTES_PER_SECOND = 256 << 10;
     private static final long REPAIR_BURST_BYTES = 2 << 20;
+    /** Beyond any stream, and low enough that adding a window to it cannot overflow. */
+    private static final long MAX_POSITION = Long.MAX_VALUE / 2;
 
     final Session session;
     long heardNs;
@@ -65,6 +67,9 @@ final class Outlet implements Outflow.Source {
 
     /** The demand's gaps are next in the wire. */
     void onDemand(DemandDecoder demand) {
+        if (demand.received() > MAX_POSITION) {
+            return;
+        }
         if (demand.flow() > flow || (demand.flow() == flow && !flowing)) {
             flow = demand.flow();
             flowing = demand.received() >= 0;
