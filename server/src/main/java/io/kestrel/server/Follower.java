@@ -144,6 +144,11 @@ final class Follower {
             case CATCHING_UP -> pull(nowNs);
             case LIVE -> absorb(nowNs);
         }
+        if (replica.ledger.epochs().last() > epoch) {
+            // A feed has supplied a later leader's batches, so this log is no longer a prefix of this leader's.
+            election.onEpoch(replica.ledger.epochs().last(), nowNs);
+            return 1;
+        }
         long committed = replica.commit();
         if (stage != Stage.MATCHING) {
             replica.commitTo(leaderCommit);
