@@ -11,6 +11,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Session;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,15 +153,22 @@ final class Intakes implements Gate.Sessions {
     private Memory.Region takeRegion(Session session) {
         Memory memory = node.host().memory();
         String name = Session.regionName(session.id(), session.attempt());
-        Memory.Region region = memory.open(name, true);
-        if (region == null) {
-            return null;
+        Memory.Region region = null;
+        try {
+            region = memory.open(name, true);
+            if (region != null) {
+                memory.remove(name);
+                if (region.buffer().capacity() == MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes))) {
+                    return region;
+                }
+            }
+        } catch (UncheckedIOException e) {
+            // The client chooses what has that name, so it must not be able to stop the node with it.
+            LOG.warn("Serving {} over UDP: {}", Address.toString(session.address()), e.getMessage());
         }
-        memory.remove(name);
-        if (region.buffer().capacity() != MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes))) {
+        if (region != null) {
             region.close();
-            return null;
         }
-        return region;
+        return null;
     }
 }
