@@ -94,6 +94,7 @@ public final class TermBuffers {
 
     /** Forgets the contents. Nothing is deliverable until the next {@link #publish}. */
     public void restartAt(long position) {
+        markCurrentUntil(Long.MIN_VALUE);
         header.putLongVolatile(COMMIT, 0);
         header.putLongVolatile(FLOOR, position);
         VarHandle.storeStoreFence();

@@ -55,7 +55,8 @@ final class StrideCache {
         for (int ahead = 1; ahead <= READ_AHEAD && stride + (long) ahead * strideBytes < terms.floor(); ahead++) {
             request(stride + (long) ahead * strideBytes, nowNs);
         }
-        return slot != null && slot.result.isDone() ? slot : null;
+        // Reading ahead may have taken that very slot.
+        return slot != null && slot.stride == stride && slot.result.isDone() ? slot : null;
     }
 
     private Slot request(long stride, long nowNs) {
