@@ -20,6 +20,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>examples</module>
+    <module>checks</module>
   </modules>
 
   <properties>

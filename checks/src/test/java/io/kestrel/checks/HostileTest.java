@@ -1,0 +1,208 @@
+package io.kestrel.checks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Failure;
+import io.kestrel.client.Publisher;
+import io.kestrel.log.os.HostMemory;
+import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Handshake;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.DemandEncoder;
+import io.kestrel.transport.wire.HeartbeatEncoder;
+import io.kestrel.transport.wire.MatchEncoder;
+import io.kestrel.transport.wire.ProbeDecoder;
+import io.kestrel.transport.wire.SupplyDecoder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Holders of valid keys that misbehave, and coincidences too rare for a random run. All times are virtual. */
+class HostileTest {
+    private static final long SMALL_BUDGET_BYTES = 4 * Rig.SEGMENT_BYTES;
+
+    @Test
+    void listenerThatThrowsDoesNotShiftLaterPositionsOntoOtherMessages() {
+        Rig rig = new Rig();
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+        Receiver receiver = new Receiver(rig);
+        sender.onThrown = _ -> {};
+        sender.onAcknowledged = () -> {
+            if (sender.positions.size() == 1) {
+                throw new UnsupportedOperationException("the application's bug");
+            }
+        };
+
+        offerSmall(sender, 10);
+        rig.await("the first are delivered", () -> receiver.positions.size() == 10);
+        offerSmall(sender, 10);
+        rig.await("all are delivered", () -> receiver.positions.size() == 20);
+        rig.world.runUntil(() -> sender.positions.size() == 20, World.SECOND);
+
+        assertThat(sender.positions).isEqualTo(receiver.positions);
+    }
+
+    @Test
+    void pollingFromInsideTheListenerIsRefused() {
+        Rig rig = new Rig();
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+        List<RuntimeException> thrown = new ArrayList<>();
+        sender.onThrown = thrown::add;
+        sender.onAcknowledged = sender.connection::poll;
+
+        sender.publish(1);
+
+        assertThat(thrown).singleElement().isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void numberWithACopyUnaccountedForIsNeverRefusedForRoom() {
+        Rig rig = new Rig(SMALL_BUDGET_BYTES);
+        Sender sender = fill(rig);
+        assertThat(sender.failures).containsExactly(Failure.FULL);
+
+        rig.programs[rig.leader()].kill();
+        sender.publish(1).publish(1);
+
+        assertThat(sender.failures).containsExactly(Failure.FULL, Failure.UNSETTLED, Failure.UNSETTLED);
+    }
+
+    @Test
+    void publisherCannotOverfillTheArchiveWithFences() {
+        Rig rig = new Rig(SMALL_BUDGET_BYTES);
+        Sender sender = fill(rig);
+
+        for (int round = 0; round < 20; round++) {
+            List<Publisher> opened = IntStream.range(0, 100)
+                    .mapToObj(_ -> sender.connection.twin(1, sender))
+                    .toList();
+            rig.await("all are answered", () -> opened.getLast().state() != Publisher.State.OPENING);
+        }
+
+        assertThat(rig.nodes[rig.leader()].state().durable()).isLessThan(SMALL_BUDGET_BYTES);
+    }
+
+    @Test
+    void readerThatClaimsAnAbsurdPositionIsSentNothing() {
+        Rig rig = new Rig();
+        Forger forger = new Forger(rig).overhear(new Receiver(rig).key.read());
+        SupplyDecoder supply = new SupplyDecoder();
+        List<Long> supplied = new ArrayList<>();
+        forger.onEach(supply, _ -> supplied.add(supply.position()));
+        rig.await("it has a session", () -> !forger.sessions.isEmpty());
+        Forger.Overheard session = forger.sessions.getFirst();
+
+        forger.wire
+                .begin(new DemandEncoder())
+                .session(session.id())
+                .received(Long.MAX_VALUE - 1000)
+                .window(1 << 20)
+                .flow(1000);
+        forger.send(session.client(), session.server(), session.seal());
+        rig.world.runFor(20 * World.MS);
+
+        assertThat(supplied).allMatch(position -> position < Rig.SEGMENT_BYTES);
+    }
+
+    @Test
+    void offerOfSharedMemoryThatCannotBeMappedFallsBackToUdp(@TempDir Path folder) throws IOException {
+        Rig rig = new Rig();
+        int id = rig.follower();
+        rig.programs[id].kill();
+        rig.start(id, new HostMemory(folder));
+        Files.createDirectory(folder.resolve(Session.regionName(7, 1)));
+        Key key = rig.key(Grant.Role.PUBLISH, 1);
+        Socket socket = rig.outside.start("publisher").host().networks().get().open(0);
+        Wire wire = new Wire(rig.cluster.settings().datagramBytes());
+        Handshake handshake = new Handshake(7, key, key.write(), rig.cluster.laneAddress(id, 0), wire, socket);
+        List<Boolean> sharing = new ArrayList<>();
+
+        handshake.start(rig.world.nowNs());
+        rig.await("it is welcomed", () -> {
+            socket.receive((_, buffer, offset, length) -> {
+                if (handshake.onDatagram(wire.open(buffer, offset, length), rig.world.nowNs()) != null) {
+                    sharing.add(handshake.sharesMemory());
+                }
+            });
+            handshake.poll(true, rig.world.nowNs());
+            socket.flush();
+            return !sharing.isEmpty();
+        });
+
+        assertThat(sharing).containsExactly(false);
+        rig.nodes[id].close();
+    }
+
+    /** Otherwise it would go on to join the old leader's bytes to the new one's, and report them as the old one's. */
+    @Test
+    void nodeThatCatchesUpIntoALaterEpochLeavesItsDeposedLeader() {
+        Rig rig = new Rig();
+        int deposed = rig.leader();
+        int oldEpoch = rig.nodes[deposed].state().epoch();
+        rig.nodes[deposed].retire();
+        rig.await("another leads", () -> rig.leader() >= 0 && rig.leader() != deposed);
+        new Sender(rig, rig.outside, 1).awaitOpen().publish(5);
+        int victim = 3 - deposed - rig.leader();
+        rig.hosts.get(victim).losePower();
+        rig.drives.get(victim).replace(new Folder(rig.world));
+        rig.fabric.cut(rig.hosts.get(rig.leader()), rig.hosts.get(victim));
+        rig.start(victim);
+
+        Forger forger = new Forger(rig);
+        ProbeDecoder probe = new ProbeDecoder();
+        long from = rig.cluster.peerAddress(deposed);
+        long to = rig.cluster.peerAddress(victim);
+        rig.fabric.cut(rig.hosts.get(victim), rig.hosts.get(rig.leader()));
+        forger.onEach(probe, _ -> {
+            forger.wire
+                    .begin(new MatchEncoder())
+                    .sender(deposed)
+                    .epoch(oldEpoch)
+                    .token(probe.token())
+                    .sharedEnd(0)
+                    .oldest(0)
+                    .sharedEpoch(0);
+            forger.send(from, to, forger.peerSeal());
+        });
+        rig.await("it has caught up", () -> {
+            forger.wire
+                    .begin(new HeartbeatEncoder())
+                    .sender(deposed)
+                    .epoch(oldEpoch)
+                    .timeNs(rig.world.nowNs())
+                    .commit(8)
+                    .floor(8)
+                    .incarnation(0);
+            forger.send(from, to, forger.peerSeal());
+            return rig.nodes[victim].state().durable() > 5 * Sender.PAYLOAD_BYTES;
+        });
+
+        assertThat(rig.nodes[victim].state().epoch()).isGreaterThan(oldEpoch);
+    }
+
+    private static Sender fill(Rig rig) {
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+        while (sender.failures.isEmpty()) {
+            sender.publish(1);
+        }
+        return sender;
+    }
+
+    private static void offerSmall(Sender sender, int count) {
+        for (int i = 0; i < count; i++) {
+            assertThat(sender.publisher.offer(new UnsafeBuffer(new byte[8]), 0, 8))
+                    .isEqualTo(Publisher.Offer.ACCEPTED);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.kestrel.checks;
+
+import io.kestrel.client.Subscriber;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A real subscriber in a {@link Rig}, which notes where each number was delivered. */
+final class Receiver {
+    final Key key;
+    final Program program;
+    final Map<Long, Long> positions = new TreeMap<>();
+
+    Receiver(Rig rig) {
+        this.key = rig.key(Grant.Role.SUBSCRIBE, 0);
+        this.program = rig.outside.start("subscriber");
+        Network network = program.host().networks().get();
+        Subscriber subscriber =
+                new Subscriber(program.host(), network, rig.cluster, key, From.START, Subscriber.Options.DEFAULTS);
+        Rig.run(program, network, () -> subscriber.poll(message -> positions.put(message.seq(), message.position())));
+    }
+}

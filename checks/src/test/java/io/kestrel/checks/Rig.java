@@ -1,0 +1,148 @@
+package io.kestrel.checks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.NodeState;
+import io.kestrel.client.Settings;
+import io.kestrel.log.Memory;
+import io.kestrel.server.Node;
+import io.kestrel.sim.world.Datagram;
+import io.kestrel.sim.world.Drive;
+import io.kestrel.sim.world.Fabric;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.TraceLogging;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Impairment;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Three real nodes in a calm simulated world. If anything throws that was not said to, the test fails. */
+final class Rig {
+    static final int NODES = 3;
+    static final int SEGMENT_BYTES = 32 << 10;
+
+    private static final long PATIENCE_NS = 20 * World.SECOND;
+
+    final World world = new World(1, Boolean.getBoolean("sim.trace") ? System.err::println : null);
+    final Fabric fabric = new Fabric(world, 50 * World.US);
+    final Key nodeKey = Key.found(42, world.random());
+    final List<Machine> hosts =
+            IntStream.range(0, NODES).mapToObj(_ -> fabric.addMachine()).toList();
+    final List<Drive> drives =
+            hosts.stream().map(_ -> new Drive(world, 100 * World.US, 0)).toList();
+    final Machine outside = fabric.addMachine();
+    final Program[] programs = new Program[NODES];
+    final Node[] nodes = new Node[NODES];
+    final Cluster cluster;
+
+    private final List<Consumer<Datagram>> taps = new ArrayList<>();
+
+    Rig() {
+        this(Long.MAX_VALUE);
+    }
+
+    Rig(long diskBudgetBytes) {
+        TraceLogging.sendTo(world);
+        fabric.tap(datagram -> taps.forEach(tap -> tap.accept(datagram)));
+        List<Long> addresses = hosts.stream().map(host -> host.address(7000)).toList();
+        cluster = new Cluster(nodeKey.clusterId(), addresses, List.of(), settings(diskBudgetBytes));
+        for (int id = 0; id < NODES; id++) {
+            Program format = hosts.get(id).start("format");
+            Node.format(cluster, id, drives.get(id).mount(format), format.host().memory());
+            format.kill();
+            start(id);
+        }
+        await(
+                "a leader is elected",
+                () -> leader() >= 0 && IntStream.range(0, NODES).allMatch(this::hasStanding));
+    }
+
+    void start(int id) {
+        start(id, null);
+    }
+
+    /** With that memory in place of the simulated host's, unless it is null. */
+    void start(int id, Memory memory) {
+        programs[id] = hosts.get(id).start("node " + id);
+        Host own = programs[id].host();
+        Host host = memory == null ? own : new Host(own.clock(), own.wallClock(), own.random(), memory, own.networks());
+        nodes[id] = new Node(host, cluster, nodeKey, id, drives.get(id).mount(programs[id]), false);
+        nodes[id].workers().forEach(programs[id]::run);
+    }
+
+    /** Negative if there is none. */
+    int leader() {
+        return IntStream.range(0, NODES)
+                .filter(id -> programs[id].isAlive() && nodes[id].state().role() == NodeState.Role.LEADER)
+                .findFirst()
+                .orElse(-1);
+    }
+
+    int follower() {
+        return (leader() + 1) % NODES;
+    }
+
+    boolean hasStanding(int id) {
+        return nodes[id].state().role() != NodeState.Role.RECOVERING;
+    }
+
+    Key key(Grant.Role role, int client) {
+        return nodeKey.issue(new Grant(world.random().nextLong(), role, client, client));
+    }
+
+    void tap(Consumer<Datagram> tap) {
+        taps.add(tap);
+    }
+
+    void await(String what, BooleanSupplier condition) {
+        assertThat(world.runUntil(condition, PATIENCE_NS)).as(what).isTrue();
+    }
+
+    /** Gives a client a thread that polls it every millisecond, and whenever a datagram comes. */
+    static void run(Program program, Network network, Runnable poll) {
+        program.run(new Poller("main", network, poll));
+    }
+
+    private static Settings settings(long diskBudgetBytes) {
+        return new Settings(
+                SEGMENT_BYTES,
+                4,
+                1500,
+                30 * World.MS,
+                1,
+                0,
+                SEGMENT_BYTES,
+                16,
+                Long.MAX_VALUE,
+                diskBudgetBytes,
+                false,
+                1,
+                1 << 30,
+                8 << 20,
+                "",
+                Impairment.NONE);
+    }
+
+    private record Poller(String name, Network network, Runnable poll) implements Worker {
+        @Override
+        public int doWork() {
+            poll.run();
+            return 0;
+        }
+
+        @Override
+        public long patienceNs() {
+            return World.MS;
+        }
+    }
+}

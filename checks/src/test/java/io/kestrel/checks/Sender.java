@@ -1,0 +1,91 @@
+package io.kestrel.checks;
+
+import io.kestrel.client.Connection;
+import io.kestrel.client.Failure;
+import io.kestrel.client.Publisher;
+import io.kestrel.client.Via;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A real publisher in a {@link Rig}, which notes its outcomes. */
+final class Sender implements Publisher.Listener {
+    static final int PAYLOAD_BYTES = 1000;
+
+    final Key key;
+    final Program program;
+    final Connection connection;
+    final Publisher publisher;
+    final Map<Long, Long> positions = new TreeMap<>();
+    final List<Failure> failures = new ArrayList<>();
+    /** Called at each acknowledgment. */
+    Runnable onAcknowledged = () -> {};
+    /** Told what a poll throws. */
+    Consumer<RuntimeException> onThrown = thrown -> {
+        throw thrown;
+    };
+
+    private final Rig rig;
+
+    Sender(Rig rig, Machine machine, int client) {
+        this.rig = rig;
+        this.key = rig.key(Grant.Role.PUBLISH, client);
+        this.program = machine.start("publisher " + client);
+        Network network = program.host().networks().get();
+        Connection.Options options = new Connection.Options(Via.AUTO, 5 * World.SECOND, 128 << 10);
+        this.connection = new Connection(program.host(), network, rig.cluster, key, options);
+        this.publisher = connection.publisher(client, this);
+        Rig.run(program, network, this::poll);
+    }
+
+    Sender awaitOpen() {
+        rig.await("the publisher is open", () -> publisher.state() == Publisher.State.OPEN);
+        return this;
+    }
+
+    boolean offer() {
+        return publisher.offer(new UnsafeBuffer(new byte[PAYLOAD_BYTES]), 0, PAYLOAD_BYTES) == Publisher.Offer.ACCEPTED;
+    }
+
+    /** Offers that many messages and waits for their outcomes. */
+    Sender publish(int count) {
+        int expected = outcomes() + count;
+        for (int i = 0; i < count; i++) {
+            rig.await("a message is accepted", this::offer);
+        }
+        rig.await("every message has an outcome", () -> outcomes() == expected);
+        return this;
+    }
+
+    @Override
+    public void onSequenced(long seq, long position, boolean duplicate) {
+        positions.put(seq, position);
+        onAcknowledged.run();
+    }
+
+    @Override
+    public void onFailed(long seq, Failure failure) {
+        failures.add(failure);
+    }
+
+    private int outcomes() {
+        return positions.size() + failures.size();
+    }
+
+    private void poll() {
+        try {
+            connection.poll();
+        } catch (RuntimeException thrown) {
+            onThrown.accept(thrown);
+        }
+    }
+}
