@@ -42,6 +42,31 @@ class IsolationSwitchTest {
         }
     }
 
+    @Test
+    void aSeveredLinkIsDeadInOneDirectionUntilItIsMended(@TempDir Path folder) {
+        IsolationSwitch control = IsolationSwitch.create(folder.resolve("switch"));
+        try (Network guarded = IsolationSwitch.watch(folder.resolve("switch")).guard(new UdpNetwork());
+                Network plain = new UdpNetwork()) {
+            Socket inside = guarded.open(LOOPBACK);
+            Socket outside = plain.open(LOOPBACK);
+            int port = Address.port(outside.address());
+            List<Integer> heardInside = new ArrayList<>();
+            List<Integer> heardOutside = new ArrayList<>();
+
+            control.sever(SELF, IsolationSwitch.Direction.TO, port, port);
+            exchange(inside, outside, 1);
+            await().pollInSameThread().until(() -> receive(inside, heardInside));
+            control.mend();
+            control.sever(SELF, IsolationSwitch.Direction.FROM, port, port);
+            exchange(inside, outside, 2);
+            await().pollInSameThread().until(() -> inside.receive((_, _, _, length) -> heardInside.add(length)) > 0);
+
+            await().pollInSameThread().until(() -> receive(outside, heardOutside));
+            assertThat(heardInside).containsExactly(1);
+            assertThat(heardOutside).containsExactly(2);
+        }
+    }
+
     private static void exchange(Socket one, Socket other, int length) {
         one.send(other.address(), new UnsafeBuffer(new byte[length]), 0, length);
         one.flush();
