@@ -18,6 +18,7 @@
     <module>server</module>
     <module>sim</module>
     <module>bench</module>
+    <module>chaos</module>
     <module>cli</module>
     <module>examples</module>
     <module>checks</module>

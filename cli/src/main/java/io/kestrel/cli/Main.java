@@ -31,6 +31,7 @@ import picocli.CommandLine.TypeConversionException;
             KeyCommand.class,
             BenchCommand.class,
             SimCommand.class,
+            ChaosCommand.class,
         })
 public final class Main {
     @Option(

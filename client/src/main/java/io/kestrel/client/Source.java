@@ -33,8 +33,6 @@ final class Source {
     long commit;
     int flags;
     long shunnedUntilNs = Long.MIN_VALUE;
-    /** The position that it last failed to read. */
-    long stuckAt = -1;
 
     Source(long address, Handshake handshake) {
         this.address = address;

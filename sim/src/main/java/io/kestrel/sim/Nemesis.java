@@ -131,7 +131,7 @@ final class Nemesis {
         switch (kind) {
             case KILL -> takeDown(member, member::kill);
             case KILL_MAJORITY -> someMembers(venue.majority()).forEach(one -> takeDown(one, one::kill));
-            case TERMINATE -> faults.undoAfter(world.spread(MS, 100 * MS), member.retire());
+            case TERMINATE -> terminate(member);
             case POWER_LOSS -> takeDown(member, member::losePower);
             case POWER_LOSS_ON_ALL -> blackOut();
             case CRASH_IN_DISK_CALL -> crashInDiskCall(member);
@@ -179,6 +179,12 @@ final class Nemesis {
         if (world.chance(0.3)) {
             faults.echo(member, downNs + duration());
         }
+    }
+
+    private void terminate(Member member) {
+        Program program = member.program();
+        member.retire();
+        faults.undoAfter(world.spread(MS, 100 * MS), program::kill);
     }
 
     private void blackOut() {

@@ -1,0 +1,131 @@
+package io.kestrel.chaos.clients;
+
+import io.kestrel.chaos.history.Diary;
+import io.kestrel.chaos.history.Event;
+import io.kestrel.client.Via;
+import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
+import io.kestrel.transport.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** The subscribers of a run: some that follow it to its end, some that come and go, and those that a fault calls for. */
+public final class Audience {
+    private static final int VISITORS = 2;
+    private static final int VISIT_MESSAGES = 3000;
+    private static final long VISIT_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private final Venue venue;
+    private final long patienceNs;
+    private final CompletableFuture<Long> end = new CompletableFuture<>();
+    private final List<CompletableFuture<Void>> threads = new ArrayList<>();
+
+    public Audience(Venue venue, long seed, long patienceNs) {
+        this.venue = venue;
+        this.patienceNs = patienceNs;
+        follow(From.START, Via.AUTO, List.of());
+        follow(From.START, Via.UDP, nodeFeeds());
+        follow(From.LIVE, Via.UDP, venue.cluster.relays());
+        SplittableRandom seeds = new SplittableRandom(seed);
+        for (int i = 0; i < VISITORS; i++) {
+            RandomGenerator random = seeds.split();
+            threads.add(venue.start("visitor", (network, diary) -> visit(network, diary, random)));
+        }
+    }
+
+    /** Reads a stretch of the stream from that node and no other. */
+    public CompletableFuture<Void> replay(int node, From from, long to) {
+        return venue.start("replay-of-node-" + node, (network, diary) -> {
+            List<Long> feed = List.of(venue.cluster.feedAddress(node));
+            try (Reader reader = new Reader(venue, network, diary, from, Via.UDP, feed)) {
+                reader.readTo(to, patienceNs);
+            }
+        });
+    }
+
+    /**
+     * Adds a live subscriber that stands still until {@code release} names a position, and then reads up to that.
+     * Returns once it stands, with a future of its end.
+     */
+    public CompletableFuture<Void> stall(Via via, CompletableFuture<Long> release) {
+        CompletableFuture<Void> stands = new CompletableFuture<>();
+        CompletableFuture<Void> thread = venue.start("stalled", (network, diary) -> {
+            try (Reader reader = new Reader(venue, network, diary, From.LIVE, via, List.of())) {
+                long endNs = System.nanoTime() + patienceNs;
+                reader.readWhile(() -> reader.deliveries() == 0 && System.nanoTime() < endNs);
+                stands.complete(null);
+                long position = release.join();
+                Geometry geometry = venue.cluster.settings().geometry();
+                long memoryBytes = (long) venue.cluster.settings().terms() * geometry.segmentBytes();
+                if (reader.deliveries() > 0 && position - reader.latest().position() > 2 * memoryBytes) {
+                    diary.write(new Event.Lapped(System.nanoTime()));
+                }
+                reader.readTo(position, patienceNs);
+            }
+        });
+        CompletableFuture.anyOf(stands, thread).join();
+        return thread;
+    }
+
+    /** Returns when all have left; those that follow the run first read up to that position. */
+    public void finishAt(long position) {
+        end.complete(position);
+        threads.forEach(CompletableFuture::join);
+    }
+
+    private void follow(From from, Via via, List<Long> feeds) {
+        threads.add(venue.start("follower", (network, diary) -> {
+            try (Reader reader = new Reader(venue, network, diary, from, via, feeds)) {
+                reader.readWhile(() -> !end.isDone());
+                reader.readTo(end.join(), patienceNs);
+            }
+        }));
+    }
+
+    private void visit(Network network, Diary diary, RandomGenerator random) {
+        List<Event.Delivered> seen = new ArrayList<>();
+        while (!end.isDone()) {
+            Via via = Via.values()[random.nextInt(Via.values().length)];
+            List<Long> feeds = random.nextBoolean() ? List.of() : List.of(pick(nodeFeeds(), random));
+            long endNs = System.nanoTime() + random.nextLong(VISIT_NS);
+            try (Reader reader = new Reader(venue, network, diary, place(seen, random), via, feeds)) {
+                reader.readWhile(
+                        () -> reader.deliveries() < VISIT_MESSAGES && System.nanoTime() < endNs && !end.isDone());
+                Optional.ofNullable(reader.latest()).ifPresent(seen::add);
+            }
+            Venue.sleep(random.nextInt(500));
+        }
+    }
+
+    /** Only places that the cluster itself has named. */
+    private From place(List<Event.Delivered> seen, RandomGenerator random) {
+        if (seen.isEmpty() || venue.landmarks.isEmpty()) {
+            return From.LIVE;
+        }
+        return switch (random.nextInt(7)) {
+            case 0 -> From.START;
+            case 1 -> From.position(venue.landmarks.last());
+            case 2 -> From.position(seen.getLast().nextPosition());
+            case 3 -> From.position(pick(seen, random).position());
+            case 4 -> From.number(pick(seen, random).number());
+            case 5 -> new From(From.Kind.TIME, pick(seen, random).timeNs());
+            default -> From.LIVE;
+        };
+    }
+
+    private List<Long> nodeFeeds() {
+        return IntStream.range(0, venue.cluster.size())
+                .mapToObj(venue.cluster::feedAddress)
+                .toList();
+    }
+
+    private static <T> T pick(List<T> choices, RandomGenerator random) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
