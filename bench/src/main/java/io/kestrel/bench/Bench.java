@@ -63,7 +63,7 @@ public final class Bench {
         Census census = awaitCluster();
         try (Subscribers subscribers = new Subscribers(rig, census.leader().orElseThrow())) {
             await("The subscribers did not find the stream", () -> subscribers.slowestPosition() >= 0);
-            try (Publishers publishers = new Publishers(rig)) {
+            try (Publishers publishers = new Publishers(rig, subscribers.threads())) {
                 await("The gateways were not given their client IDs", publishers::areOpen);
                 progress.accept(
                         "node %d leads; %d loader and %d reader threads; warming up for %s, checked but not measured"

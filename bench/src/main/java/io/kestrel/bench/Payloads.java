@@ -1,6 +1,7 @@
 package io.kestrel.bench;
 
 import org.agrona.DirectBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -30,15 +31,24 @@ record Payloads(long seed) {
         return buffer.getLong(offset) ^ key(client, seq);
     }
 
-    /** Covers every byte. The multiplications are independent of each other, so it costs about a cycle for four bytes. */
+    /** Covers every byte. Bounds are checked once, since 2,000 subscribers call this 200 million times a second. */
     static long digest(DirectBuffer buffer, int offset, int length) {
+        buffer.boundsCheck(offset, length);
+        byte[] array = buffer.byteArray();
+        long at = buffer.addressOffset() + offset;
+        long end = at + length;
         long digest = length;
-        int at = 0;
-        for (; at + Long.BYTES <= length; at += Long.BYTES) {
-            digest = Long.rotateLeft(digest, 23) + buffer.getLong(offset + at) * GOLDEN;
+        for (; at + 4 * Long.BYTES <= end; at += 4 * Long.BYTES) {
+            digest = absorb(digest, UnsafeApi.getLong(array, at));
+            digest = absorb(digest, UnsafeApi.getLong(array, at + Long.BYTES));
+            digest = absorb(digest, UnsafeApi.getLong(array, at + 2 * Long.BYTES));
+            digest = absorb(digest, UnsafeApi.getLong(array, at + 3 * Long.BYTES));
         }
-        for (; at < length; at++) {
-            digest = Long.rotateLeft(digest, 23) + buffer.getByte(offset + at) * GOLDEN;
+        for (; at + Long.BYTES <= end; at += Long.BYTES) {
+            digest = absorb(digest, UnsafeApi.getLong(array, at));
+        }
+        for (; at < end; at++) {
+            digest = absorb(digest, UnsafeApi.getByte(array, at));
         }
         return digest;
     }
@@ -46,6 +56,10 @@ record Payloads(long seed) {
     /** All that is known of one of a client's messages, as a term for a sum or a running hash. */
     static long fingerprint(long seq, long position, long digest) {
         return mix(digest + mix(seq * GOLDEN + position));
+    }
+
+    private static long absorb(long digest, long word) {
+        return Long.rotateLeft(digest, 23) + word * GOLDEN;
     }
 
     private long key(int client, long seq) {

@@ -14,7 +14,9 @@ import org.agrona.BitUtil;
 /** All the gateways: spread by weight over connections, and those over loader threads. */
 final class Publishers implements AutoCloseable {
     /** At one datagram each way for every message, this keeps a loader idle nine tenths of the time. */
-    private static final double RATE_PER_LOADER = 12_500;
+    private static final double EASY_RATE_PER_LOADER = 12_500;
+
+    private static final double FULL_RATE_PER_LOADER = 250_000;
 
     /** An outbox, and a ledger before it grows, holds this much of its traffic: a fail-over's worth. */
     private static final double BUFFERED_SECONDS = 0.1;
@@ -30,12 +32,12 @@ final class Publishers implements AutoCloseable {
     private Loader runaway;
     private boolean closed;
 
-    Publishers(Rig rig) {
+    Publishers(Rig rig, int readerThreads) {
         this.rig = rig;
         Plan.Load load = rig.plan().load();
         Traffic traffic = load.traffic();
         List<Share> links = spread(traffic.gateways(), traffic::rate, load.sockets());
-        int threadCount = Math.clamp((long) Math.ceil(traffic.rate() / RATE_PER_LOADER), 1, Math.max(1, Rig.CORES / 3));
+        int threadCount = threadCount(traffic.rate(), readerThreads);
         for (Share share : spread(links.size(), link -> links.get(link).weight, threadCount)) {
             Loader loader = addLoader("loader-" + loaders.size());
             for (int index : share.members) {
@@ -117,6 +119,13 @@ final class Publishers implements AutoCloseable {
         int expectedWaiting = Math.clamp((long) (rate * BUFFERED_SECONDS), 64, 1 << 16);
         ledgers.add(new Ledger(rig.plan().load().firstClient() + gateway, expectedWaiting, rig.violations()));
         loader.addGateway(link, ledgers.getLast(), arrivals);
+    }
+
+    /** Up to a third of the cores, but only as many as it must have once the readers need the rest. */
+    private static int threadCount(double rate, int readerThreads) {
+        double spare = Math.min(rate / EASY_RATE_PER_LOADER, Rig.CORES * 0.75 - readerThreads);
+        return Math.clamp(
+                (long) Math.ceil(Math.max(spare, rate / FULL_RATE_PER_LOADER)), 1, Math.max(1, Rig.CORES / 3));
     }
 
     /** Heaviest first, each to the share that is lightest so far. No share is left empty. */

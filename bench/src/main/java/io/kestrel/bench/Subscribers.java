@@ -98,7 +98,9 @@ final class Subscribers implements AutoCloseable {
         boolean udp = rig.plan().audience().via() == Via.UDP;
         double wanted =
                 subscribers * rig.traffic().rate() / (udp ? UDP_DELIVERIES_PER_READER : SHM_DELIVERIES_PER_READER);
-        return Math.min(subscribers, Math.clamp((long) Math.ceil(wanted), 1, Math.max(1, Rig.CORES * 3 / 8)));
+        return Math.min(
+                subscribers,
+                Math.clamp((long) Math.ceil(wanted), 1, Math.max(1, udp ? Rig.CORES * 3 / 8 : Rig.CORES * 2 / 3)));
     }
 
     private List<Long> feeds(int leader) {
