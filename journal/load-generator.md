@@ -1,0 +1,34 @@
+# A load generator that does not flatter, and does not get in the way
+
+**The problem.** `kestrel bench` shares a host with the nodes. If it is slow, it measures itself; if it waits for
+the cluster, it hides the cluster's worst moments.
+
+**Backlog.** A queue of due times grows without bound under overload, and one shared stream of arrivals lets a
+gateway that is pushed back hold up the others. So each gateway has its own cursor, which moves only when the
+client library takes a message. A schedule is copied once into a mapped file whose rows are linked by gateway, for
+the same reason. Messages never time out, and what was never sent counts with the time it had waited.
+
+**Is the generator the limit?** `offer_us` is the time from due until the library took the message. These are single
+2 s runs on tmpfs, on 32 cores that other work kept at a load of 20 to 30, so their tails say little:
+
+| offered | loader threads | `offer_us` p50 / p99 | `ack_us` p50 / p99 |
+|---|---|---|---|
+| 100k, 400 sockets | 8 | 0.6 / 6,693 | 5,476 / 22,561 |
+| 2M, 400 sockets | 10 | 1.5 / 324 | 95 / 3,252 |
+| 2M, 2 sockets | 2 | 1.2 / 17 | 53 / 129 |
+| 4M, 400 sockets | 10 | 20 / 9,527 | 301 / 178,258 |
+
+**A wrong guess: 2,000 subscribers at 100k msg/s fit on 12 threads.** They fell seconds behind. A flight recording
+blamed the payload hash, and checking bounds once took that from 23 ns to 10–13, which was not enough. A profiler
+without safepoint bias showed a flat cost, about a quarter of it the CRC of small batches and a third the bench's own
+checks. Readers may now take two thirds of the cores, and loaders make room. On the busy host they got under 19 cores
+in all and still lagged (delivery p99 2.4 and 2.6 s), though every subscriber finished with the right hash. Whether
+an idle host holds that case is not yet known.
+
+**Checks.** Publishers and subscribers each sum a fingerprint of (number, position, bytes) for every client. One sum
+for the whole stream would be cheaper, but a single message of unknown outcome would void it. Subscribers also
+compare running hashes with each other. The due time travels in the payload, masked, so it stays incompressible.
+
+**Faults.** Signals kill and pause. A partition needs a cut both ways without privileges, so the setting
+`isolation_switch` names a mapped file that holds the pid to cut off; without the setting, none of that code runs.
+There is no slow-disk fault, because it would need a switch inside the node. `pause-follower` is the nearest.
