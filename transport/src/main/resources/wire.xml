@@ -105,21 +105,25 @@
     <field name="timeNs" id="3" type="int64"/>
     <field name="commit" id="4" type="int64"/>
     <field name="floor" id="5" type="int64"/>
-    <field name="sent" id="6" type="int64"/>
-    <field name="incarnation" id="7" type="int64"/>
-    <field name="admitAt" id="8" type="int64"/>
-    <field name="flow" id="9" type="int32"/>
+    <field name="incarnation" id="6" type="int64"/>
+    <field name="admitAt" id="7" type="int64"/>
   </sbe:message>
-  <sbe:message name="Report" id="32" description="Followed by the gaps">
+  <sbe:message name="Report" id="32" description="To the core: what is synced">
     <field name="sender" id="1" type="int32"/>
     <field name="epoch" id="2" type="int32"/>
     <field name="incarnation" id="3" type="int64"/>
     <field name="durable" id="4" type="int64"/>
-    <field name="received" id="5" type="int64"/>
-    <field name="echoNs" id="6" type="int64"/>
-    <field name="window" id="7" type="int32"/>
-    <field name="flow" id="8" type="int32"/>
-    <field name="standing" id="9" type="int8"/>
+    <field name="echoNs" id="5" type="int64"/>
+    <field name="standing" id="6" type="int8"/>
+  </sbe:message>
+  <sbe:message name="Want" id="38" description="To a replicator: what has arrived. Followed by the gaps">
+    <field name="sender" id="1" type="int32"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="incarnation" id="3" type="int64"/>
+    <field name="received" id="4" type="int64"/>
+    <field name="echoNs" id="5" type="int64"/>
+    <field name="window" id="6" type="int32"/>
+    <field name="flow" id="7" type="int32"/>
   </sbe:message>
   <sbe:message name="Probe" id="33" description="Where does the leader's log leave this one?">
     <field name="sender" id="1" type="int32"/>

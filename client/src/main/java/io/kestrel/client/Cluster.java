@@ -14,10 +14,12 @@ import java.util.stream.IntStream;
  * @param relays addresses of the relays that subscribers should prefer
  */
 public record Cluster(long id, List<Long> nodes, List<Long> relays, Settings settings) {
-    /** How many ports a node may use, from its own upward: peers (and metrics, over TCP), the feed, then lanes. */
+    /** How many ports a node may use, from its own upward: peers (and metrics, over TCP), the feed, lanes, replicators. */
     public static final int PORTS = 20;
 
-    public static final int MAX_LANES = PORTS - 2;
+    private static final int MAX_NODES = 5;
+
+    public static final int MAX_LANES = PORTS - 2 - MAX_NODES;
 
     public Cluster {
         nodes = List.copyOf(nodes);
@@ -38,6 +40,11 @@ public record Cluster(long id, List<Long> nodes, List<Long> relays, Settings set
 
     public long laneAddress(int node, int lane) {
         return nodes.get(node) + 2 + lane;
+    }
+
+    /** Where a leader hears from that follower about the flow of its log. */
+    public long replicatorAddress(int leader, int follower) {
+        return nodes.get(leader) + PORTS - MAX_NODES + follower;
     }
 
     /** Some of the relays and then all the nodes, each in random order, so that readers spread themselves. */

@@ -42,16 +42,16 @@ public final class Quorum {
     }
 
     /**
-     * Takes a report of this epoch. Returns false if it comes from an earlier life of that node.
+     * Takes a report of this epoch, unless it comes from an earlier life of that node.
      *
      * @param durable 0 unless the node's log is known to match the leader's
      * @param echoNs the leader's time on the latest heartbeat that the node has seen
      */
-    public boolean onReport(int node, long incarnation, boolean standing, long durable, long echoNs, long nowNs) {
+    public void onReport(int node, long incarnation, boolean standing, long durable, long echoNs, long nowNs) {
         Peer peer = peers[node];
         if (incarnation != peer.incarnation) {
             if (echoNs <= peer.echoNs) {
-                return false;
+                return;
             }
             peer.incarnation = incarnation;
             peer.standing = false;
@@ -64,7 +64,6 @@ public final class Quorum {
         peer.standing |= standing;
         peer.durable = Math.max(peer.durable, durable);
         peer.echoNs = Math.max(peer.echoNs, echoNs);
-        return true;
     }
 
     public void onOwnProgress(boolean standing, long durable) {
@@ -131,6 +130,10 @@ public final class Quorum {
         for (Peer peer : peers) {
             peer.heardNs += stallNs;
         }
+    }
+
+    public long durable(int node) {
+        return peers[node].durable;
     }
 
     public long incarnation(int node) {

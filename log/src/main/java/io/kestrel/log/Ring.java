@@ -70,6 +70,18 @@ public final class Ring {
         }
     }
 
+    /**
+     * Touches each cache line of a range that another core wrote. These loads overlap, whereas walking records, each of
+     * which says where the next is, would wait for one line at a time. The caller keeps the result, so that they stay.
+     */
+    public int prefetch(long position, int length) {
+        int sum = 0;
+        for (int at = 0; at < length; at += BitUtil.CACHE_LINE_LENGTH) {
+            sum += buffer.getByte(offset(position + at));
+        }
+        return sum;
+    }
+
     private int beforeWrap(long position, int length) {
         return Math.min(length, capacity() - offset(position));
     }

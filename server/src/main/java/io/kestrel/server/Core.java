@@ -32,7 +32,13 @@ final class Core implements Worker, Election.Member {
     private static final long VITALS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** What the core works with besides its socket. */
-    record Parts(Replica replica, Handoff[] handoffs, Recalls recalls, Retention retention, Vitals vitals) {}
+    record Parts(
+            Replica replica,
+            Handoff[] handoffs,
+            Replicator[] replicators,
+            Recalls recalls,
+            Retention retention,
+            Vitals vitals) {}
 
     private final Context node;
     private final Network network;

@@ -13,6 +13,7 @@ import io.kestrel.transport.wire.MatchDecoder;
 import io.kestrel.transport.wire.ProbeEncoder;
 import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.ReportEncoder;
+import io.kestrel.transport.wire.WantEncoder;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +26,8 @@ import org.slf4j.LoggerFactory;
 final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final int MAX_WINDOW_BYTES = 8 << 20;
-    private static final int REPORT_BYTES = 128 << 10;
-    private static final long REPORT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final int WANT_BYTES = 128 << 10;
+    private static final long WANT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long NEVER = Long.MAX_VALUE;
 
     private enum Stage {
@@ -45,6 +46,8 @@ final class Follower {
     private final int windowBytes;
     private final Inflow inflow = new Inflow();
     private final ReportEncoder report = new ReportEncoder();
+    private final WantEncoder want = new WantEncoder();
+    private final long replicatorAddress;
 
     private Stage stage = Stage.MATCHING;
     private int flow;
@@ -55,6 +58,7 @@ final class Follower {
     private long leaderFloor;
     private long admitAt = Quorum.UNSET;
     private boolean reportOwed;
+    private boolean wantOwed;
     private long toldDurable;
     private long toldReceived;
     private long toldNs;
@@ -67,6 +71,7 @@ final class Follower {
         this.catchUp = catchUp;
         this.leader = election.leader();
         this.epoch = election.epoch();
+        this.replicatorAddress = node.cluster().replicatorAddress(leader, node.id());
         this.windowBytes = Math.min(MAX_WINDOW_BYTES, node.geometry().segmentBytes() / 2);
         this.probeToken = node.host().random().nextLong();
         LOG.info("Node {} follows node {} in epoch {}", node.id(), leader, epoch);
@@ -85,12 +90,10 @@ final class Follower {
         leaderCommit = Math.max(leaderCommit, heartbeat.commit());
         leaderFloor = heartbeat.floor();
         reportOwed = true;
+        wantOwed = true;
         probeOwed = true;
         if (heartbeat.incarnation() == election.incarnation()) {
             admitAt = Math.min(admitAt, heartbeat.admitAt());
-            if (stage == Stage.LIVE && heartbeat.flow() == flow) {
-                inflow.onSent(Math.min(heartbeat.sent(), limit()), nowNs);
-            }
         }
         boolean knowsCommit = replica.ledger.epochs().before(replica.commit()) == epoch;
         if (stage == Stage.LIVE && replica.hasStanding() && knowsCommit && behindBytes() <= windowBytes) {
@@ -102,7 +105,9 @@ final class Follower {
     void onReplicate(ReplicateDecoder data, long nowNs) {
         leaderCommit = Math.max(leaderCommit, data.commit());
         Wire wire = peers.wire;
-        if (stage == Stage.LIVE && wire.restBytes() > 0) {
+        if (stage == Stage.LIVE && wire.restBytes() == 0) {
+            inflow.onSent(Math.min(data.position(), limit()), nowNs);
+        } else if (stage == Stage.LIVE) {
             long limit = limit();
             replica.terms.reserve(Math.min(limit, data.position() + wire.restBytes()));
             Ring ring = replica.terms.ring();
@@ -151,14 +156,17 @@ final class Follower {
             seekStanding();
         }
         boolean synced = stage != Stage.MATCHING && replica.durable() != toldDurable;
-        if (reportOwed || synced || received() - toldReceived >= REPORT_BYTES || nowNs >= reportDueNs()) {
-            report(nowNs);
+        if (reportOwed || synced) {
+            report();
+        }
+        if (stage != Stage.MATCHING && (wantOwed || received() - toldReceived >= WANT_BYTES || nowNs >= wantDueNs())) {
+            want(nowNs);
         }
         return replica.end() > before || synced || replica.commit() > committed ? 1 : 0;
     }
 
     long dueNs() {
-        return replica.isSettled() ? Math.min(reportDueNs(), catchUp.dueNs()) : NEVER;
+        return replica.isSettled() ? Math.min(wantDueNs(), catchUp.dueNs()) : NEVER;
     }
 
     void resign() {
@@ -202,6 +210,7 @@ final class Follower {
         stage = next;
         flow++;
         reportOwed = true;
+        wantOwed = true;
         inflow.restartAt(replica.end());
         if (next == Stage.CATCHING_UP) {
             catchUp.start(nowNs);
@@ -231,28 +240,39 @@ final class Follower {
         return stage == Stage.LIVE ? inflow.received() : replica.end();
     }
 
-    private long reportDueNs() {
-        return Math.min(inflow.nakDueNs(), received() > toldReceived ? toldNs + REPORT_DELAY_NS : NEVER);
+    private long wantDueNs() {
+        boolean hasNews = stage != Stage.MATCHING && received() > toldReceived;
+        return Math.min(inflow.nakDueNs(), hasNews ? toldNs + WANT_DELAY_NS : NEVER);
     }
 
-    private void report(long nowNs) {
-        boolean matched = stage != Stage.MATCHING;
+    private void report() {
         reportOwed = false;
         toldDurable = replica.durable();
-        toldReceived = received();
-        toldNs = nowNs;
         peers.wire
                 .begin(report)
                 .sender(node.id())
                 .epoch(epoch)
                 .incarnation(election.incarnation())
-                .durable(matched ? toldDurable : 0)
+                .durable(stage == Stage.MATCHING ? 0 : toldDurable)
+                .echoNs(echoNs)
+                .standing(Wire.flag(replica.hasStanding()));
+        peers.send(leader);
+    }
+
+    private void want(long nowNs) {
+        wantOwed = false;
+        toldReceived = received();
+        toldNs = nowNs;
+        peers.wire
+                .begin(want)
+                .sender(node.id())
+                .epoch(epoch)
+                .incarnation(election.incarnation())
                 .received(toldReceived)
                 .echoNs(echoNs)
                 .window(stage == Stage.LIVE ? (int) (limit() - toldReceived) : 0)
-                .flow(matched ? flow : 0)
-                .standing(Wire.flag(replica.hasStanding()));
+                .flow(flow);
         inflow.writeGaps(peers.wire, nowNs);
-        peers.send(leader);
+        peers.wire.send(peers.socket, replicatorAddress, peers.seal);
     }
 }

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Passes leadership on, when the operator asks or when the leader's own disk stays behind the others'. The leader stops
- * taking requests, lets its successor receive the rest of the log, and tells it to stand at once.
+ * taking requests, lets its successor sync the rest of the log, and tells it to stand at once.
  */
 final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
@@ -23,7 +23,7 @@ final class Handover {
     private final Replica replica;
     private final Peers peers;
     private final Quorum quorum;
-    private final Replicator replicator;
+
     private final int epoch;
     private final long timeoutNs;
 
@@ -35,12 +35,12 @@ final class Handover {
     private long sampledCommit;
     private int slowSamples;
 
-    Handover(Context node, Replica replica, Peers peers, Quorum quorum, Replicator replicator, int epoch) {
+    Handover(Context node, Replica replica, Peers peers, Quorum quorum, int epoch) {
         this.node = node;
         this.replica = replica;
         this.peers = peers;
         this.quorum = quorum;
-        this.replicator = replicator;
+
         this.epoch = epoch;
         this.timeoutNs = node.settings().electionTimeoutNs();
     }
@@ -75,7 +75,7 @@ final class Handover {
         if (nowNs >= deadlineNs) {
             LOG.warn("Node {} did not take over; node {} goes on leading", successor, node.id());
             successor = Ballot.NOBODY;
-        } else if (nowNs >= askDueNs && replicator.flow(successor).outflow.acknowledged() >= replica.end()) {
+        } else if (nowNs >= askDueNs && quorum.durable(successor) >= replica.end()) {
             askDueNs = nowNs + REPEAT_NS;
             peers.wire
                     .begin(new TakeOverEncoder())

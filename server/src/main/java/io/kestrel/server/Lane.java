@@ -193,7 +193,7 @@ final class Lane implements Worker, AutoCloseable {
     private int releaseAnswers() {
         Pipe pipe = handoff.lane;
         Ring replies = pipe.in();
-        long commit = reign == null ? -1 : reign.commit;
+        long commit = reign == null ? -1 : reign.commit();
         int released = 0;
         for (int left = pipe.readable(); left > 0; left -= Handoff.REPLY_BYTES, released++) {
             long reply = pipe.consumed();

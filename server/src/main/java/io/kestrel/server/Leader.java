@@ -28,7 +28,7 @@ final class Leader {
     private final Reign reign;
     private final Quorum quorum;
     private final Sequencer sequencer;
-    private final Replicator replicator;
+    private final Replicator[] replicators;
     private final Handover handover;
     private final long timeoutNs;
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
@@ -46,10 +46,10 @@ final class Leader {
         this.election = election;
         this.timeoutNs = node.settings().electionTimeoutNs();
         int epoch = election.epoch();
-        this.reign = new Reign(epoch);
+        this.reign = new Reign(epoch, replica.end());
         this.quorum = new Quorum(node.id(), node.cluster().size(), unanimous, nowNs + 2 * election.patienceNs());
-        this.replicator = new Replicator(node, replica, peers, epoch);
-        this.handover = new Handover(node, replica, peers, quorum, replicator, epoch);
+        this.replicators = parts.replicators();
+        this.handover = new Handover(node, replica, peers, quorum, epoch);
         this.sequencer = new Sequencer(node, parts, epoch, successor -> handover.start(successor, node.nowNs()));
         LOG.info("Node {} leads epoch {} from position {}", node.id(), epoch, replica.end());
         announce(reign);
@@ -69,7 +69,7 @@ final class Leader {
 
     /** A majority followed this leader at or after the time returned, and its own marker is committed. */
     long confirmedNs(long nowNs) {
-        return reign.commit < 0 ? Long.MIN_VALUE : quorum.confirmedNs(nowNs);
+        return reign.commit() < 0 ? Long.MIN_VALUE : quorum.confirmedNs(nowNs);
     }
 
     void seekConfirmation() {
@@ -77,11 +77,8 @@ final class Leader {
     }
 
     void onReport(ReportDecoder report, long nowNs) {
-        int from = report.sender();
         boolean standing = report.standing() != 0;
-        if (quorum.onReport(from, report.incarnation(), standing, report.durable(), report.echoNs(), nowNs)) {
-            replicator.onReport(from, report);
-        }
+        quorum.onReport(report.sender(), report.incarnation(), standing, report.durable(), report.echoNs(), nowNs);
     }
 
     void onProbe(ProbeDecoder probe) {
@@ -106,7 +103,12 @@ final class Leader {
         if (!handover.isUnderWay() && replica.ledger.epochs().last() == reign.epoch) {
             work += sequencer.sequence();
         }
-        work += replicator.send(nowNs);
+        if (work > 0 || replica.end() != reign.end()) {
+            reign.onAppended(replica.end());
+            for (Replicator replicator : replicators) {
+                replicator.network().wake();
+            }
+        }
         handover.poll(nowNs);
         if (nowNs >= heartbeatDueNs) {
             beat(nowNs);
@@ -115,7 +117,7 @@ final class Leader {
     }
 
     long dueNs() {
-        return Math.min(heartbeatDueNs, replicator.dueNs());
+        return heartbeatDueNs;
     }
 
     private int advanceCommit(long nowNs) {
@@ -124,12 +126,12 @@ final class Leader {
             election.gainStanding();
         }
         quorum.onOwnProgress(replica.hasStanding(), replica.durable());
-        long previous = reign.commit;
+        long previous = reign.commit();
         long commit = quorum.commit();
         if (commit == previous) {
             return 0;
         }
-        reign.commit = commit;
+        reign.onCommitted(commit);
         sequencer.onCommit(previous);
         replica.commitTo(commit);
         if (previous < 0) {
@@ -164,12 +166,12 @@ final class Leader {
             timedEnd = replica.end();
             timedSinceNs = nowNs;
         }
-        if (reign.commit >= 0 && replica.hasStanding()) {
+        if (reign.commit() >= 0 && replica.hasStanding()) {
             replica.terms.markCurrentUntil(quorum.heardNs(nowNs) + SharedStream.leaseNs(node.settings()));
         }
         for (int peer = 0; peer < node.cluster().size(); peer++) {
             if (peer != node.id()) {
-                Replicator.Flow flow = replicator.flow(peer);
+
                 peers.wire
                         .begin(heartbeat)
                         .sender(node.id())
@@ -177,16 +179,17 @@ final class Leader {
                         .timeNs(nowNs)
                         .commit(replica.commit())
                         .floor(replica.terms.floor())
-                        .sent(flow.outflow.sent())
                         .incarnation(quorum.incarnation(peer))
-                        .admitAt(quorum.admitAt(peer))
-                        .flow(flow.number);
+                        .admitAt(quorum.admitAt(peer));
                 peers.send(peer);
             }
         }
     }
 
     private void announce(Reign current) {
+        for (Replicator replicator : replicators) {
+            replicator.announce(current);
+        }
         for (Handoff handoff : handoffs) {
             handoff.reign = current;
             handoff.laneNetwork.wake();

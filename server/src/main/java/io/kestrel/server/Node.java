@@ -22,7 +22,9 @@ import io.kestrel.transport.Secret;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Worker;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A voting member of a cluster, put together from its workers. The caller runs each on a thread of its own, and stops
@@ -116,7 +118,8 @@ public final class Node implements AutoCloseable {
         Replica replica = new Replica(storage, writer, counters, writerNetwork::wake, feed::onPublished);
         Retention retention = addHousekeeping(node, storage, writer);
         Handoff[] handoffs = addLanes(node, coreNetwork, storage.ledger);
-        Core.Parts parts = new Core.Parts(replica, handoffs, new Recalls(librarian, counters), retention, vitals);
+        Core.Parts parts = new Core.Parts(
+                replica, handoffs, addReplicators(node, terms), new Recalls(librarian, counters), retention, vitals);
         core = new Core(node, coreNetwork, peers, parts, storage);
         workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), librarian, feed, core));
     }
@@ -136,6 +139,15 @@ public final class Node implements AutoCloseable {
         Mender mender = new Mender(node, network, storage.segments, storage.terms, writer::rewriteTail);
         workers.add(new Housekeeping(host.clock(), network, writer, retention, spares, mender));
         return retention;
+    }
+
+    private Replicator[] addReplicators(Context node, TermBuffers terms) {
+        Replicator[] replicators = IntStream.range(0, node.cluster().size())
+                .filter(peer -> peer != node.id())
+                .mapToObj(peer -> new Replicator(node, peer, terms, resources.network()))
+                .toArray(Replicator[]::new);
+        Collections.addAll(workers, replicators);
+        return replicators;
     }
 
     private Handoff[] addLanes(Context node, Network coreNetwork, Ledger ledger) {

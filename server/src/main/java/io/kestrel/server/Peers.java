@@ -12,19 +12,18 @@ final class Peers {
     final Wire wire;
     final Seal seal;
 
-    private final Cluster cluster;
     private final long[] addresses;
 
     Peers(Context node, Network network) {
-        this.cluster = node.cluster();
+        Cluster cluster = node.cluster();
         this.addresses = cluster.nodes().stream().mapToLong(Long::longValue).toArray();
         this.socket = network.open(cluster.peerAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
-        this.seal = new Seal(node.key().root().derive("peers", cluster.id()));
+        this.seal = seal(node);
     }
 
-    long address(int node) {
-        return addresses[node];
+    static Seal seal(Context node) {
+        return new Seal(node.key().root().derive("peers", node.cluster().id()));
     }
 
     /** Sends the datagram that has been begun. */

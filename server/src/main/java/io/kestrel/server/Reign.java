@@ -1,14 +1,39 @@
 package io.kestrel.server;
 
+import java.util.concurrent.atomic.AtomicLongArray;
+
 /**
- * One period of this node's leadership, as the lanes see it. Its commit position stops for good when the period ends,
- * so an answer of this epoch can never be released by a later leader's progress.
+ * One period of this node's leadership, as the lanes and replicators see it. Its positions stop for good when the
+ * period ends, so an answer of this epoch can never be released by a later leader's progress.
  */
 final class Reign {
-    final int epoch;
-    volatile long commit = -1;
+    // Each on a cache line of its own: the end moves far more often than the lanes need to hear of.
+    private static final int END = 16;
+    private static final int COMMIT = 32;
 
-    Reign(int epoch) {
+    final int epoch;
+    private final AtomicLongArray positions = new AtomicLongArray(48);
+
+    Reign(int epoch, long end) {
         this.epoch = epoch;
+        positions.set(END, end);
+        positions.set(COMMIT, -1);
+    }
+
+    long end() {
+        return positions.get(END);
+    }
+
+    /** Negative until this epoch's marker is committed. */
+    long commit() {
+        return positions.get(COMMIT);
+    }
+
+    void onAppended(long end) {
+        positions.setRelease(END, end);
+    }
+
+    void onCommitted(long commit) {
+        positions.setRelease(COMMIT, commit);
     }
 }

@@ -1,169 +1,179 @@
 package io.kestrel.server;
 
 import io.kestrel.log.Counter;
-import io.kestrel.log.Counters;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Network;
 import io.kestrel.transport.Outflow;
+import io.kestrel.transport.Seal;
+import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
+import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.ReplicateEncoder;
-import io.kestrel.transport.wire.ReportDecoder;
-import java.util.Arrays;
+import io.kestrel.transport.wire.WantDecoder;
 import java.util.concurrent.TimeUnit;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.DirectBuffer;
 
-/** The leader's flows to its followers, straight from the term buffers. */
-final class Replicator {
+/**
+ * The thread that sends the leader's log to one follower, straight from the term buffers. It has a socket of its own,
+ * on which that follower says what it has and lacks; what the follower has synced goes to the core.
+ */
+final class Replicator implements Worker, Outflow.Source {
     private static final int BURST_DATAGRAMS = 44;
-    private static final int BURST_BYTES = 64 << 10;
+    private static final int BURST_BYTES = 62_000;
     /** Under load the next data brings the commit position soon enough, and costs nothing. */
-    private static final long COMMIT_NOTICE_GAP_NS = TimeUnit.MICROSECONDS.toNanos(30);
+    private static final long COMMIT_NOTICE_NS = TimeUnit.MICROSECONDS.toNanos(30);
+    /** Data that is still unacknowledged after this may have been the last of a burst, and lost. */
+    private static final long TAIL_NOTICE_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    private final int id;
-    private final int epoch;
-    private final Replica replica;
-    private final Peers peers;
-    private final Counters counters;
-    private final Flow[] flows;
-    private final ReplicateEncoder encoder = new ReplicateEncoder();
-    private final int datagramBytes;
-    private final int payloadBytes;
+    private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Context node;
+    private final int follower;
+    private final long address;
+    private final TermBuffers terms;
+    private final Network network;
+    private final Socket socket;
+    private final Wire wire;
+    private final Seal seal;
     private final int burstBytes;
+    private final Outflow outflow = new Outflow();
+    private final Socket.Listener receiver = this::onDatagram;
+    private final ReplicateEncoder replicate = new ReplicateEncoder();
+    private final WantDecoder want = new WantDecoder();
 
-    /** The last burst, sealed. Followers that keep up all need the same one. */
-    private final UnsafeBuffer burst;
+    private volatile Reign announced;
+    private Reign reign;
+    private long incarnation;
+    private long echoNs;
+    /** The follower's number for the flow; 0 if it has asked for none. */
+    private int flow;
 
-    private long burstPosition = -1;
-    private int burstPayloadBytes;
-    private int burstLength;
-    private long burstCommit;
     private long nowNs;
+    private long commit;
+    private long toldCommit;
+    private long sentNs;
+    private long heardNs;
 
-    /** To one follower. A new number from the follower starts it afresh. */
-    final class Flow implements Outflow.Source {
-        final Outflow outflow = new Outflow();
-        private final long address;
-        long incarnation;
-        int number;
-        private long toldCommit;
-        private long sentNs;
-
-        private Flow(long address) {
-            this.address = address;
-        }
-
-        @Override
-        public int send(long position, int maxBytes) {
-            if (position < replica.terms.floor()) {
-                return 0;
-            }
-            int bytes = Math.min(maxBytes, burstBytes);
-            transmit(position, bytes);
-            return bytes;
-        }
-
-        private void transmit(long position, int bytes) {
-            if (position != burstPosition || bytes != burstPayloadBytes || burstCommit != replica.commit()) {
-                prepare(position, bytes);
-            }
-            for (int at = 0; at < burstLength; at += datagramBytes) {
-                peers.socket.send(address, burst, at, Math.min(datagramBytes, burstLength - at));
-            }
-            toldCommit = burstCommit;
-            sentNs = nowNs;
-        }
+    Replicator(Context node, int follower, TermBuffers terms, Network network) {
+        this.node = node;
+        this.follower = follower;
+        this.address = node.cluster().peerAddress(follower);
+        this.terms = terms;
+        this.network = network;
+        this.socket = network.open(node.cluster().replicatorAddress(node.id(), follower));
+        this.wire = new Wire(node.settings().datagramBytes());
+        this.seal = Peers.seal(node);
+        wire.begin(replicate);
+        this.burstBytes = Math.clamp(BURST_BYTES / wire.room(), 1, BURST_DATAGRAMS) * wire.room();
     }
 
-    Replicator(Context node, Replica replica, Peers peers, int epoch) {
-        this.id = node.id();
-        this.epoch = epoch;
-        this.replica = replica;
-        this.peers = peers;
-        this.counters = node.counters();
-        this.flows = new Flow[node.cluster().size()];
-        Arrays.setAll(flows, peer -> new Flow(peers.address(peer)));
-        this.datagramBytes = node.settings().datagramBytes();
-        peers.wire.begin(encoder);
-        this.payloadBytes = peers.wire.room();
-        int datagrams = Math.clamp(BURST_BYTES / datagramBytes, 1, BURST_DATAGRAMS);
-        this.burstBytes = datagrams * payloadBytes;
-        this.burst = new UnsafeBuffer(new byte[datagrams * datagramBytes]);
+    /** For the core; null when it stops leading, which it says before it touches the log as a follower. */
+    void announce(Reign current) {
+        announced = current;
+        network.wake();
     }
 
-    Flow flow(int node) {
-        return flows[node];
+    @Override
+    public String name() {
+        return "replicator-" + follower;
     }
 
-    /** The report's gaps are next in the wire. */
-    void onReport(int node, ReportDecoder report) {
-        Flow flow = flows[node];
-        if (flow.incarnation != report.incarnation()) {
-            flow.incarnation = report.incarnation();
-            flow.number = 0;
-            flow.outflow.restartAt(0);
-        }
-        if (report.flow() > flow.number) {
-            flow.number = report.flow();
-            flow.outflow.restartAt(report.received());
-        }
-        if (report.flow() == flow.number && flow.number > 0) {
-            flow.outflow.onStatus(report.received(), report.window());
-            if (peers.wire.restBytes() > 0) {
-                counters.increment(Counter.NAKS_RECEIVED);
-                flow.outflow.onGaps(peers.wire, Integer.MAX_VALUE);
-            }
-        }
+    @Override
+    public Network network() {
+        return network;
     }
 
-    int send(long atNs) {
-        nowNs = atNs;
-        int bytes = 0;
-        for (Flow flow : flows) {
-            if (flow.outflow.needsRepair()) {
-                int repaired = flow.outflow.repair(burstBytes, flow);
-                counters.add(Counter.REPAIR_BYTES_SENT, repaired);
-                bytes += repaired;
-            }
+    @Override
+    public int doWork() {
+        nowNs = node.nowNs();
+        if (announced != reign) {
+            reign = announced;
+            incarnation = 0;
+            echoNs = Long.MIN_VALUE;
+            flow = 0;
         }
-        for (Flow flow : flows) {
-            if (flow.number > 0) {
-                bytes += flow.outflow.advance(replica.end(), 2 * burstBytes, flow);
-                if (atNs >= noticeDueNs(flow)) {
-                    flow.transmit(0, 0);
-                }
-            }
+        int bytes = flow > 0 ? transmit() : 0;
+        socket.receive(receiver);
+        return bytes + (flow > 0 ? transmit() : 0);
+    }
+
+    @Override
+    public long patienceNs() {
+        long dueNs = flow > 0 ? noticeDueNs() : Long.MAX_VALUE;
+        return dueNs <= nowNs ? 0 : Math.min(dueNs, nowNs + IDLE_NS) - nowNs;
+    }
+
+    /** Bytes that were copied after the reign had ended may be another leader's, and must not leave under this epoch. */
+    @Override
+    public int send(long position, int maxBytes) {
+        wire.begin(replicate)
+                .sender(node.id())
+                .epoch(reign.epoch)
+                .position(position)
+                .commit(commit);
+        int bytes = Math.min(maxBytes, wire.room());
+        if ((bytes > 0 && !terms.copy(position, wire.out(), wire.extend(bytes), bytes)) || announced != reign) {
+            return 0;
         }
+        wire.send(socket, address, seal);
+        toldCommit = commit;
+        sentNs = nowNs;
         return bytes;
     }
 
-    long dueNs() {
-        long dueNs = Long.MAX_VALUE;
-        for (Flow flow : flows) {
-            dueNs = Math.min(dueNs, noticeDueNs(flow));
+    private int transmit() {
+        commit = reign.commit();
+        int bytes = 0;
+        if (outflow.needsRepair()) {
+            bytes = outflow.repair(burstBytes, this);
+            node.counters().add(Counter.REPAIR_BYTES_SENT, bytes);
         }
-        return dueNs;
+        bytes += outflow.advance(reign.end(), burstBytes, this);
+        if (nowNs >= noticeDueNs()) {
+            send(outflow.sent(), 0);
+        }
+        socket.flush();
+        return bytes;
     }
 
-    private long noticeDueNs(Flow flow) {
-        boolean owed = flow.number > 0 && flow.toldCommit < Math.min(replica.commit(), flow.outflow.sent());
-        return owed ? flow.sentNs + COMMIT_NOTICE_GAP_NS : Long.MAX_VALUE;
+    /** A datagram without bytes says how far the log has been sent and committed; more rarely, the longer in vain. */
+    private long noticeDueNs() {
+        if (toldCommit < Math.min(commit, outflow.sent())) {
+            return sentNs + COMMIT_NOTICE_NS;
+        }
+        return outflow.acknowledged() < outflow.sent()
+                ? sentNs + Math.max(TAIL_NOTICE_NS, sentNs - heardNs)
+                : Long.MAX_VALUE;
     }
 
-    private void prepare(long position, int bytes) {
-        Wire wire = peers.wire;
-        burstPosition = position;
-        burstPayloadBytes = bytes;
-        burstCommit = replica.commit();
-        burstLength = 0;
-        for (int done = 0; done == 0 || done < bytes; done += payloadBytes) {
-            int part = Math.min(payloadBytes, bytes - done);
-            wire.begin(encoder)
-                    .sender(id)
-                    .epoch(epoch)
-                    .position(position + done)
-                    .commit(burstCommit);
-            replica.terms.ring().get(position + done, wire.out(), wire.extend(part), part);
-            int length = wire.finish(peers.seal);
-            burst.putBytes(burstLength, wire.out(), 0, length);
-            burstLength += length;
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        if (wire.open(buffer, offset, length) != WantDecoder.TEMPLATE_ID || !wire.read(want) || !wire.bears(seal)) {
+            node.counters().increment(Counter.MALFORMED_DATAGRAMS);
+        } else if (reign != null && want.epoch() == reign.epoch && want.sender() == follower) {
+            onWant();
+        }
+    }
+
+    private void onWant() {
+        if (want.incarnation() != incarnation) {
+            if (want.echoNs() <= echoNs) {
+                return;
+            }
+            incarnation = want.incarnation();
+            flow = 0;
+        }
+        echoNs = Math.max(echoNs, want.echoNs());
+        if (want.flow() > flow) {
+            flow = want.flow();
+            outflow.restartAt(want.received());
+        }
+        if (want.flow() == flow) {
+            heardNs = nowNs;
+            outflow.onStatus(want.received(), want.window());
+            if (wire.restBytes() > 0) {
+                node.counters().increment(Counter.NAKS_RECEIVED);
+                outflow.onGaps(wire, Integer.MAX_VALUE);
+            }
         }
     }
 }

@@ -48,6 +48,9 @@ final class Sequencer {
     private int firstLane;
     private long roomEnd;
     private int sequenced;
+
+    @SuppressWarnings("UnusedVariable")
+    private int prefetched;
     /** What goes with the {@link Answer} last returned. */
     private long value;
 
@@ -125,6 +128,7 @@ final class Sequencer {
         if (pipe.consumed() == stop) {
             return 0;
         }
+        prefetched += pipe.in().prefetch(pipe.consumed(), (int) (stop - pipe.consumed()));
         long repliesEnd = pipe.written() + pipe.writable();
         int envelopes = 0;
         for (; pipe.consumed() < stop && appender.position() < limit; envelopes++) {
