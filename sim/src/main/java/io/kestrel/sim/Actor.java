@@ -1,13 +1,18 @@
 package io.kestrel.sim;
 
+import io.kestrel.client.Connection;
+import io.kestrel.client.Via;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
+import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 
 /** A client program with one thread. */
 abstract class Actor implements Worker {
+    static final int OUTBOX_BYTES = 128 << 10;
+
     final Venue venue;
     final World world;
     final Program program;
@@ -29,6 +34,12 @@ abstract class Actor implements Worker {
     @Override
     public final Network network() {
         return network;
+    }
+
+    /** For a process that publishes little. */
+    final Connection connect(Key key) {
+        Connection.Options options = new Connection.Options(Via.AUTO, World.SECOND, OUTBOX_BYTES);
+        return new Connection(program.host(), network, venue.cluster, key, options);
     }
 
     final boolean isAlive() {

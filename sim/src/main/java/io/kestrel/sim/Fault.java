@@ -28,11 +28,14 @@ enum Fault {
     FLIP_BIT,
     CUT_SEGMENT,
     SPOIL_FILE,
+    /** One of the five before, timed so that it takes the last spare copy of the newest messages. */
+    AMBUSH,
     KILL_RELAY,
     RESTART_GATEWAY,
     PAUSE_GATEWAY,
     RECONNECT_ALL,
     SCRIBBLE,
+    INTRUDE,
     RESTART_READER,
     STALL_READER;
 

@@ -14,7 +14,6 @@ import java.util.List;
 
 /** A process that publishes in bursts, as one or more client IDs over one connection. */
 final class Gateway extends Actor {
-    private static final int OUTBOX_BYTES = 128 << 10;
     private static final long LAST_WORD_GAP_NS = 5 * MS;
 
     final Load load;

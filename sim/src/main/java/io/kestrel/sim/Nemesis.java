@@ -109,7 +109,7 @@ final class Nemesis {
             if (world.nowNs() >= restartDueNs[member.id]) {
                 member.start();
             }
-            if (kinds.contains(Fault.RESTORE) && world.chance(0.04)) {
+            if ((kinds.contains(Fault.RESTORE) || kinds.contains(Fault.AMBUSH)) && world.chance(0.04)) {
                 damage.backUp(member);
             }
         }
@@ -161,6 +161,8 @@ final class Nemesis {
             case CUT_SEGMENT ->
                 takeDown(member, () -> damage.cutSegment(member, damage.anyPosition(member), coin(), coin()));
             case SPOIL_FILE -> takeDown(member, () -> damage.spoil(member, coin() ? "ballot" : "start", coin()));
+            case AMBUSH -> ambush(member);
+            case INTRUDE -> faults.undoAfter(2 * duration(), Intruder.start(venue, venue.anyHost())::kill);
             case KILL_RELAY -> anyOf(List.of(venue.relays), Program::kill);
             case RESTART_GATEWAY -> crowd.restartGateway();
             case PAUSE_GATEWAY -> anyOf(venue.gateways, gateway -> faults.pause(gateway.program, duration()));
@@ -185,6 +187,30 @@ final class Nemesis {
         Program program = member.program();
         member.retire();
         faults.undoAfter(world.spread(MS, 100 * MS), program::kill);
+    }
+
+    /** A bare majority carries on for a while; then one of it forgets, and is left alone with those that missed it all. */
+    private void ambush(Member member) {
+        List<Machine> others = new ArrayList<>(venue.members.stream()
+                .filter(other -> other != member)
+                .map(other -> other.machine)
+                .toList());
+        Collections.shuffle(others, world.random());
+        List<Machine> ignorant = others.subList(0, others.size() / 2);
+        List<Machine> knowing = others.subList(others.size() / 2, others.size());
+        long leadNs = duration();
+        faults.partition(ignorant, faults.allBut(ignorant), leadNs);
+        world.after(leadNs, () -> {
+            if (active) {
+                faults.partition(knowing, faults.allBut(knowing), longestNs);
+                strike(
+                        world.oneOf(Arrays.stream(Fault.values())
+                                .filter(Fault::damagesStorage)
+                                .toList()),
+                        member);
+                restartDueNs[member.id] = 0;
+            }
+        });
     }
 
     private void blackOut() {

@@ -3,12 +3,10 @@ package io.kestrel.sim;
 import io.kestrel.client.Connection;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.Survey;
-import io.kestrel.client.Via;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.Violation;
-import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.util.OptionalInt;
@@ -72,8 +70,7 @@ final class Operator extends Actor {
             return;
         }
         world.note("asks node %d to hand over to %d", leader.node(), successor.getAsInt());
-        Connection.Options options = new Connection.Options(Via.AUTO, World.SECOND, 128 << 10);
-        connection = new Connection(program.host(), network(), venue.cluster, key, options);
+        connection = connect(key);
         steppedDown = connection.stepDown(leader.epoch(), successor.getAsInt());
     }
 }

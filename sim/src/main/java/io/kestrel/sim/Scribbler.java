@@ -3,13 +3,11 @@ package io.kestrel.sim;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
-import io.kestrel.client.Via;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
-import io.kestrel.transport.Key;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -25,9 +23,7 @@ final class Scribbler extends Actor implements Publisher.Listener {
 
     private Scribbler(Venue venue, Machine machine) {
         super(venue, machine, "scribbler");
-        Key key = venue.key(Grant.Role.PUBLISH, CLIENT, CLIENT);
-        Connection.Options options = new Connection.Options(Via.AUTO, World.SECOND, 128 << 10);
-        this.connection = new Connection(program.host(), network(), venue.cluster, key, options);
+        this.connection = connect(venue.key(Grant.Role.PUBLISH, CLIENT, CLIENT));
         this.publisher = connection.publisher(CLIENT, this);
     }
 

@@ -42,7 +42,7 @@ final class Venue {
     final Program[] relays;
     final Chronicle chronicle;
     final History history;
-    final Elections elections = new Elections();
+    final Elections elections;
     final Wiretap wiretap;
     Cluster cluster;
 
@@ -54,6 +54,7 @@ final class Venue {
         this.plan = plan;
         this.fabric = new Fabric(world, plan.networkLatencyNs());
         this.nodeKey = Key.found(world.random().nextLong(), world.random());
+        this.elections = new Elections(plan.nodes());
         this.relays = new Program[plan.relays()];
         IntStream.range(0, plan.nodes()).forEach(id -> members.add(new Member(this, id)));
         IntStream.range(0, CLIENT_HOSTS).forEach(i -> clientHosts.add(fabric.addMachine()));

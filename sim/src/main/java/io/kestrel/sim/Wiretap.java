@@ -55,9 +55,7 @@ final class Wiretap {
         int type = header.wrap(view, 0).templateId();
         switch (type) {
             case SupplyDecoder.TEMPLATE_ID -> sender.onServed("part of the stream");
-            case HeartbeatDecoder.TEMPLATE_ID ->
-                venue.onLeading(
-                        sender, heartbeat.wrapAndApplyHeader(view, 0, header).epoch());
+            case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(sender);
             case ReportDecoder.TEMPLATE_ID -> onReport(sender);
             case VoteDecoder.TEMPLATE_ID -> onVote(sender, venue.memberAt(datagram.to()));
             case CanvassDecoder.TEMPLATE_ID -> venue.announce(Moment.CANVASSED, sender);
@@ -71,6 +69,15 @@ final class Wiretap {
             if (tape.size() > TAPE_DATAGRAMS) {
                 tape.remove();
             }
+        }
+    }
+
+    private void onHeartbeat(Member sender) {
+        heartbeat.wrapAndApplyHeader(view, 0, header);
+        venue.onLeading(sender, heartbeat.epoch());
+        venue.chronicle.claim(heartbeat.commit(), sender);
+        if (heartbeat.admitAt() != Long.MAX_VALUE) {
+            venue.elections.onAdmission(sender.id, heartbeat.epoch(), heartbeat.admitAt(), heartbeat.commit());
         }
     }
 
@@ -90,7 +97,7 @@ final class Wiretap {
         if (vote.standing() != 0) {
             sender.onServed("a vote that counts");
         }
-        venue.elections.onVote(sender.id, vote.askedEpoch(), candidate.id);
+        venue.elections.onVote(sender.id, vote.standing() != 0, vote.askedEpoch(), candidate.id);
         venue.announce(Moment.VOTED, sender);
     }
 }

@@ -22,6 +22,7 @@ public final class Chronicle {
     private final List<StoredBatch> batches = new ArrayList<>();
     private final List<Entry> entries = new ArrayList<>();
     private final Int2ObjectHashMap<List<Entry>> byClient = new Int2ObjectHashMap<>();
+    private final Fences fences = new Fences(this);
     private Consumer<Entry> listener = entry -> {};
 
     /** @param keptFrom given the stream's end, the position from which the settings let nothing expire */
@@ -152,15 +153,25 @@ public final class Chronicle {
             throw new Violation("the batch at %d miscounts the messages before it", batch.position());
         }
         batches.add(batch);
-        for (Entry entry : batch.messages()) {
-            List<Entry> ofClient = entries(entry.client());
-            if (entry.seq() != ofClient.size() + 1) {
-                throw new Violation("%s follows that client's number %d", entry, ofClient.size());
+        for (StoredBatch.Frame frame : batch.frames()) {
+            if (frame.isMessage()) {
+                long number = entries.size() + 1L;
+                append(new Entry(
+                        frame.position(), number, batch.timeNs(), frame.client(), frame.seq(), frame.payload()));
+            } else {
+                fences.onRecord(frame);
             }
-            ofClient.add(entry);
-            entries.add(entry);
-            listener.accept(entry);
         }
+    }
+
+    private void append(Entry entry) {
+        List<Entry> ofClient = entries(entry.client());
+        if (entry.seq() != ofClient.size() + 1) {
+            throw new Violation("%s follows that client's number %d", entry, ofClient.size());
+        }
+        ofClient.add(entry);
+        entries.add(entry);
+        listener.accept(entry);
     }
 
     private void requireMajority(StoredBatch batch) {

@@ -1,15 +1,27 @@
 package io.kestrel.sim.check;
 
 import io.kestrel.sim.world.Violation;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Checks what nodes say to each other: one leader an epoch, and one vote an epoch from each disk. */
+/**
+ * Checks what nodes say to each other: one leader an epoch, one vote an epoch from each disk, and no leader without the
+ * votes of a majority in good standing or of every node.
+ */
 public final class Elections {
+    private final int nodes;
     private final Map<Integer, Integer> leaders = new HashMap<>();
     private final Map<Ballot, Integer> votes = new HashMap<>();
+    private final Map<Candidacy, Map<Integer, Boolean>> standingOfVoters = new HashMap<>();
 
     private record Ballot(int voter, int epoch) {}
+
+    private record Candidacy(int candidate, int epoch) {}
+
+    public Elections(int nodes) {
+        this.nodes = nodes;
+    }
 
     /** Returns whether this is the first sign of that epoch's leader. */
     public boolean onLeading(int node, int epoch) {
@@ -17,13 +29,26 @@ public final class Elections {
         if (earlier != null && earlier != node) {
             throw new Violation("nodes %d and %d both lead epoch %d", earlier, node, epoch);
         }
+        if (earlier == null
+                && !wasUnanimous(node, epoch)
+                && Collections.frequency(voters(node, epoch).values(), true) < nodes / 2) {
+            throw new Violation("node %d leads epoch %d without enough votes that count", node, epoch);
+        }
         return earlier == null;
     }
 
-    public void onVote(int voter, int epoch, int candidate) {
+    public void onVote(int voter, boolean standing, int epoch, int candidate) {
         Integer earlier = votes.putIfAbsent(new Ballot(voter, epoch), candidate);
         if (earlier != null && earlier != candidate) {
             throw new Violation("node %d voted for both %d and %d in epoch %d", voter, earlier, candidate, epoch);
+        }
+        voters(candidate, epoch).merge(voter, standing, Boolean::logicalOr);
+    }
+
+    /** A leader tells a node the position by syncing which it gains good standing. */
+    public void onAdmission(int leader, int epoch, long position, long commit) {
+        if (position > commit && !wasUnanimous(leader, epoch)) {
+            throw new Violation("node %d admits a node at position %d, which is not committed", leader, position);
         }
     }
 
@@ -35,5 +60,13 @@ public final class Elections {
     /** How many epochs have had a leader. */
     public int count() {
         return leaders.size();
+    }
+
+    private boolean wasUnanimous(int candidate, int epoch) {
+        return voters(candidate, epoch).size() == nodes - 1;
+    }
+
+    private Map<Integer, Boolean> voters(int candidate, int epoch) {
+        return standingOfVoters.computeIfAbsent(new Candidacy(candidate, epoch), absent -> new HashMap<>());
     }
 }

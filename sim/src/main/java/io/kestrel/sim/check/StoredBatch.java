@@ -12,7 +12,12 @@ import java.util.zip.CRC32C;
 record StoredBatch(long position, String file, int offset, byte[] bytes) {
     private static final int HEADER_BYTES = 40;
     private static final int FRAME_HEADER_BYTES = 16;
-    private static final int MESSAGE = 1;
+
+    record Frame(long position, int type, int client, long seq, byte[] payload) {
+        boolean isMessage() {
+            return type == 1;
+        }
+    }
 
     /** Null unless a whole batch that names that position is synced there. */
     static StoredBatch read(Folder folder, int segmentBytes, long position) {
@@ -66,21 +71,16 @@ record StoredBatch(long position, String file, int offset, byte[] bytes) {
         return view().getLong(32);
     }
 
-    List<Entry> messages() {
+    List<Frame> frames() {
         ByteBuffer view = view();
-        List<Entry> messages = new ArrayList<>();
+        List<Frame> frames = new ArrayList<>();
         for (int at = HEADER_BYTES; at < bytes.length && view.getInt(at) != 0; ) {
-            int payloadBytes = view.getInt(at) & 0xFF_FFFF;
-            if (view.get(at + 3) == MESSAGE) {
-                int start = at + FRAME_HEADER_BYTES;
-                byte[] payload = Arrays.copyOfRange(bytes, start, start + payloadBytes);
-                long number = messagesBefore() + messages.size() + 1;
-                messages.add(
-                        new Entry(position + at, number, timeNs(), view.getInt(at + 4), view.getLong(at + 8), payload));
-            }
-            at += frameBytes(payloadBytes);
+            int start = at + FRAME_HEADER_BYTES;
+            byte[] payload = Arrays.copyOfRange(bytes, start, start + (view.getInt(at) & 0xFF_FFFF));
+            frames.add(new Frame(position + at, view.get(at + 3), view.getInt(at + 4), view.getLong(at + 8), payload));
+            at += frameBytes(payload.length);
         }
-        return messages;
+        return frames;
     }
 
     private ByteBuffer view() {
