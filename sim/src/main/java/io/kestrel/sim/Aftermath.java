@@ -15,8 +15,8 @@ import java.util.OptionalInt;
 
 /** What must come about once the faults have stopped. */
 final class Aftermath {
-    /** Far more than anything needs, even if it waits for a dead session to time out. */
-    static final long LIMIT_NS = 15 * SECOND;
+    /** Less than a session's timeout, so that nothing may wait for a dead one to end. */
+    static final long LIMIT_NS = 5 * SECOND;
 
     private static final int PROBE_CLIENT = 900;
 
@@ -26,7 +26,7 @@ final class Aftermath {
         this.venue = venue;
     }
 
-    /** If a sound majority is in good standing, it must serve on its own, with all the others down. */
+    /** If a sound majority is in good standing, it must serve on its own, whatever becomes of the others. */
     void requireServiceFromBareMajority() {
         List<Member> sound = new ArrayList<>(venue.members);
         sound.removeIf(member -> !member.hasStanding() || !member.hasWitness() || member.holder.isFaulty());
@@ -35,12 +35,21 @@ final class Aftermath {
         }
         Collections.shuffle(sound, venue.world.random());
         List<Member> chosen = sound.subList(0, venue.majority());
-        venue.members.stream().filter(member -> !chosen.contains(member)).forEach(Member::kill);
+        List<Member> others = new ArrayList<>(venue.members);
+        others.removeAll(chosen);
+        Faults faults = new Faults(venue);
+        if (venue.world.chance(0.5)) {
+            others.forEach(Member::kill);
+        } else {
+            others.forEach(other -> halfConnect(other, faults));
+        }
         chosen.forEach(Member::start);
         requirePublishing();
-        Reader reader = Reader.start(venue, venue.anyHost(), From.START, Subscriber.Options.DEFAULTS);
+        Reader reader =
+                Reader.start(venue, venue.world.oneOf(venue.clientHosts), From.START, Subscriber.Options.DEFAULTS);
         venue.await("a bare majority has served a replay", LIMIT_NS, reader::isFinished);
         reader.program.kill();
+        faults.heal();
         venue.world.mark(Mark.BARE_MAJORITY_SERVED);
     }
 
@@ -65,12 +74,29 @@ final class Aftermath {
         }
     }
 
+    /** The node runs, but some of its links to its peers stay cut, which also strands publishers on their hosts. */
+    private void halfConnect(Member member, Faults faults) {
+        member.start();
+        for (Member peer : venue.members) {
+            if (peer != member && venue.world.chance(0.5)) {
+                faults.cut(List.of(member.machine), List.of(peer.machine), 10 * LIMIT_NS);
+            }
+            if (peer != member && venue.world.chance(0.5)) {
+                faults.cut(List.of(peer.machine), List.of(member.machine), 10 * LIMIT_NS);
+            }
+        }
+        venue.gateways.stream()
+                .filter(gateway -> !venue.clientHosts.contains(gateway.program.machine()))
+                .forEach(gateway -> gateway.stop(false));
+    }
+
     /** A new client joins those that are there, because all of them may have been fenced. */
     private void requirePublishing() {
         venue.gateways.stream()
                 .filter(gateway -> gateway.load.firstClient() == PROBE_CLIENT)
                 .forEach(gateway -> gateway.stop(true));
-        Gateway probe = Gateway.start(venue, venue.anyHost(), Gateway.Load.steady(PROBE_CLIENT), Via.AUTO);
+        Gateway probe =
+                Gateway.start(venue, venue.world.oneOf(venue.clientHosts), Gateway.Load.steady(PROBE_CLIENT), Via.AUTO);
         venue.gateways.forEach(Gateway::finish);
         venue.await(
                 "every publisher has finished",

@@ -112,10 +112,19 @@ final class Member {
         drive.folder().losePower();
     }
 
-    void retire() {
+    /** Starts an orderly stop, and returns its second half. */
+    Runnable retire() {
+        Program retiring = program;
         if (isRunning()) {
+            world.note("%s retires", this);
             node.retire();
         }
+        return () -> {
+            if (retiring.isAlive() && !retiring.isMidCycle()) {
+                retiring.execute(node::close);
+            }
+            retiring.kill();
+        };
     }
 
     /** To be called just before the disk is damaged, at positions before that one. */

@@ -131,7 +131,7 @@ final class Nemesis {
         switch (kind) {
             case KILL -> takeDown(member, member::kill);
             case KILL_MAJORITY -> someMembers(venue.majority()).forEach(one -> takeDown(one, one::kill));
-            case TERMINATE -> terminate(member);
+            case TERMINATE -> faults.undoAfter(world.spread(MS, 100 * MS), member.retire());
             case POWER_LOSS -> takeDown(member, member::losePower);
             case POWER_LOSS_ON_ALL -> blackOut();
             case CRASH_IN_DISK_CALL -> crashInDiskCall(member);
@@ -183,13 +183,7 @@ final class Nemesis {
         }
     }
 
-    private void terminate(Member member) {
-        Program program = member.program();
-        member.retire();
-        faults.undoAfter(world.spread(MS, 100 * MS), program::kill);
-    }
-
-    /** A bare majority carries on for a while; then one of it forgets, and is left alone with those that missed it all. */
+    /** A bare majority carries on; then one of it forgets, and is left alone with those that missed it all. */
     private void ambush(Member member) {
         List<Machine> others = new ArrayList<>(venue.members.stream()
                 .filter(other -> other != member)

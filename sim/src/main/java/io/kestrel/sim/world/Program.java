@@ -34,6 +34,10 @@ public final class Program {
                 new Host(machine::nanoTime, machine::wallTimeNs, world.random().split(), memory, this::newNetwork);
     }
 
+    public Machine machine() {
+        return machine;
+    }
+
     public Host host() {
         return host;
     }
@@ -73,6 +77,11 @@ public final class Program {
 
     public boolean isAlive() {
         return alive;
+    }
+
+    /** Whether one of its workers is inside a disk call, during which the world has gone on. */
+    public boolean isMidCycle() {
+        return tasks.stream().anyMatch(Task::isInCycle);
     }
 
     public boolean isPaused() {

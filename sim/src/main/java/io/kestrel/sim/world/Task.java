@@ -56,6 +56,10 @@ public final class Task {
         }
     }
 
+    boolean isInCycle() {
+        return inCycle;
+    }
+
     void resume() {
         if (!inCycle) {
             runWithin(TIMER_SLACK_NS);
