@@ -55,6 +55,7 @@ final class Follower {
     private boolean probeOwed = true;
     private long echoNs = Long.MIN_VALUE;
     private long leaderCommit;
+    private long awaitedCommit;
     private long leaderFloor;
     private long admitAt = Quorum.UNSET;
     private boolean reportOwed;
@@ -96,9 +97,12 @@ final class Follower {
             admitAt = Math.min(admitAt, heartbeat.admitAt());
         }
         boolean knowsCommit = replica.ledger.epochs().before(replica.commit()) == epoch;
-        if (stage == Stage.LIVE && replica.hasStanding() && knowsCommit && behindBytes() <= windowBytes) {
+        // A node whose reports are lost still hears heartbeats, but gets no further.
+        boolean keepsUp = replica.end() >= awaitedCommit && behindBytes() <= windowBytes;
+        if (stage == Stage.LIVE && replica.hasStanding() && knowsCommit && keepsUp) {
             replica.terms.markCurrentUntil(nowNs + SharedStream.leaseNs(node.settings()));
         }
+        awaitedCommit = replica.end() >= awaitedCommit ? leaderCommit : awaitedCommit;
     }
 
     /** The bytes are next in the wire. */
