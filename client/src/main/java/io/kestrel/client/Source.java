@@ -33,6 +33,8 @@ final class Source {
     long commit;
     int flags;
     long shunnedUntilNs = Long.MIN_VALUE;
+    /** The position that it last failed to read. */
+    long stuckAt = -1;
 
     Source(long address, Handshake handshake) {
         this.address = address;

@@ -209,12 +209,13 @@ public final class Upstream implements AutoCloseable {
         return seeking != null && seeking.kind() == From.Kind.POSITION ? seeking.value() : -1;
     }
 
-    /** A node that has not got that far has no say: it may be waiting for the very same bytes. */
+    /** A node that has not got that far, or cannot read it, has no say: it may be waiting for the very same bytes. */
     private long oldestIfExpired() {
         long oldest = NEVER;
         for (Source source : sources) {
             boolean past = fitness(source) != Source.Fitness.SILENT && source.commit > needed();
-            if (past && (!source.has(Feeds.RELAY) || source.oldest <= needed())) {
+            boolean hasSay = source.oldest <= needed() ? source.stuckAt != needed() : !source.has(Feeds.RELAY);
+            if (past && hasSay) {
                 oldest = Math.min(oldest, source.oldest);
             }
         }
@@ -372,12 +373,17 @@ public final class Upstream implements AutoCloseable {
         source.flags = offer.flags();
         if (source == active && offer.flow() == flow && ring != null) {
             if (source.has(Feeds.STUCK)) {
-                source.shunnedUntilNs = nowNs + SHUN_NS;
+                onStuck(source);
             }
             spreadNs = TimeUnit.MICROSECONDS.toNanos(offer.spreadUs());
             inflow.delayNaks(spreadNs > 0 ? random.nextLong(spreadNs) : 0);
             inflow.onSent(Math.min(offer.sent(), limit), nowNs);
         }
+    }
+
+    private void onStuck(Source source) {
+        source.shunnedUntilNs = nowNs + SHUN_NS;
+        source.stuckAt = needed();
     }
 
     private void onFound(Source source) {
@@ -388,7 +394,7 @@ public final class Upstream implements AutoCloseable {
         Place.Result result = Place.Result.values()[found.result()];
         boolean othersMayKnow = result == Place.Result.EXPIRED && seeking.kind() == From.Kind.POSITION;
         if (result == Place.Result.UNAVAILABLE) {
-            source.shunnedUntilNs = nowNs + SHUN_NS;
+            onStuck(source);
             reviewDueNs = Long.MIN_VALUE;
         } else if (!othersMayKnow) {
             place = new Place(result, found.batch(), found.position());
