@@ -82,6 +82,8 @@ final class Lane implements Worker, AutoCloseable {
         nowNs = node.nowNs();
         if (handoff.reign != reign) {
             reign = handoff.reign;
+            // While it trailed the log, this node may have let in a key that had been revoked.
+            intakes.sweep(nowNs);
             callEveryone();
         }
         sampledDatagrams += socket.receive(receiver);
