@@ -113,6 +113,13 @@ public final class Ledger implements Appender.Checkpoints {
         onBatch(batch.epoch(), batch.position());
     }
 
+    /** The epoch is noted first: if the marker spills into a new segment, that segment's checkpoint must know of it. */
+    public void appendMarker(Appender appender, int epoch) {
+        onBatch(epoch, appender.position());
+        appender.claim(Frame.MARKER, 0, 0, 0);
+        appender.flush();
+    }
+
     /** The leader says what it appends as it goes, because each request depends on those before. */
     public void onBatch(int epoch, long position) {
         loaded = true;

@@ -82,10 +82,7 @@ final class Sequencer {
         if (appender.position() >= bufferLimit()) {
             return false;
         }
-        long start = replica.end();
-        appender.claim(Frame.MARKER, 0, 0, 0);
-        appender.flush();
-        ledger.onBatch(epoch, start);
+        ledger.appendMarker(appender, epoch);
         replica.onAppended();
         return true;
     }
