@@ -1,0 +1,137 @@
+package io.kestrel.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.os.FolderDisk;
+import io.kestrel.log.Appender;
+import io.kestrel.log.Batch;
+import io.kestrel.log.Chain;
+import io.kestrel.log.Checkpoint;
+import io.kestrel.log.Counters;
+import io.kestrel.log.Frame;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.log.os.HostMemory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One life of a log over a real folder: recovered when made, and then written by the test's own thread. */
+final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoCloseable {
+    static final int SEGMENT = 64 << 10;
+    static final Geometry GEOMETRY = Geometry.of(SEGMENT);
+    static final int PAYLOAD_BYTES = 3000;
+
+    final Counters counters = new Counters();
+    final Memory memory;
+    final FolderDisk disk;
+    final Segments segments;
+    final TermBuffers terms =
+            TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(SEGMENT, 4)]), SEGMENT);
+    final Chain chain = new Chain(GEOMETRY);
+    final DiskWriter writer;
+    final StreamReader reader;
+    /** Where each message of this life is. */
+    final List<Long> positions = new ArrayList<>();
+
+    long recoveredFrom;
+    long timeNs;
+    int epoch = 1;
+
+    private final long clusterId;
+    private long commit;
+
+    Archive(Path folder) {
+        this(folder, 42);
+    }
+
+    Archive(Path folder, long clusterId) {
+        this.clusterId = clusterId;
+        this.memory = new HostMemory(folder);
+        this.disk = new FolderDisk(folder);
+        this.segments = new Segments(disk, memory, GEOMETRY, counters);
+        try {
+            new Recovery(segments, memory, clusterId).run(terms, chain, this);
+        } catch (RuntimeException e) {
+            disk.close();
+            throw e;
+        }
+        this.writer = new DiskWriter(segments, terms.ring(), end(), memory, () -> 0, counters, () -> {});
+        this.reader = new StreamReader(terms, segments, GEOMETRY);
+    }
+
+    static void flipBit(Path file, long offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[(int) offset] ^= 1;
+        Files.write(file, bytes);
+    }
+
+    long end() {
+        return chain.position();
+    }
+
+    /** Adds a message, stamped 10 ns after the last, and returns where its batch starts. */
+    long append() {
+        long start = end();
+        timeNs += 10;
+        Appender appender = new Appender(GEOMETRY, terms, chain, this, () -> timeNs, epoch);
+        positions.add(appender.claim(Frame.MESSAGE, 1, chain.messages() + 1, PAYLOAD_BYTES));
+        appender.buffer().setMemory(appender.payloadOffset(positions.getLast()), PAYLOAD_BYTES, (byte) 7);
+        appender.flush();
+        writer.extendTo(end());
+        return start;
+    }
+
+    void sync() {
+        for (int steps = 0; writer.doWork() > 0; steps++) {
+            assertThat(steps).isLessThan(100);
+        }
+    }
+
+    /** Appends, syncs and commits, half a segment at a time, until the log is that long. */
+    void commitUntil(long position) {
+        while (end() < position) {
+            append();
+            if (end() - commit > SEGMENT / 2 || end() >= position) {
+                sync();
+                commit = end();
+                terms.publish(commit);
+            }
+        }
+    }
+
+    void truncateTo(long position) {
+        chain.rewindTo(new Batch().wrap(terms.ring().buffer(), terms.ring().offset(position)));
+        writer.cutTo(position);
+        epoch++;
+    }
+
+    @Override
+    public int checkpointBytes() {
+        return Checkpoint.HEAD_BYTES;
+    }
+
+    @Override
+    public void writeCheckpoint(MutableDirectBuffer buffer, int offset) {
+        Checkpoint.writeHead(buffer, offset, SEGMENT, clusterId, commit);
+    }
+
+    @Override
+    public void onStart(long segment) {
+        recoveredFrom = segment;
+    }
+
+    @Override
+    public void onBatch(Batch batch) {}
+
+    @Override
+    public void close() {
+        writer.close();
+        disk.close();
+    }
+}

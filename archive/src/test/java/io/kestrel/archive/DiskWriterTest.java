@@ -1,0 +1,90 @@
+package io.kestrel.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.Batch;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Ring;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskWriterTest {
+    private Archive archive;
+    private DiskWriter writer;
+
+    @BeforeEach
+    void open(@TempDir Path folder) {
+        archive = new Archive(folder);
+        writer = archive.writer;
+    }
+
+    @AfterEach
+    void close() {
+        archive.close();
+    }
+
+    @Test
+    void oneSyncTakesAllThatHasComeAndNothingIsDurableBeforeIt() {
+        archive.append();
+        archive.append();
+        long written = archive.end();
+
+        writer.doWork();
+        assertThat(writer.durable()).isZero();
+
+        archive.append();
+        writer.doWork();
+        assertThat(writer.durable()).isEqualTo(written);
+        assertThat(archive.counters.get(Counter.SYNCS)).isEqualTo(1);
+    }
+
+    @Test
+    void longBacklogBecomesDurableInStepsThatEndAtBatches() {
+        while (archive.end() < 2L * Archive.SEGMENT) {
+            archive.append();
+        }
+        Set<Long> ends = new TreeSet<>(Set.of(0L));
+        Ring ring = archive.terms.ring();
+        for (long at = 0; at < archive.end(); ends.add(at)) {
+            at = new Batch().wrap(ring.buffer(), ring.offset(at)).end();
+        }
+
+        while (writer.doWork() > 0) {
+            assertThat(ends).contains(writer.durable());
+        }
+
+        assertThat(writer.durable()).isEqualTo(archive.end());
+    }
+
+    @Test
+    void writeInFlightAtATruncationDoesNotCount() {
+        archive.append();
+        long cut = archive.append();
+        writer.doWork();
+
+        archive.truncateTo(cut);
+        while (!writer.isSettled()) {
+            assertThat(writer.doWork()).isPositive();
+        }
+
+        assertThat(writer.durable()).isEqualTo(cut);
+        assertThat(writer.doWork()).isZero();
+    }
+
+    @Test
+    void resetDeletesTheLogAndStartsAtTheNewSegment() {
+        archive.commitUntil(Archive.SEGMENT + 100);
+
+        writer.resetTo(8L * Archive.SEGMENT);
+        archive.sync();
+
+        assertThat(writer.durable()).isEqualTo(8L * Archive.SEGMENT);
+        assertThat(archive.segments.oldest()).isEqualTo(8L * Archive.SEGMENT);
+        assertThat(archive.segments.fileBytes()).isZero();
+    }
+}

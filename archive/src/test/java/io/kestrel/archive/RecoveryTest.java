@@ -1,0 +1,132 @@
+package io.kestrel.archive;
+
+import static io.kestrel.archive.Archive.SEGMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecoveryTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void findsTheEndAndTheMessageCountByReadingOnlyTheTail() {
+        long end;
+        long messages;
+        try (Archive archive = new Archive(folder)) {
+            archive.commitUntil(6L * SEGMENT + 100);
+            end = archive.end();
+            messages = archive.chain.messages();
+        }
+        try (Archive archive = new Archive(folder)) {
+            assertThat(archive.end()).isEqualTo(end);
+            assertThat(archive.chain.messages()).isEqualTo(messages);
+            assertThat(archive.recoveredFrom).isEqualTo(5L * SEGMENT);
+        }
+    }
+
+    @Test
+    void tornBatchEndsTheLogEvenIfALaterOneLandedAndTheLogGoesOnFromThere() throws IOException {
+        long torn;
+        try (Archive archive = new Archive(folder)) {
+            archive.append();
+            torn = archive.append();
+            archive.append();
+            archive.sync();
+        }
+        byte[] bytes = Files.readAllBytes(file(0));
+        Arrays.fill(bytes, 4096, 4096 + 512, (byte) 0);
+        Files.write(file(0), bytes);
+
+        long end;
+        try (Archive archive = new Archive(folder)) {
+            assertThat(archive.end()).isEqualTo(torn);
+            archive.epoch++;
+            archive.append();
+            archive.sync();
+            end = archive.end();
+        }
+        assertThat(recoveredEnd()).isEqualTo(end);
+    }
+
+    @Test
+    void segmentsPastDamageInTheTailAreDropped() throws IOException {
+        long damaged;
+        try (Archive archive = new Archive(folder)) {
+            archive.append();
+            damaged = archive.append();
+            while (archive.end() < 2 * SEGMENT + 100) {
+                archive.append();
+            }
+            archive.sync();
+        }
+        Archive.flipBit(file(0), damaged + 100);
+
+        assertThat(recoveredEnd()).isEqualTo(damaged);
+        assertThat(file(SEGMENT)).doesNotExist();
+        assertThat(file(2 * SEGMENT)).doesNotExist();
+    }
+
+    @Test
+    void truncatedTailDoesNotComeBackBehindItsReplacement() {
+        long end;
+        try (Archive archive = new Archive(folder)) {
+            archive.append();
+            long cut = archive.append();
+            while (archive.end() < SEGMENT + 100) {
+                archive.append();
+            }
+            archive.sync();
+            archive.truncateTo(cut);
+            archive.sync();
+            while (archive.end() < SEGMENT / 2) {
+                archive.append();
+            }
+            archive.sync();
+            end = archive.end();
+        }
+        assertThat(recoveredEnd()).isEqualTo(end);
+    }
+
+    @Test
+    void recycledSegmentFullOfValidOldBatchesAddsNothing() {
+        long end;
+        try (Archive archive = new Archive(folder)) {
+            archive.commitUntil(2L * SEGMENT + 100);
+            archive.segments.expireBefore(2L * SEGMENT, 0);
+            assertThat(archive.segments.recycleAs(3L * SEGMENT)).isTrue();
+            assertThat(archive.segments.recycleAs(4L * SEGMENT)).isTrue();
+            archive.commitUntil(3L * SEGMENT + 100);
+            end = archive.end();
+        }
+        assertThat(recoveredEnd()).isEqualTo(end);
+    }
+
+    @Test
+    void anotherClustersLogIsRefusedAndLeftAlone() {
+        long end;
+        try (Archive archive = new Archive(folder)) {
+            archive.commitUntil(100);
+            end = archive.end();
+        }
+
+        assertThatThrownBy(() -> new Archive(folder, 43)).isInstanceOf(Recovery.ForeignData.class);
+        assertThat(recoveredEnd()).isEqualTo(end);
+    }
+
+    private Path file(long segment) {
+        return folder.resolve(Segments.name(segment));
+    }
+
+    private long recoveredEnd() {
+        try (Archive archive = new Archive(folder)) {
+            return archive.end();
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.kestrel.archive;
+
+import static io.kestrel.archive.Archive.SEGMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The log is nine whole segments and a little. */
+class RetentionTest {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private Archive archive;
+
+    @BeforeEach
+    void write(@TempDir Path folder) {
+        archive = new Archive(folder);
+        archive.commitUntil(9L * SEGMENT + 100);
+    }
+
+    @AfterEach
+    void close() {
+        archive.close();
+    }
+
+    @Test
+    void budgetAloneCostsNoDataButEndsTheRoom() {
+        Retention retention = review(new Retention.Policy(NEVER, 9L * SEGMENT, false, 1));
+
+        assertThat(archive.segments.oldest()).isZero();
+        assertThat(retention.roomEnd()).isLessThan(archive.end());
+    }
+
+    @Test
+    void expiryBySizeKeepsAsMuchAsFitsBesideTheSpares() {
+        Retention retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, true, 1));
+
+        assertThat(archive.segments.oldest()).isEqualTo(3L * SEGMENT);
+        assertThat(retention.roomEnd()).isGreaterThan(archive.end());
+    }
+
+    @Test
+    void segmentExpiresByAgeOnlyWhenAllOfItIsOlder() {
+        long inFirstTwo =
+                archive.positions.stream().filter(at -> at < 2L * SEGMENT).count();
+        long ageOfNextNs = archive.timeNs - 10 * (inFirstTwo + 1);
+
+        review(new Retention.Policy(ageOfNextNs, NEVER, false, 1));
+        assertThat(archive.segments.oldest()).isEqualTo(SEGMENT);
+
+        review(new Retention.Policy(ageOfNextNs - 1, NEVER, false, 1));
+        assertThat(archive.segments.oldest()).isEqualTo(2L * SEGMENT);
+    }
+
+    @Test
+    void whatRecoveryNeedsIsKeptWhateverThePolicy() {
+        review(new Retention.Policy(0, 0, true, 1));
+
+        assertThat(archive.segments.oldest()).isEqualTo(5L * SEGMENT);
+    }
+
+    private Retention review(Retention.Policy policy) {
+        Retention retention = new Retention(
+                archive.segments, policy, archive.reader, archive.memory, () -> archive.timeNs, archive.counters);
+        for (int expired = 0; retention.review(archive.writer.durable()); expired++) {
+            assertThat(expired).isLessThan(10);
+        }
+        return retention;
+    }
+}

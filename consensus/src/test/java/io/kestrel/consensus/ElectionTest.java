@@ -1,0 +1,130 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ElectionTest {
+    private static final LogEnd LOG = new LogEnd(4, 800);
+
+    private final Hall hall = new Hall(3);
+
+    @Test
+    void majorityInGoodStandingElectsAfterATrial() {
+        Hall.Seat first = hall.seat(true, LOG);
+        hall.seat(true, LOG);
+
+        assertThat(hall.timeOut(first)).isEqualTo("""
+                1 would grant 0 in epoch 5
+                0 saves epoch 5, vote for 0
+                1 saves epoch 5, vote for 0
+                1 grants 0 in epoch 5
+                0 leads epoch 5
+                """);
+    }
+
+    @Test
+    void voteLeavesAndCandidateLeadsOnlyOnceEachBallotIsOnDisk() {
+        Hall.Seat candidate = hall.seat(true, LOG);
+        Hall.Seat voter = hall.seat(true, LOG);
+        candidate.diskHangs = true;
+        voter.diskHangs = true;
+        assertThat(hall.timeOut(candidate)).isEqualTo("1 would grant 0 in epoch 5\n");
+
+        voter.finishSaving();
+        assertThat(hall.settle()).isEqualTo("""
+                1 saves epoch 5, vote for 0
+                1 grants 0 in epoch 5
+                """);
+
+        candidate.finishSaving();
+        assertThat(hall.settle()).isEqualTo("""
+                0 saves epoch 5, vote for 0
+                0 leads epoch 5
+                """);
+    }
+
+    @Test
+    void longerLogOfAnEarlierEpochLosesAndChangesNothing() {
+        Hall.Seat behind = hall.seat(true, new LogEnd(3, 9000), Ballot.blank(4), false);
+        hall.seat(true, LOG);
+
+        assertThat(hall.timeOut(behind)).isEqualTo("1 would deny 0 in epoch 5\n");
+        assertThat(behind.election.epoch()).isEqualTo(4);
+    }
+
+    @Test
+    void nodeThatHearsItsLeaderDoesNotHelpToUnseatIt() {
+        Hall.Seat flapping = hall.seat(true, LOG);
+        Hall.Seat content = hall.seat(true, LOG);
+        hall.nowNs = flapping.election.dueNs();
+        content.election.onLeader(2, hall.nowNs);
+
+        assertThat(hall.timeOut(flapping)).isEqualTo("1 would deny 0 in epoch 5\n");
+    }
+
+    @Test
+    void wipedNodeMakesNoMajorityWhileTheOtherHolderIsAway() {
+        Hall.Seat stale = hall.seat(true, LOG);
+        hall.seat(false, LogEnd.EMPTY);
+
+        assertThat(hall.timeOut(stale)).isEqualTo("1 would grant 0 in epoch 5\n");
+    }
+
+    @Test
+    void afterATotalPowerLossEveryNodeMustGrant() {
+        Hall.Seat first = hall.seat(false, LOG);
+        hall.seat(false, LOG);
+        assertThat(hall.timeOut(first)).isEqualTo("1 would grant 0 in epoch 5\n");
+
+        hall.seat(false, new LogEnd(4, 400));
+        assertThat(hall.timeOut(first)).isEqualTo("""
+                2 would grant 0 in epoch 5
+                0 saves epoch 5, vote for 0
+                1 saves epoch 5, vote for 0
+                1 grants 0 in epoch 5
+                2 saves epoch 5, vote for 0
+                2 grants 0 in epoch 5
+                0 leads epoch 5 unanimously
+                """);
+    }
+
+    @Test
+    void onlyAFounderStandsWithAnEmptyLog() {
+        Hall.Seat unformatted = hall.seat(false, LogEnd.EMPTY);
+        Hall.Seat founder = hall.seat(false, LogEnd.EMPTY, Ballot.blank(0), true);
+        hall.seat(false, LogEnd.EMPTY);
+
+        assertThat(hall.timeOut(unformatted)).isEmpty();
+        assertThat(hall.timeOut(founder)).endsWith("1 leads epoch 1 unanimously\n");
+    }
+
+    @Test
+    void savedVoteBindsToOneLifeOfOneCandidate() {
+        Hall.Seat voter = hall.seat(true, LOG, new Ballot(5, 1, 101), false);
+
+        voter.election.onCanvass(new Canvass(2, 102, 5, LOG, false), 0);
+        voter.election.onCanvass(new Canvass(1, 999, 5, LOG, false), 0);
+        voter.election.onCanvass(new Canvass(1, 101, 5, LOG, false), 0);
+
+        assertThat(hall.settle()).isEqualTo("""
+                0 denies 2 in epoch 5
+                0 denies 1 in epoch 5
+                0 grants 1 in epoch 5
+                """);
+    }
+
+    @Test
+    void votesForAnEarlierLifeOrEpochOrForTheTrialDoNotElect() {
+        Hall.Seat candidate = hall.seat(true, LOG);
+        candidate.election.onTakeOver(0);
+
+        candidate.election.onVote(new Vote(1, 101, 5, true, 999, 5, false, true), 0);
+        candidate.election.onVote(new Vote(1, 101, 4, true, 100, 4, false, true), 0);
+        candidate.election.onVote(new Vote(1, 101, 4, true, 100, 5, true, true), 0);
+        assertThat(hall.settle()).isEqualTo("0 saves epoch 5, vote for 0\n");
+
+        candidate.election.onVote(new Vote(1, 101, 5, true, 100, 5, false, true), 0);
+        assertThat(hall.settle()).isEqualTo("0 leads epoch 5\n");
+    }
+}

@@ -1,0 +1,166 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.Appender;
+import io.kestrel.log.Batch;
+import io.kestrel.log.Chain;
+import io.kestrel.log.Frame;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.TermBuffers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+    private static final Geometry GEOMETRY = Geometry.of(4096);
+    private static final int CLIENTS = 5;
+
+    @Property(tries = 200)
+    void undoingATailLeavesWhatNeverApplyingItWould(@ForAll long seed, @ForAll @IntRange(max = 99) int keptPercent) {
+        History history = new History(seed);
+        long cut = history.starts.get(history.starts.size() * keptPercent / 100);
+        Ledger undone = history.replay(0, Long.MAX_VALUE);
+
+        history.starts.stream().filter(at -> at >= cut).forEach(at -> undone.undo(history.batchAt(at)));
+
+        Ledger untouched = history.replay(0, cut);
+        assertThat(describe(undone)).isEqualTo(describe(untouched));
+        for (int id = 0; id < CLIENTS; id++) {
+            for (long seq = 1;
+                    undone.client(id) != null && seq <= undone.client(id).lastSeq() + 1;
+                    seq++) {
+                assertThat(undone.client(id).positionOf(seq))
+                        .isEqualTo(untouched.client(id).positionOf(seq));
+            }
+        }
+    }
+
+    @Property(tries = 100)
+    void startingAtAnyCheckpointGivesTheLeadersOwnTable(@ForAll long seed, @ForAll @IntRange(max = 4) int segment) {
+        History history = new History(seed);
+
+        Ledger restored = history.replay((long) segment * GEOMETRY.segmentBytes(), Long.MAX_VALUE);
+
+        assertThat(describe(restored)).isEqualTo(describe(history.leader));
+    }
+
+    @Test
+    void checkpointKnowsOfAnEpochThatStartsWithThePaddingJustBeforeIt() {
+        TermBuffers terms = TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(4096, 4)]), 4096);
+        Ledger leader = new Ledger(42, GEOMETRY);
+        Chain chain = new Chain(GEOMETRY);
+        int tooLateForAMarker = GEOMETRY.segmentBytes() - Batch.HEADER_BYTES;
+        chain.startAt(tooLateForAMarker);
+        leader.onBatch(1, 0);
+
+        leader.appendMarker(new Appender(GEOMETRY, terms, chain, leader, () -> 0, 2), 2);
+
+        Ledger restored = new Ledger(42, GEOMETRY);
+        restored.apply(new Batch().wrap(terms.ring().buffer(), GEOMETRY.segmentBytes()));
+        assertThat(restored.epochs().through(1, chain.position())).isEqualTo(new LogEnd(1, tooLateForAMarker));
+    }
+
+    @Test
+    void positionIsRightOrForgottenAndTheLatestAreRemembered() {
+        Ledger ledger = new Ledger(42, GEOMETRY);
+        Client client = ledger.onFence(1, 9);
+        for (long seq = 1; seq <= 20_000; seq++) {
+            ledger.onMessage(client, seq, 8 * seq);
+        }
+
+        for (long seq = 1; seq <= 20_000; seq++) {
+            assertThat(client.positionOf(seq)).isEqualTo(seq > 20_000 - 8192 ? 8 * seq : Client.FORGOTTEN);
+        }
+    }
+
+    @Property
+    void fullestCheckpointFitsInOneStride(@ForAll @IntRange(min = 14, max = 20) int segmentBits) {
+        Geometry geometry = Geometry.of(1 << segmentBits);
+        Ledger ledger = new Ledger(42, geometry);
+        for (int i = 1; ledger.hasRoomForClient(); i++) {
+            ledger.onFence(i, i);
+            ledger.onBatch(i, i);
+            if (ledger.hasRoomForRevocation()) {
+                ledger.onRevocation(i);
+            }
+        }
+
+        assertThat(Batch.HEADER_BYTES + Frame.bytes(ledger.checkpointBytes())).isLessThan(geometry.strideBytes());
+    }
+
+    private static List<Object> describe(Ledger ledger) {
+        List<Object> all = new ArrayList<>(List.of(ledger.revokedKeys(), ledger.checkpointBytes()));
+        for (int id = 0; id < CLIENTS; id++) {
+            Client client = ledger.client(id);
+            all.add(client == null ? "none" : List.of(client.generation(), client.token(), client.lastSeq()));
+        }
+        for (int epoch = 0; epoch <= ledger.epochs().last(); epoch++) {
+            all.add(ledger.epochs().through(epoch, Long.MAX_VALUE));
+        }
+        return all;
+    }
+
+    /** Five segments of random messages, fences, revocations and epochs, appended as a leader would. */
+    private static final class History {
+        final Ledger leader = new Ledger(42, GEOMETRY);
+        final List<Long> starts = new ArrayList<>();
+        private final TermBuffers terms =
+                TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(4096, 8)]), 4096);
+
+        History(long seed) {
+            SplittableRandom random = new SplittableRandom(seed);
+            Chain chain = new Chain(GEOMETRY);
+            for (int epoch = 1; chain.position() < 5L * GEOMETRY.segmentBytes(); epoch += 1 + random.nextInt(2)) {
+                Appender appender = new Appender(GEOMETRY, terms, chain, leader, () -> 0, epoch);
+                leader.appendMarker(appender, epoch);
+                // Few enough epochs for a checkpoint of this size to hold them all.
+                for (int i = 0; i < 130; i++) {
+                    append(appender, random);
+                }
+                appender.flush();
+            }
+            for (long at = 0; at < chain.position(); at = batchAt(at).end()) {
+                starts.add(at);
+            }
+        }
+
+        Batch batchAt(long position) {
+            return new Batch().wrap(terms.ring().buffer(), terms.ring().offset(position));
+        }
+
+        Ledger replay(long from, long to) {
+            Ledger ledger = new Ledger(42, GEOMETRY);
+            ledger.clear(from);
+            starts.stream().filter(at -> at >= from && at < to).forEach(at -> ledger.apply(batchAt(at)));
+            return ledger;
+        }
+
+        private void append(Appender appender, SplittableRandom random) {
+            int id = random.nextInt(CLIENTS);
+            Client client = leader.client(id);
+            int dice = random.nextInt(100);
+            long word = random.nextLong();
+            if (dice < 20) {
+                appender.flush();
+            } else if (dice < 22 && leader.hasRoomForRevocation()) {
+                appender.claim(Frame.REVOCATION, 0, word, 0);
+                leader.onRevocation(word);
+            } else if (dice < 30) {
+                long generation = client == null ? 1 : client.generation() + 1L;
+                int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, generation, Ledger.FENCE_BYTES));
+                appender.buffer().putLong(payload, word);
+                appender.buffer().putLong(payload + Long.BYTES, client == null ? 0 : client.token());
+                leader.onFence(id, word);
+            } else if (client != null) {
+                long seq = client.lastSeq() + 1;
+                leader.onMessage(client, seq, appender.claim(Frame.MESSAGE, id, seq, 1 + random.nextInt(40)));
+            }
+        }
+    }
+}
