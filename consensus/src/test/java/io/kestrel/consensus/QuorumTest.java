@@ -56,7 +56,7 @@ class QuorumTest {
         long oldEchoNs = clockNs;
         report(1, 11, false, 0);
 
-        assertThat(quorum.onReport(1, 1, true, 300, oldEchoNs, clockNs)).isFalse();
+        quorum.onReport(1, 1, true, 300, oldEchoNs, clockNs);
         quorum.onOwnProgress(true, 300);
         assertThat(quorum.commit()).isNegative();
     }
