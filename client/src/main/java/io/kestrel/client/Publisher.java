@@ -22,7 +22,11 @@ public final class Publisher {
 
     /** Told the outcomes, from within {@link Connection#poll}. It may offer further messages. */
     public interface Listener {
-        /** @param duplicate whether the number had been published before this offer */
+        /**
+         * @param duplicate whether the number had been published before this offer. A twin cannot tell its own copy
+         *     from its twin's, so for it this is also true of a message that got in and was then resent, as after a
+         *     change of leader: both twins may be told so, and neither should act on it.
+         */
         void onSequenced(long seq, long position, boolean duplicate);
 
         void onFailed(long seq, Failure failure);

@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Frame;
@@ -52,7 +54,10 @@ public final class Subscriber implements AutoCloseable {
         default void onCaughtUp(long position) {}
     }
 
-    /** @param feeds the only feeds to read from, such as {@link Cluster#feedAddress}; if empty, the cluster's */
+    /**
+     * @param feeds where to read, such as {@link Cluster#feedAddress}; if empty, anywhere in the cluster. Relays have no
+     *     archive, so if only relays are named, the nodes stand in for them whenever they cannot serve.
+     */
     public record Options(Via via, List<Long> feeds) {
         public static final Options DEFAULTS = new Options(Via.AUTO, List.of());
     }
@@ -85,9 +90,12 @@ public final class Subscriber implements AutoCloseable {
         if (!key.grant().maySubscribe()) {
             throw new KestrelException("This key may not subscribe; make one that may with `kestrel key add`.");
         }
-        List<Long> feeds = options.feeds().isEmpty() ? cluster.feeds(MAX_RELAYS, host.random()) : options.feeds();
-        List<Long> anyFeed = options.feeds().isEmpty() ? cluster.feeds(Integer.MAX_VALUE, host.random()) : feeds;
-        boolean wantsRelay = feeds.stream().anyMatch(cluster.relays()::contains);
+        List<Long> named = options.feeds();
+List<Long> ofNodes = cluster.feeds(0, host.random());
+List<Long> feeds = new ArrayList<>(named.isEmpty() ? cluster.feeds(MAX_RELAYS, host.random()) : named);
+boolean wantsRelay = !ofNodes.containsAll(feeds);
+if (Collections.disjoint(feeds, ofNodes)) { feeds.addAll(ofNodes); }
+List<Long> anyFeed = named.isEmpty() ? cluster.feeds(Integer.MAX_VALUE, host.random()) : named;
         this.clock = host.clock();
         this.geometry = cluster.settings().geometry();
         this.from = from;
