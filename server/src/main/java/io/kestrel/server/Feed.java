@@ -111,7 +111,7 @@ final class Feed implements Worker, Gate.Sessions {
         this.maxSessions = settings.maxSessions();
         Key key = station.key;
         this.gate = new Gate(
-                key.clusterId(), key.readRoot(), Secret.random(host.random()), host.random(), wire, socket, this);
+                key.clusterId(), key::readProof, Secret.random(host.random()), host.random(), wire, socket, this);
     }
 
     /** For the thread that publishes the commit position. */

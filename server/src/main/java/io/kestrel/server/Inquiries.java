@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.transport.Budget;
 import io.kestrel.client.NodeState;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.transport.Grant;
@@ -17,6 +18,8 @@ import java.util.Queue;
  */
 final class Inquiries {
     private static final int MAX_WAITING = 64;
+/** Checking a key costs the core some microseconds, and anyone can make it do so. */
+private static final int CHECKS_PER_SECOND = 4000;
 
     private record Waiting(long from, long nonce, Seal seal, long sinceNs) {}
 
@@ -25,6 +28,7 @@ final class Inquiries {
     private final Vitals vitals;
     private final Ledger ledger;
     private final long patienceNs;
+private final Budget checks;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private final InquiryDecoder inquiry = new InquiryDecoder();
 
@@ -33,6 +37,7 @@ final class Inquiries {
         this.peers = peers;
         this.vitals = vitals;
         this.ledger = ledger;
+this.checks = new Budget(CHECKS_PER_SECOND, MAX_WAITING, node.nowNs());
         this.patienceNs = 8 * node.settings().electionTimeoutNs();
     }
 
@@ -49,7 +54,9 @@ final class Inquiries {
         if (grant == null || ledger.revokedKeys().contains(grant.keyId())) {
             return false;
         }
-        Seal seal = new Seal(Key.proof(node.key().root(), grant));
+        if (checks.available(nowNs) == 0) { return true; }
+checks.spend(1);
+Seal seal = new Seal(Key.proof(node.key().root(), grant));
         if (!peers.wire.bears(seal)) {
             return false;
         }

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.transport.Key;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Ring;
@@ -61,7 +62,7 @@ final class Lane implements Worker, AutoCloseable {
         this.socket = handoff.laneNetwork.open(node.cluster().laneAddress(node.id(), index));
         this.intakes = new Intakes(node, this, ledger);
         this.gate = new Gate(
-                node.cluster().id(), node.key().root(), cookies, node.host().random(), wire, socket, intakes);
+                node.cluster().id(), grant -> Key.proof(node.key().root(), grant), cookies, node.host().random(), wire, socket, intakes);
         this.nowNs = node.nowNs();
         this.sweepDueNs = nowNs;
         this.sampledNs = nowNs;

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.transport.Grant;
 import io.kestrel.archive.Shelf;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.client.Cluster;
@@ -30,11 +31,13 @@ public final class Relay implements AutoCloseable {
     private final List<Worker> workers;
 
     /** {@code upstreams} are feeds in order of preference. The nodes' own are tried after them. */
-    public Relay(Host host, Cluster cluster, Key key, long listenAddress, List<Long> upstreams) {
-        if (key.root() == null || key.clusterId() != cluster.id()) {
+    public Relay(Host host, Cluster cluster, Key givenKey, long listenAddress, List<Long> upstreams) {
+        if (givenKey.root() == null || givenKey.clusterId() != cluster.id()) {
             throw new KestrelException("A relay needs a relay key of this cluster; make one with `kestrel key add`.");
         }
-        this.clock = host.clock();
+        boolean ofNodes = givenKey.grant().role() == Grant.Role.NODE;
+Key key = ofNodes ? givenKey.issue(new Grant(0, Grant.Role.RELAY, 0, 0)) : givenKey;
+this.clock = host.clock();
         this.resources = new Resources(host);
         Settings settings = cluster.settings();
         try {

@@ -1,5 +1,6 @@
 package io.kestrel.transport;
 
+import java.util.function.Function;
 import io.kestrel.transport.wire.ChallengeEncoder;
 import io.kestrel.transport.wire.HelloDecoder;
 import io.kestrel.transport.wire.RejectEncoder;
@@ -31,7 +32,7 @@ public final class Gate {
     }
 
     private final long clusterId;
-    private final Secret root;
+    private final Function<Grant, Secret> proofs;
     private final Secret cookies;
     private final RandomGenerator random;
     private final Wire wire;
@@ -42,14 +43,13 @@ public final class Gate {
     /** {@code cookies} is a secret of this process, shared by the gates that hand clients to each other. */
     public Gate(
             long clusterId,
-            Secret root,
-            Secret cookies,
+            Function<Grant, Secret> proofs, Secret cookies,
             RandomGenerator random,
             Wire wire,
             Socket socket,
             Sessions sessions) {
         this.clusterId = clusterId;
-        this.root = root;
+        this.proofs = proofs;
         this.cookies = cookies;
         this.random = random;
         this.wire = wire;
@@ -62,10 +62,8 @@ public final class Gate {
         Grant grant = wire.read(hello)
                 ? Grant.decode(hello.keyId(), hello.role(), hello.firstClient(), hello.lastClient())
                 : null;
-        if (grant == null) {
-            return false;
-        }
-        Secret proof = Key.proof(root, grant);
+        Secret proof = grant == null ? null : proofs.apply(grant);
+if (proof == null) { return false; }
         Seal seal = new Seal(proof);
         if (hello.clusterId() != clusterId || !wire.bears(seal)) {
             reject(from, hello.clusterId() != clusterId ? Rejection.OTHER_CLUSTER : Rejection.BAD_KEY);

@@ -24,9 +24,15 @@ public record Key(long clusterId, Grant grant, Secret write, Secret read, Secret
         return issue(clusterId, root, newGrant);
     }
 
-    /** What the {@code read} secrets descend from. Only nodes and relays know it. */
-    public Secret readRoot() {
-        return grant.role() == Grant.Role.NODE ? root.derive("read", clusterId) : root;
+    /**
+     * What proves that grant to a feed that holds this key; null if this key cannot tell. Nodes prove themselves to
+     * each other from the cluster's root, so that whoever holds a relay's key cannot feed a node a false history.
+     */
+    public Secret readProof(Grant other) {
+        if (grant.role() == Grant.Role.NODE) {
+            return issue(other).read;
+        }
+        return other.role() == Grant.Role.NODE ? null : proof(root, other);
     }
 
     /** The secret that proves a grant to whoever holds that root. */
@@ -41,6 +47,6 @@ public record Key(long clusterId, Grant grant, Secret write, Secret read, Secret
             case RELAY -> readRoot;
             case PUBLISH, SUBSCRIBE, ADMIN -> null;
         };
-        return new Key(clusterId, grant, proof(root, grant), proof(readRoot, grant), kept);
+        return new Key(clusterId, grant, proof(root, grant), proof(grant.role() == Grant.Role.NODE ? root : readRoot, grant), kept);
     }
 }
