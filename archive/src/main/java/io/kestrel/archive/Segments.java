@@ -23,6 +23,8 @@ public final class Segments implements Shelf {
     private static final String SUFFIX = ".segment";
     private static final int NAME_DIGITS = 16;
     private static final int MAX_DAMAGED = 1024;
+    /** A write that messages wait for may have to queue behind one read. */
+    private static final int READ_BYTES = 128 << 10;
 
     private final Disk disk;
     private final Geometry geometry;
@@ -73,7 +75,12 @@ public final class Segments implements Shelf {
         long segment = geometry.segmentStart(stride);
         try (Disk.File file = disk.open(name(segment))) {
             counters.add(Counter.ARCHIVE_BYTES_READ, geometry.strideBytes());
-            return file != null && file.read(stride - segment, into, 0, into.capacity()) == into.capacity();
+            int piece = Math.min(READ_BYTES, into.capacity());
+            boolean whole = file != null;
+            for (int at = 0; whole && at < into.capacity(); at += piece) {
+                whole = file.read(stride - segment + at, into, at, piece) == piece;
+            }
+            return whole;
         } catch (UncheckedIOException e) {
             LOG.warn("Cannot read {}: {}", name(segment), e.getMessage());
             return false;

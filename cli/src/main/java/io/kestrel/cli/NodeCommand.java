@@ -59,6 +59,10 @@ final class NodeCommand implements Runnable {
         long address = cluster.peerAddress(options.node("--id", id));
         Key key = options.nodeKey(keyFile);
         CompletableFuture<Void> stop = Termination.intercept();
+        if (cluster.settings().spinNs() > 0 && !Boolean.getBoolean("cold")) {
+            Rehearsal.run(cluster, id);
+            System.gc();
+        }
         try (FolderDisk disk = new FolderDisk(data);
                 Node node = new Node(Hosts.of(cluster), cluster, key, id, disk, trustDisk);
                 MetricsServer metrics = new MetricsServer(address, Metrics.of(node), () -> isReady(node.state()));

@@ -1,7 +1,5 @@
 package io.kestrel.client;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Frame;
@@ -14,6 +12,8 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -91,11 +91,13 @@ public final class Subscriber implements AutoCloseable {
             throw new KestrelException("This key may not subscribe; make one that may with `kestrel key add`.");
         }
         List<Long> named = options.feeds();
-List<Long> ofNodes = cluster.feeds(0, host.random());
-List<Long> feeds = new ArrayList<>(named.isEmpty() ? cluster.feeds(MAX_RELAYS, host.random()) : named);
-boolean wantsRelay = !ofNodes.containsAll(feeds);
-if (Collections.disjoint(feeds, ofNodes)) { feeds.addAll(ofNodes); }
-List<Long> anyFeed = named.isEmpty() ? cluster.feeds(Integer.MAX_VALUE, host.random()) : named;
+        List<Long> ofNodes = cluster.feeds(0, host.random());
+        List<Long> feeds = new ArrayList<>(named.isEmpty() ? cluster.feeds(MAX_RELAYS, host.random()) : named);
+        boolean wantsRelay = !ofNodes.containsAll(feeds);
+        if (Collections.disjoint(feeds, ofNodes)) {
+            feeds.addAll(ofNodes);
+        }
+        List<Long> anyFeed = named.isEmpty() ? cluster.feeds(Integer.MAX_VALUE, host.random()) : named;
         this.clock = host.clock();
         this.geometry = cluster.settings().geometry();
         this.from = from;

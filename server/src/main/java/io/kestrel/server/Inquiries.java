@@ -1,8 +1,8 @@
 package io.kestrel.server;
 
-import io.kestrel.transport.Budget;
 import io.kestrel.client.NodeState;
 import io.kestrel.consensus.Ledger;
+import io.kestrel.transport.Budget;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Seal;
@@ -18,8 +18,8 @@ import java.util.Queue;
  */
 final class Inquiries {
     private static final int MAX_WAITING = 64;
-/** Checking a key costs the core some microseconds, and anyone can make it do so. */
-private static final int CHECKS_PER_SECOND = 4000;
+    /** Checking a key costs the core some microseconds, and anyone can make it do so. */
+    private static final int CHECKS_PER_SECOND = 4000;
 
     private record Waiting(long from, long nonce, Seal seal, long sinceNs) {}
 
@@ -28,7 +28,7 @@ private static final int CHECKS_PER_SECOND = 4000;
     private final Vitals vitals;
     private final Ledger ledger;
     private final long patienceNs;
-private final Budget checks;
+    private final Budget checks;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private final InquiryDecoder inquiry = new InquiryDecoder();
 
@@ -37,7 +37,7 @@ private final Budget checks;
         this.peers = peers;
         this.vitals = vitals;
         this.ledger = ledger;
-this.checks = new Budget(CHECKS_PER_SECOND, MAX_WAITING, node.nowNs());
+        this.checks = new Budget(CHECKS_PER_SECOND, MAX_WAITING, node.nowNs());
         this.patienceNs = 8 * node.settings().electionTimeoutNs();
     }
 
@@ -54,9 +54,11 @@ this.checks = new Budget(CHECKS_PER_SECOND, MAX_WAITING, node.nowNs());
         if (grant == null || ledger.revokedKeys().contains(grant.keyId())) {
             return false;
         }
-        if (checks.available(nowNs) == 0) { return true; }
-checks.spend(1);
-Seal seal = new Seal(Key.proof(node.key().root(), grant));
+        if (checks.available(nowNs) == 0) {
+            return true;
+        }
+        checks.spend(1);
+        Seal seal = new Seal(Key.proof(node.key().root(), grant));
         if (!peers.wire.bears(seal)) {
             return false;
         }

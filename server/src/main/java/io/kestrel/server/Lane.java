@@ -1,10 +1,10 @@
 package io.kestrel.server;
 
-import io.kestrel.transport.Key;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Gate;
+import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Secret;
@@ -62,7 +62,13 @@ final class Lane implements Worker, AutoCloseable {
         this.socket = handoff.laneNetwork.open(node.cluster().laneAddress(node.id(), index));
         this.intakes = new Intakes(node, this, ledger);
         this.gate = new Gate(
-                node.cluster().id(), grant -> Key.proof(node.key().root(), grant), cookies, node.host().random(), wire, socket, intakes);
+                node.cluster().id(),
+                grant -> Key.proof(node.key().root(), grant),
+                cookies,
+                node.host().random(),
+                wire,
+                socket,
+                intakes);
         this.nowNs = node.nowNs();
         this.sweepDueNs = nowNs;
         this.sampledNs = nowNs;

@@ -1,6 +1,5 @@
 package io.kestrel.server;
 
-import io.kestrel.transport.Grant;
 import io.kestrel.archive.Shelf;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.client.Cluster;
@@ -10,6 +9,7 @@ import io.kestrel.client.Upstream;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counters;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -36,8 +36,8 @@ public final class Relay implements AutoCloseable {
             throw new KestrelException("A relay needs a relay key of this cluster; make one with `kestrel key add`.");
         }
         boolean ofNodes = givenKey.grant().role() == Grant.Role.NODE;
-Key key = ofNodes ? givenKey.issue(new Grant(0, Grant.Role.RELAY, 0, 0)) : givenKey;
-this.clock = host.clock();
+        Key key = ofNodes ? givenKey.issue(new Grant(0, Grant.Role.RELAY, 0, 0)) : givenKey;
+        this.clock = host.clock();
         this.resources = new Resources(host);
         Settings settings = cluster.settings();
         try {

@@ -1,11 +1,11 @@
 package io.kestrel.transport;
 
-import java.util.function.Function;
 import io.kestrel.transport.wire.ChallengeEncoder;
 import io.kestrel.transport.wire.HelloDecoder;
 import io.kestrel.transport.wire.RejectEncoder;
 import io.kestrel.transport.wire.WelcomeEncoder;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -43,7 +43,8 @@ public final class Gate {
     /** {@code cookies} is a secret of this process, shared by the gates that hand clients to each other. */
     public Gate(
             long clusterId,
-            Function<Grant, Secret> proofs, Secret cookies,
+            Function<Grant, Secret> proofs,
+            Secret cookies,
             RandomGenerator random,
             Wire wire,
             Socket socket,
@@ -63,7 +64,9 @@ public final class Gate {
                 ? Grant.decode(hello.keyId(), hello.role(), hello.firstClient(), hello.lastClient())
                 : null;
         Secret proof = grant == null ? null : proofs.apply(grant);
-if (proof == null) { return false; }
+        if (proof == null) {
+            return false;
+        }
         Seal seal = new Seal(proof);
         if (hello.clusterId() != clusterId || !wire.bears(seal)) {
             reject(from, hello.clusterId() != clusterId ? Rejection.OTHER_CLUSTER : Rejection.BAD_KEY);

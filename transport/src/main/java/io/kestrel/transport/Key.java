@@ -47,6 +47,11 @@ public record Key(long clusterId, Grant grant, Secret write, Secret read, Secret
             case RELAY -> readRoot;
             case PUBLISH, SUBSCRIBE, ADMIN -> null;
         };
-        return new Key(clusterId, grant, proof(root, grant), proof(grant.role() == Grant.Role.NODE ? root : readRoot, grant), kept);
+        return new Key(
+                clusterId,
+                grant,
+                proof(root, grant),
+                proof(grant.role() == Grant.Role.NODE ? root : readRoot, grant),
+                kept);
     }
 }

@@ -31,6 +31,12 @@ public final class HostMemory implements Memory {
         return folder.path();
     }
 
+    /** Makes the folder now, with the permissions that it would get on first use. */
+    public Path makeFolder() throws IOException {
+        folder.makeOrRefuse();
+        return folder.path();
+    }
+
     @Override
     public UnsafeBuffer allocate(int bytes) {
         if (bytes >= Pages.HUGE_PAGE_BYTES) {
