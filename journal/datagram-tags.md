@@ -1,0 +1,27 @@
+# Which tag goes on every datagram
+
+**Problem.** A forged datagram must not publish, vote or acknowledge, and replicated bytes are a way to publish, so every
+datagram needs a tag. Keys went in with the first version, because adding them later would have changed every size
+and every measurement. At peak the leader checks about 0.9M small datagrams a second and seals 0.4M full ones, and may
+allocate nothing.
+
+**Options**, in ns a call with the JDK's primitives; worst of five rounds, on a Xeon with SHA and AES instructions:
+
+| | 64 B | 300 B | 1,456 B | allocates |
+|---|--:|--:|--:|---|
+| HMAC-SHA256 through `Mac` | 409 | 542 | 1,345 | 48 B |
+| HMAC-SHA256 through `MessageDigest` | 288 | 417 | 1,219 | no |
+| AES-GMAC | 367 | 402 | 790 | 0.9–2.3 KB, for the nonce's `init` |
+| AES-CMAC | 67 | 247 | 1,092 | no |
+| LightMAC | 102 | 290 | 1,149 | no |
+| PMAC, masks computed as it goes | 72 | 224 | 798 | no |
+| **PMAC, masks in a table** | 89 | 127 | 218 | no |
+
+**Choice.** PMAC. The first version used HMAC (ca1a275); b92cc90 replaced it. Its blocks are independent, so one ECB call
+runs them through the processor's wide AES units. It needs no nonce, so a repair can be the same bytes as the original.
+Secrets are still derived with HMAC-SHA256.
+
+**The catch.** The JDK has AES but not PMAC, so the mode's 60 lines are ours. They are held to the published vectors.
+
+**Wrong guess.** We expected the change to lift the leader over 2M msg/s. It did not: in three alternating runs both
+versions still fell behind once (1.87M). The same thread had other work to lose (replicator-threads.md).
