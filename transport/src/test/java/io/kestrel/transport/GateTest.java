@@ -23,7 +23,8 @@ class GateTest {
     private final Link toServer = new Link(1);
     private final Link toClient = new Link(1);
     private final Table table = new Table();
-    private final Gate gate = new Gate(42, nodeKey.root(), Secret.random(random), random, wire, toClient, table);
+    private final Gate gate =
+            new Gate(42, grant -> Key.proof(nodeKey.root(), grant), Secret.random(random), random, wire, toClient, table);
     private Handshake handshake = start(key);
 
     @Test
