@@ -86,6 +86,10 @@ public final class Survey implements AutoCloseable {
                 || !wire.bears(seal)) {
             return;
         }
+        boolean knownRole = decoder.role() >= 0 && decoder.role() < NodeState.Role.values().length;
+        if (!knownRole || decoder.node() < 0 || decoder.node() >= states.length) {
+            return;
+        }
         Map<Counter, Long> counters = new java.util.EnumMap<>(Counter.class);
         for (Counter counter : Counter.values()) {
             if (wire.restBytes() >= Long.BYTES) {

@@ -391,7 +391,9 @@ public final class Upstream implements AutoCloseable {
         if (source != active || seeking == null || !wire.read(found) || found.request() != flow) {
             return;
         }
-        Place.Result result = Place.Result.values()[found.result()];
+        Place.Result[] results = Place.Result.values();
+        boolean known = found.result() >= 0 && found.result() < results.length;
+        Place.Result result = known ? results[found.result()] : Place.Result.UNAVAILABLE;
         boolean othersMayKnow = result == Place.Result.EXPIRED && seeking.kind() == From.Kind.POSITION;
         if (result == Place.Result.UNAVAILABLE) {
             onStuck(source);
