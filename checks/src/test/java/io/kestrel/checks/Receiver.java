@@ -1,11 +1,13 @@
 package io.kestrel.checks;
 
 import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -16,11 +18,15 @@ final class Receiver {
     final Map<Long, Long> positions = new TreeMap<>();
 
     Receiver(Rig rig) {
+        this(rig, List.of());
+    }
+
+    Receiver(Rig rig, List<Long> feeds) {
         this.key = rig.key(Grant.Role.SUBSCRIBE, 0);
         this.program = rig.outside.start("subscriber");
         Network network = program.host().networks().get();
-        Subscriber subscriber =
-                new Subscriber(program.host(), network, rig.cluster, key, From.START, Subscriber.Options.DEFAULTS);
+        Subscriber subscriber = new Subscriber(
+                program.host(), network, rig.cluster, key, From.START, new Subscriber.Options(Via.AUTO, feeds));
         Rig.run(program, network, () -> subscriber.poll(message -> positions.put(message.seq(), message.position())));
     }
 }

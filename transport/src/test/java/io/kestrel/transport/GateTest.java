@@ -23,8 +23,8 @@ class GateTest {
     private final Link toServer = new Link(1);
     private final Link toClient = new Link(1);
     private final Table table = new Table();
-    private final Gate gate =
-            new Gate(42, grant -> Key.proof(nodeKey.root(), grant), Secret.random(random), random, wire, toClient, table);
+    private final Gate gate = new Gate(
+            42, grant -> Key.proof(nodeKey.root(), grant), Secret.random(random), random, wire, toClient, table);
     private Handshake handshake = start(key);
 
     @Test
@@ -68,6 +68,17 @@ class GateTest {
 
         assertThat(handshake.rejection()).isEqualTo(Rejection.BAD_KEY);
         assertThat(handshake.isChallenged()).isFalse();
+    }
+
+    @Test
+    void relayCanAdmitASubscriberButCannotPoseToANode() {
+        Key relay = nodeKey.issue(new Grant(8, Grant.Role.RELAY, 0, 0));
+        Key subscriber = nodeKey.issue(new Grant(9, Grant.Role.SUBSCRIBE, 0, 0));
+
+        assertThat(relay.readProof(subscriber.grant()).toHex())
+                .isEqualTo(subscriber.read().toHex());
+        assertThat(Key.proof(relay.root(), nodeKey.grant()).toHex())
+                .isNotEqualTo(nodeKey.read().toHex());
     }
 
     @Test

@@ -1,0 +1,241 @@
+package io.kestrel.checks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.api.FuzzedDataProvider;
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Survey;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.MemoryPipe;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Request;
+import io.kestrel.transport.Seal;
+import io.kestrel.transport.Secret;
+import io.kestrel.transport.wire.ByeEncoder;
+import io.kestrel.transport.wire.CanvassEncoder;
+import io.kestrel.transport.wire.ChallengeEncoder;
+import io.kestrel.transport.wire.DemandEncoder;
+import io.kestrel.transport.wire.FoundEncoder;
+import io.kestrel.transport.wire.HeartbeatEncoder;
+import io.kestrel.transport.wire.HelloEncoder;
+import io.kestrel.transport.wire.InquiryDecoder;
+import io.kestrel.transport.wire.InquiryEncoder;
+import io.kestrel.transport.wire.MatchEncoder;
+import io.kestrel.transport.wire.OfferEncoder;
+import io.kestrel.transport.wire.PieceEncoder;
+import io.kestrel.transport.wire.ProbeEncoder;
+import io.kestrel.transport.wire.RejectEncoder;
+import io.kestrel.transport.wire.ReplicateEncoder;
+import io.kestrel.transport.wire.ReportEncoder;
+import io.kestrel.transport.wire.SeekDecoder;
+import io.kestrel.transport.wire.SeekEncoder;
+import io.kestrel.transport.wire.StateEncoder;
+import io.kestrel.transport.wire.SupplyDecoder;
+import io.kestrel.transport.wire.SupplyEncoder;
+import io.kestrel.transport.wire.TakeOverEncoder;
+import io.kestrel.transport.wire.VoteEncoder;
+import io.kestrel.transport.wire.WantEncoder;
+import io.kestrel.transport.wire.WelcomeEncoder;
+import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Datagrams and requests with valid seals and hostile contents, amid real traffic. Each input gets a fresh simulated
+ * cluster, so a finding repeats. docs/security.md has the command that fuzzes for real.
+ */
+class DatagramFuzzTest {
+    private static final int HONEST = 1;
+    private static final int HOSTILE = 2;
+
+    private Rig rig;
+    private Sender honest;
+
+    @FuzzTest(maxDuration = "2m")
+    void publisherKeyHarmsNobodyThroughALane(FuzzedDataProvider data) {
+        Mischief mischief = serve(data);
+        Sender hostile = new Sender(rig, rig.outside, HOSTILE);
+        hostile.onThrown = _ -> {};
+        Forger forger = new Forger(rig).overhear(hostile.key.write());
+        hostile.awaitOpen();
+        while (mischief.goesOn()) {
+            hostile.offer();
+            Forger.Overheard session = data.pickValue(forger.sessions);
+            mischief.compose(forger.wire, session.id(), new PieceEncoder(), new ByeEncoder(), new DemandEncoder());
+            forger.send(session.client(), session.server(), session.seal());
+            mischief.maybeSendRaw(session.client(), session.server());
+            maybeGreet(data, mischief, forger, hostile.key, hostile.key.write(), session.server());
+        }
+        requireService();
+    }
+
+    @FuzzTest(maxDuration = "2m")
+    void publisherKeyHarmsNobodyThroughSharedMemory(FuzzedDataProvider data) {
+        Mischief mischief = serve(data);
+        Sender hostile = new Sender(rig, rig.hosts.get(rig.leader()), HOSTILE).awaitOpen();
+        hostile.program.pause();
+        UnsafeBuffer region = hostile.program.regions().getFirst();
+        MemoryPipe pipe = MemoryPipe.asking(region, Rig.SEGMENT_BYTES);
+        long token = Request.token(pipe.out(), Request.HEADER_BYTES);
+        pipe.write((int) region.getLong(0));
+        int epoch = rig.nodes[rig.leader()].state().epoch();
+        while (mischief.goesOn()) {
+            int type = data.consumeInt(0, Request.REVOKE + 1);
+            int client = data.pickValue(
+                    new int[] {type == Request.BEGIN ? epoch : HOSTILE, HONEST, (int) mischief.number()});
+            int bytes = data.consumeBoolean() ? data.consumeInt(0, 2100) : 0;
+            Request.putHeader(
+                    pipe.out(),
+                    pipe.written(),
+                    type,
+                    client,
+                    mischief.number(),
+                    data.consumeBoolean() ? mischief.number() : token,
+                    bytes);
+            pipe.write(Request.bytes(bytes));
+            pipe.flush(0);
+            if (data.consumeInt(0, 7) == 7) {
+                mischief.fill(region, data.consumeInt(0, 127) * Long.BYTES, Long.BYTES);
+            }
+        }
+        requireService();
+        assertThat(rig.nodes[rig.leader()].state().epoch()).isEqualTo(epoch);
+    }
+
+    @FuzzTest(maxDuration = "2m")
+    void subscriberKeyHarmsNobodyThroughAFeed(FuzzedDataProvider data) {
+        Mischief mischief = serve(data);
+        // Enough to push the start of the stream out of memory.
+        honest.publish(data.consumeBoolean() ? 130 : 0);
+        Key key = new Receiver(rig).key;
+        Forger forger = new Forger(rig).overhear(key.read());
+        SupplyDecoder supply = new SupplyDecoder();
+        long beyondTheEnd = rig.nodes[rig.leader()].state().durable() + Rig.SEGMENT_BYTES;
+        forger.onEach(supply, _ -> assertThat(supply.position()).isBetween(0L, beyondTheEnd));
+        rig.await("it has a session", () -> !forger.sessions.isEmpty());
+        while (mischief.goesOn()) {
+            Forger.Overheard session = data.pickValue(forger.sessions);
+            mischief.compose(forger.wire, session.id(), new DemandEncoder(), new SeekEncoder(), new ByeEncoder());
+            forger.send(session.client(), session.server(), session.seal());
+            mischief.maybeSendRaw(session.client(), session.server());
+            maybeGreet(data, mischief, forger, key, key.read(), session.server());
+            maybeGreet(data, mischief, forger, key, key.write(), rig.cluster.peerAddress(rig.leader()));
+        }
+        requireService();
+    }
+
+    /** The nodes' key is trusted, so a lie may stop a node; but only by a broken invariant, with its message. */
+    @FuzzTest(maxDuration = "2m")
+    void lyingPeerStopsANodeOnlyByABrokenInvariant(FuzzedDataProvider data) {
+        Mischief mischief = serve(data);
+        Forger forger = new Forger(rig);
+        Seal seal = forger.peerSeal();
+        Arrays.stream(rig.programs).forEach(program -> program.mayDieOf(IllegalStateException.class::isInstance));
+        while (mischief.goesOn()) {
+            honest.offer();
+            int to = data.consumeInt(0, Rig.NODES - 1);
+            long sender = data.consumeInt(0, Rig.NODES);
+            long epoch = (long) rig.nodes[to].state().epoch() + data.pickValue(new int[] {0, 0, 0, 0, 0, 0, -1, 1});
+            mischief.compose(
+                    forger.wire,
+                    epoch << Integer.SIZE | sender,
+                    new ReplicateEncoder(),
+                    new HeartbeatEncoder(),
+                    new ReportEncoder(),
+                    new ProbeEncoder(),
+                    new MatchEncoder(),
+                    new CanvassEncoder(),
+                    new VoteEncoder(),
+                    new TakeOverEncoder(),
+                    new WantEncoder());
+            long port = data.consumeInt(0, 3) == 3
+                    ? rig.cluster.replicatorAddress(to, (to + 1) % Rig.NODES)
+                    : rig.cluster.peerAddress(to);
+            forger.send(rig.outside.address(1), port, seal);
+            mischief.maybeSendRaw(rig.outside.address(1), port);
+        }
+        rig.world.runFor(10 * World.MS);
+    }
+
+    @FuzzTest(maxDuration = "2m")
+    void lyingServerStopsAClientOnlyWithAMessage(FuzzedDataProvider data) {
+        Mischief mischief = serve(data);
+        Sender sender = new Sender(rig, rig.outside, HOSTILE);
+        Receiver receiver = new Receiver(rig);
+        Key operator = rig.key(Grant.Role.ADMIN, 0);
+        Program status = rig.outside.start("status");
+        Network network = status.host().networks().get();
+        Rig.run(status, network, new Survey(status.host(), network, rig.cluster, operator)::poll);
+        Forger forger = new Forger(rig).overhear(sender.key.write()).overhear(receiver.key.read());
+        InquiryDecoder inquiry = new InquiryDecoder();
+        Seal statusSeal = new Seal(operator.write());
+        forger.onEach(
+                inquiry,
+                asked -> forger.sessions.add(
+                        new Forger.Overheard(inquiry.nonce(), statusSeal, asked.from(), asked.to())));
+        sender.program.mayDieOf(IllegalStateException.class::isInstance);
+        receiver.program.mayDieOf(KestrelException.class::isInstance);
+        if (data.consumeBoolean()) {
+            // The subscriber is left with its question open, for the forger to answer.
+            forger.onEach(new SeekDecoder(), _ -> rig.hosts.forEach(host -> rig.fabric.cut(host, rig.outside)));
+        }
+        rig.await("the first session is open", () -> !forger.sessions.isEmpty());
+        while (mischief.goesOn()) {
+            sender.offer();
+            Forger.Overheard session = data.pickValue(forger.sessions);
+            mischief.compose(
+                    forger.wire,
+                    session.id(),
+                    new PieceEncoder(),
+                    new SupplyEncoder(),
+                    new OfferEncoder(),
+                    new FoundEncoder(),
+                    new StateEncoder(),
+                    new ChallengeEncoder(),
+                    new WelcomeEncoder(),
+                    new RejectEncoder());
+            forger.send(session.server(), session.client(), session.seal());
+            mischief.maybeSendRaw(session.server(), session.client());
+        }
+        rig.world.runFor(10 * World.MS);
+    }
+
+    private Mischief serve(FuzzedDataProvider data) {
+        rig = new Rig();
+        honest = new Sender(rig, rig.outside, HONEST).awaitOpen().publish(1);
+        return new Mischief(data, rig);
+    }
+
+    private void requireService() {
+        assertThat(honest.publish(1).failures).isEmpty();
+        assertThat(honest.publisher.lastSequenced()).isEqualTo(honest.positions.size());
+    }
+
+    /** A Hello or an Inquiry that bears the key's own grant and seal. */
+    private void maybeGreet(FuzzedDataProvider data, Mischief mischief, Forger forger, Key key, Secret proof, long to) {
+        if (data.consumeInt(0, 3) < 3) {
+            return;
+        }
+        Grant grant = key.grant();
+        HelloEncoder hello = new HelloEncoder();
+        InquiryEncoder inquiry = new InquiryEncoder();
+        mischief.compose(forger.wire, key.clusterId(), hello, inquiry);
+        int role =
+                data.consumeBoolean() ? (int) mischief.number() : grant.role().ordinal();
+        if (hello.buffer() != null) {
+            hello.keyId(grant.keyId())
+                    .role(role)
+                    .firstClient(grant.firstClient())
+                    .lastClient(grant.lastClient());
+        } else {
+            inquiry.keyId(grant.keyId())
+                    .role(role)
+                    .firstClient(grant.firstClient())
+                    .lastClient(grant.lastClient());
+        }
+        forger.send(rig.outside.address(1), to, new Seal(proof));
+    }
+}
