@@ -19,8 +19,8 @@
     <module>sim</module>
     <module>bench</module>
     <module>chaos</module>
-    <module>cli</module>
     <module>examples</module>
+    <module>cli</module>
     <module>checks</module>
   </modules>
 

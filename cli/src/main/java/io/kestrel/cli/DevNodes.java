@@ -125,10 +125,10 @@ final class DevNodes implements AutoCloseable {
         }
     }
 
-    private static Path launcher() {
+    static Path launcher() {
         String launcher = System.getProperty("kestrel.launcher");
         if (launcher == null) {
-            throw new KestrelException("This needs the launcher to start its nodes; run it as `./kestrel dev`.");
+            throw new KestrelException("This needs the launcher to start its nodes; run it through `./kestrel`.");
         }
         return Path.of(launcher);
     }

@@ -20,6 +20,7 @@ import picocli.CommandLine.TypeConversionException;
         footer = {"", "Start with `kestrel dev`. Every verb has a --help of its own."},
         subcommands = {
             DevCommand.class,
+            DemoCommand.class,
             InitCommand.class,
             FormatCommand.class,
             NodeCommand.class,

@@ -1,0 +1,29 @@
+package io.kestrel.examples.venue;
+
+import java.nio.charset.StandardCharsets;
+
+/**
+ * What a trader asks for, as text that {@code kestrel sub} can show. An order needs no ID of its own: its position in
+ * the stream is unique, and both the trader and the engines are told it.
+ */
+sealed interface Order {
+    /** @param price in cents */
+    record Limit(Side side, int price, int quantity) implements Order {}
+
+    record Cancel(long order) implements Order {}
+
+    static Order parse(byte[] bytes) {
+        String[] words = new String(bytes, StandardCharsets.US_ASCII).split(" ");
+        return words[0].equals("CANCEL")
+                ? new Cancel(Long.parseLong(words[1]))
+                : new Limit(Side.valueOf(words[0]), Integer.parseInt(words[1]), Integer.parseInt(words[2]));
+    }
+
+    default byte[] bytes() {
+        String text = switch (this) {
+            case Limit(Side side, int price, int quantity) -> side + " " + price + " " + quantity;
+            case Cancel(long order) -> "CANCEL " + order;
+        };
+        return text.getBytes(StandardCharsets.US_ASCII);
+    }
+}

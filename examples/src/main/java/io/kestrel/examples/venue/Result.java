@@ -1,0 +1,42 @@
+package io.kestrel.examples.venue;
+
+import java.nio.charset.StandardCharsets;
+
+/** One change to the book. {@code order} and {@code side} are those of the resting order. */
+record Result(Kind kind, long order, Side side, int price, int quantity) {
+    enum Kind {
+        RESTED,
+        TRADED,
+        CANCELLED
+    }
+
+    static Result parse(byte[] bytes) {
+        return parse(new String(bytes, StandardCharsets.US_ASCII));
+    }
+
+    static Result parse(String text) {
+        String[] words = text.split(" ");
+        return new Result(
+                Kind.valueOf(words[0]),
+                Long.parseLong(words[1]),
+                Side.valueOf(words[2]),
+                Integer.parseInt(words[3]),
+                Integer.parseInt(words[4]));
+    }
+
+    Result as(Kind newKind, int newQuantity) {
+        return new Result(newKind, order, side, price, newQuantity);
+    }
+
+    boolean isTrade() {
+        return kind == Kind.TRADED;
+    }
+
+    String text() {
+        return kind + " " + order + " " + side + " " + price + " " + quantity;
+    }
+
+    byte[] bytes() {
+        return text().getBytes(StandardCharsets.US_ASCII);
+    }
+}

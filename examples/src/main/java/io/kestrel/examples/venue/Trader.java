@@ -1,0 +1,52 @@
+package io.kestrel.examples.venue;
+
+import io.kestrel.client.Gateway;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/** A gateway that sends random orders around a drifting price, and cancels each that it has left too long. */
+final class Trader {
+    private static final int MAX_OPEN_ORDERS = 40;
+    private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    private final Gateway gateway;
+    private final RandomGenerator random = new SplittableRandom();
+    private final Queue<Long> open = new ArrayDeque<>();
+    private final AtomicLong acknowledged;
+    private long seq;
+
+    Trader(Gateway gateway, AtomicLong acknowledged) {
+        this.gateway = gateway;
+        this.acknowledged = acknowledged;
+    }
+
+    void tradeWhile(BooleanSupplier marketIsOpen) {
+        seq = gateway.lastSequenced();
+        while (marketIsOpen.getAsBoolean()) {
+            open.add(send(nextOrder()));
+            if (open.size() > MAX_OPEN_ORDERS) {
+                send(new Order.Cancel(open.remove()));
+            }
+            LockSupport.parkNanos(PAUSE_NS);
+        }
+    }
+
+    private Order nextOrder() {
+        Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
+        int fair = 10_000 + (int) (20 * Math.sin((double) acknowledged.get() / 3000));
+        int margin = random.nextInt(-3, 10);
+        return new Order.Limit(side, side == Side.BUY ? fair - margin : fair + margin, 10 * random.nextInt(1, 11));
+    }
+
+    private long send(Order order) {
+        long position = Pending.publish(gateway, ++seq, order.bytes()).position();
+        acknowledged.incrementAndGet();
+        return position;
+    }
+}
