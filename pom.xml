@@ -19,6 +19,7 @@
     <module>sim</module>
     <module>bench</module>
     <module>chaos</module>
+    <module>soupbintcp</module>
     <module>examples</module>
     <module>cli</module>
     <module>checks</module>

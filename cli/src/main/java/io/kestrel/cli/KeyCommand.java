@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.soupbintcp.Users;
 import io.kestrel.transport.Grant;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Parameters;
         name = "key",
         description = "Manage who may do what.",
         footer = {"", "Example:", "  kestrel key add --role publish --client 12 --out gateway-12.key"},
-        subcommands = {KeyCommand.Add.class, KeyCommand.Revoke.class})
+        subcommands = {KeyCommand.Add.class, KeyCommand.Revoke.class, KeyCommand.Password.class})
 final class KeyCommand {
     private KeyCommand() {}
 
@@ -89,6 +90,24 @@ final class KeyCommand {
                 throw new UsageException("'" + clients + "' is not a client ID; write one such as 12, or 100-199.");
             }
             return new Grant(new SecureRandom().nextLong(), Grant.Role.valueOf(role.name()), (int) first, (int) last);
+        }
+    }
+
+    @Command(
+            name = "password",
+            description = "Print the password with which a key's user logs in to a relay over SoupBinTCP.",
+            footer = {"", "Example:", "  kestrel key password users/gw12.key"})
+    static final class Password implements Runnable {
+        @Parameters(paramLabel = "FILE", description = "The user's key.")
+        Path file;
+
+        @Mixin
+        Output output;
+
+        @Override
+        public void run() {
+            String password = Users.password(KeyFile.read(file));
+            output.print(password, Output.object().put("password", password));
         }
     }
 

@@ -16,6 +16,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.IntSupplier;
 
 /** A node's or relay's counters and state in Prometheus's terms. They are read at each scrape, so they cost nothing. */
 final class Metrics {
@@ -49,9 +50,11 @@ final class Metrics {
         };
     }
 
-    static MultiCollector of(Relay relay) {
+    static MultiCollector of(Relay relay, IntSupplier soupSessions) {
         return () -> counters(relay.counters())
                 .metricSnapshot(gauge("relay_current", relay.isCurrent() ? 1 : 0))
+                .metricSnapshot(gauge("commit_position", (double) relay.commit()))
+                .metricSnapshot(gauge("soup_sessions", soupSessions.getAsInt()))
                 .build();
     }
 

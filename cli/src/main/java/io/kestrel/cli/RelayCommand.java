@@ -6,6 +6,8 @@ import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.server.Relay;
+import io.kestrel.soupbintcp.SoupServer;
+import io.kestrel.soupbintcp.Users;
 import io.kestrel.transport.Key;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +32,7 @@ import picocli.CommandLine.Option;
         })
 final class RelayCommand implements Runnable {
     private static final String RELAY_KEY = "relay.key";
+    private static final String USERS = "users";
 
     @Mixin
     ClusterOption options;
@@ -49,6 +52,16 @@ final class RelayCommand implements Runnable {
             description = "A relay's key. Default: " + RELAY_KEY + ", or else the nodes' key, beside the cluster file.")
     Path keyFile;
 
+    @Option(names = "--soup", paramLabel = "HOST:PORT", description = "Also serve SoupBinTCP, at this TCP address.")
+    Endpoint soupAddress;
+
+    @Option(
+            names = "--soup-users",
+            paramLabel = "D",
+            description = "The folder that holds NAME.key for each SoupBinTCP user. Default: " + USERS
+                    + ", beside the cluster file.")
+    Path usersFolder;
+
     @Mixin
     Output output;
 
@@ -64,13 +77,23 @@ final class RelayCommand implements Runnable {
                 .toList();
         CompletableFuture<Void> stop = Termination.intercept();
         try (Relay relay = new Relay(Hosts.of(cluster), cluster, key(), address, feeds);
-                MetricsServer metrics = new MetricsServer(address, Metrics.of(relay), relay::isCurrent);
+                SoupServer soup = soupAddress == null ? null : serveSoup(cluster, address);
+                MetricsServer metrics = new MetricsServer(
+                        address, Metrics.of(relay, () -> soup == null ? 0 : soup.sessions()), relay::isCurrent);
                 Crew _ = new Crew(relay.workers(), cluster.settings())) {
             output.print(
                     "The relay runs at " + listen + "; metrics are at " + metrics.url() + ".",
                     Output.object().put("pid", ProcessHandle.current().pid()).put("metrics", metrics.url()));
             stop.join();
         }
+    }
+
+    /** Its sessions read from this relay, whichever the cluster file lists. */
+    private SoupServer serveSoup(Cluster cluster, long relay) {
+        return new SoupServer(
+                new Cluster(cluster.id(), cluster.nodes(), List.of(relay), cluster.settings()),
+                soupAddress.resolve(),
+                new Users(usersFolder == null ? options.file().resolveSibling(USERS) : usersFolder));
     }
 
     private Key key() {

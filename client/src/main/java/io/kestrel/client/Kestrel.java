@@ -102,6 +102,24 @@ public final class Kestrel implements AutoCloseable {
         return subscription;
     }
 
+    /**
+     * How many messages the stream has had, as a node or relay that is in touch with the leader knows it. {@link
+     * From#number} of one more is then the next to come.
+     *
+     * @throws KestrelException if nothing answers within the timeout
+     */
+    public long messageCount() {
+        long end;
+        try (Subscription live = subscribe(From.LIVE)) {
+            end = live.position();
+        }
+        // Only a batch holds the count, and the last stride starts with one.
+        try (Subscription tail =
+                subscribe(From.position(cluster.settings().geometry().strideStart(end - 1)))) {
+            return tail.countThrough(end);
+        }
+    }
+
     /** Ends every gateway and subscription without waiting. Whatever is unanswered is reported as unknown. */
     @Override
     public void close() {

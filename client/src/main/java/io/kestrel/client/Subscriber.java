@@ -143,6 +143,11 @@ public final class Subscriber implements AutoCloseable {
         return position;
     }
 
+    /** Once it has read a batch: the {@link Message#number} of the last message before {@link #position}. */
+    long lastNumber() {
+        return message.number;
+    }
+
     /** How the stream is being read at present. */
     public Via via() {
         return local.terms() != null ? Via.SHM : Via.UDP;

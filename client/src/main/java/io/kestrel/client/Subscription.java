@@ -105,6 +105,24 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         return closed;
     }
 
+    long position() {
+        return subscriber.position();
+    }
+
+    /** Reads at least as far as that position, and returns how many messages the stream has up to there. */
+    long countThrough(long end) {
+        reading.lock();
+        try {
+            pollUntil(() -> subscriber.position() >= end, timeoutNs);
+            if (subscriber.position() < end) {
+                throw new KestrelException("No node or relay answered; check `kestrel status`.");
+            }
+            return subscriber.lastNumber();
+        } finally {
+            reading.unlock();
+        }
+    }
+
     void locate() {
         reading.lock();
         try {

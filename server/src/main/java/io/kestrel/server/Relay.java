@@ -73,6 +73,11 @@ public final class Relay implements AutoCloseable {
         return counters;
     }
 
+    /** How far it has the stream. */
+    public long commit() {
+        return terms.commit();
+    }
+
     public boolean isCurrent() {
         return terms.isCurrent(clock.nanoTime());
     }

@@ -1,17 +1,18 @@
 package io.kestrel.examples.venue;
 
-import java.util.NavigableSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Price-time matching. It reads no clock and draws no random number, so the same orders give the same results. */
 final class Book {
     /** An order's ID is its position, so among equal prices the lower ID came first. */
-    private final Map<Side, NavigableSet<Result>> queues = Map.of(Side.BUY, queue(Side.BUY), Side.SELL, queue(Side.SELL));
+    private final Map<Side, NavigableSet<Result>> queues =
+            Map.of(Side.BUY, queue(Side.BUY), Side.SELL, queue(Side.SELL));
 
     private final Map<Long, Result> byId = new TreeMap<>();
 

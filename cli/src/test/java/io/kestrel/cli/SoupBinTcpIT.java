@@ -1,0 +1,270 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Gateway;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.Via;
+import io.kestrel.client.os.KeyFile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A relay's SoupBinTCP, as outside clients see it. The tests share a cluster; each has client IDs of its own. */
+class SoupBinTcpIT {
+    private static final Map<String, String> PASSWORDS = new HashMap<>();
+
+    private static ProcessCluster cluster;
+    private static Path users;
+    private static int port;
+    private static Run relay;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = ProcessCluster.started(3);
+        users = Files.createDirectory(cluster.folder.resolve("users"));
+        port = ProcessCluster.freePorts(2);
+        startRelay();
+        addUser("gw", "--role=publish", "--client=1-9");
+        addUser("feed", "--role=subscribe");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void sessionsGoOnAcrossAFailOverAndResumeAfterTheRelayDies() throws IOException {
+        List<String> read = new ArrayList<>();
+        List<List<Long>> acknowledged = new ArrayList<>();
+        int leader = cluster.leader();
+        String session;
+        long first;
+        try (SoupClient reader = logIn("feed", "", 0);
+                SoupClient writer = logIn("gw", "1", 0)) {
+            session = reader.session;
+            first = reader.first;
+            publish(writer, 1, 500);
+            cluster.kill(List.of(leader));
+            publish(writer, 501, 1000);
+            assertThat(writer.await(1000).received).hasSize(1000);
+            assertThat(reader.await(1000).received).hasSize(1000);
+            publish(writer, 1001, 1500);
+            relay.close();
+            acknowledged.addAll(writer.awaitEnd().acknowledgments().subList(0, 900));
+            read.addAll(reader.awaitEnd().texts());
+        } finally {
+            cluster.start(leader);
+        }
+
+        startRelay();
+        try (SoupClient reader = logIn("feed", session, first + read.size());
+                SoupClient writer = logIn("gw", "1", 901)) {
+            publish(writer, 901, 2000);
+            writer.logOut();
+            acknowledged.addAll(writer.awaitEnd().acknowledgments());
+            read.addAll(reader.await(2000 - read.size()).texts());
+        }
+
+        List<Entry> stream = cluster.replay("--client=1");
+        assertThat(read)
+                .isEqualTo(LongStream.rangeClosed(1, 2000)
+                        .mapToObj(seq -> "order " + seq)
+                        .toList())
+                .isEqualTo(stream.stream().map(Entry::payload).toList());
+        assertThat(acknowledged)
+                .isEqualTo(stream.stream()
+                        .map(entry -> List.of(entry.seq(), entry.position()))
+                        .toList());
+        cluster.awaitHealthy();
+    }
+
+    @Test
+    void aMessageThatIsTooLargeEndsTheSessionAndIsNeverSkipped() throws IOException {
+        String largest = "x".repeat(65_534);
+        try (SoupClient reader = logIn("feed", "", 0)) {
+            cluster.pub(largest + "\n" + largest + "x\nafter\n", "--client=20").succeeds();
+
+            assertThat(reader.awaitEnd().texts()).containsExactly(largest);
+            Run python = python("subscribe.py", "feed", reader.first + 1);
+            assertThat(python.exitCode()).isEqualTo(1);
+            assertThat(python.stdout()).isEmpty();
+            assertThat(python.stderr()).contains("Message " + (reader.first + 1) + " has 65535 bytes");
+        }
+    }
+
+    @Test
+    void aLoginDoesOnlyWhatItsKeyAllows() throws IOException {
+        Files.copy(cluster.folder.resolve(KeyFile.NODE), users.resolve("node.key"));
+        PASSWORDS.put("node", io.kestrel.soupbintcp.Users.password(KeyFile.read(users.resolve("node.key"))));
+
+        assertThat(rejection("feed", PASSWORDS.get("gw"), "", 1)).isEqualTo('A');
+        assertThat(rejection("nobody", "", "", 1)).isEqualTo('A');
+        assertThat(rejection("node", PASSWORDS.get("node"), "", 1)).isEqualTo('A');
+        assertThat(rejection("gw", PASSWORDS.get("gw"), "", 1)).isEqualTo('A');
+        assertThat(rejection("gw", PASSWORDS.get("gw"), "10", 1)).isEqualTo('A');
+        assertThat(rejection("feed", PASSWORDS.get("feed"), "10", 1)).isEqualTo('A');
+        assertThat(rejection("feed", PASSWORDS.get("feed"), "KOTHER", 1)).isEqualTo('S');
+        assertThat(rejection("feed", PASSWORDS.get("feed"), "", 1L << 40)).isEqualTo('S');
+        assertThat(rejection("gw", PASSWORDS.get("gw"), "9", 2)).isEqualTo('S');
+        try (SoupClient reader = logIn("feed", "", 0)) {
+            reader.publish(1, "from a reader");
+            assertThat(reader.awaitEnd().received).isEmpty();
+        }
+        assertThat(cluster.replay("--client=9", "--client=10")).isEmpty();
+    }
+
+    @Test
+    void aNumberOutOfTurnOrReusedWithOtherBytesEndsTheSession() throws IOException {
+        try (SoupClient writer = logIn("gw", "2", 0)) {
+            writer.publish(1, "one");
+            writer.publish(3, "three");
+            assertThat(writer.awaitEnd().received).hasSize(1);
+        }
+        try (SoupClient writer = logIn("gw", "2", 1)) {
+            writer.publish(1, "another");
+            assertThat(writer.awaitEnd().received).isEmpty();
+        }
+        assertThat(cluster.replay("--client=2")).map(Entry::payload).containsExactly("one");
+    }
+
+    @Test
+    void revokingAKeyEndsItsSessionsAndRefusesItsLogins() throws IOException {
+        addUser("leaked", "--role=admin", "--client=30");
+        try (SoupClient reader = logIn("leaked", "", 0);
+                SoupClient writer = logIn("leaked", "30", 0)) {
+            writer.publish(1, "before");
+            writer.await(1);
+
+            cluster.run("key", "revoke", users.resolve("leaked.key")).succeeds();
+
+            reader.awaitEnd();
+            writer.publish(2, "after");
+            assertThat(writer.awaitEnd().received).hasSize(1);
+        }
+        assertThat(rejection("leaked", PASSWORDS.get("leaked"), "", 1)).isEqualTo('A');
+        assertThat(rejection("leaked", PASSWORDS.get("leaked"), "30", 0)).isEqualTo('A');
+        assertThat(cluster.replay("--client=30")).map(Entry::payload).containsExactly("before");
+    }
+
+    @Test
+    void aReaderThatStallsHoldsNobodyBackAndMissesNothing() throws IOException {
+        List<String> lines =
+                IntStream.range(0, 1000).mapToObj(i -> i + "x".repeat(20_000)).toList();
+        try (SoupClient stalled = logIn("feed", "", 0);
+                Kestrel kestrel = cluster.connect(Via.AUTO)) {
+            Gateway gateway = kestrel.gateway(40);
+            List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+            for (String line : lines) {
+                outcomes.add(gateway.publishAsync(line.getBytes(StandardCharsets.US_ASCII)));
+                stalled.keepAlive();
+            }
+
+            assertThat(outcomes).map(CompletableFuture::join).hasOnlyElementsOfType(Outcome.Sequenced.class);
+            assertThat(stalled.await(lines.size()).texts().equals(lines)).isTrue();
+        }
+    }
+
+    @Test
+    void strangersThatSayNothingAreFewAtATimeAndLockNobodyOut() throws IOException {
+        List<java.net.Socket> strangers = new ArrayList<>();
+        try {
+            for (int i = 0; i < 300; i++) {
+                strangers.add(new java.net.Socket(InetAddress.getLoopbackAddress(), port + 1));
+            }
+            try (SoupClient reader = logIn("feed", "", 0)) {
+                assertThat(reader.session).isNotNull();
+            }
+            Path threads = Path.of("/proc/" + relay.process.pid() + "/task");
+            assertThat(threads.toFile().list()).hasSizeLessThan(150);
+        } finally {
+            for (java.net.Socket stranger : strangers) {
+                stranger.close();
+            }
+        }
+    }
+
+    @Test
+    void thePythonExamplesPublishAndReadAcrossARestartOfTheRelay() throws IOException {
+        long first;
+        try (SoupClient reader = logIn("feed", "", 0)) {
+            first = reader.first;
+        }
+        try (Run reader = python("subscribe.py", "feed", first);
+                Run writer = python("publish.py", "gw", 3)) {
+            writer.type("one\ntwo\n");
+            Run.until("two messages", () -> reader.stdout().contains("two"));
+            relay.close();
+            writer.type("three\n").endInput();
+            startRelay();
+            writer.succeeds();
+            Run.until("the third message", () -> reader.stdout().endsWith("three\n"));
+
+            assertThat(reader.stdout().lines())
+                    .containsExactly(first + " one", first + 1 + " two", first + 2 + " three");
+            assertThat(writer.stdout().lines().toList())
+                    .hasSize(3)
+                    .isEqualTo(cluster.replay("--client=3").stream()
+                            .map(entry -> entry.seq() + " " + entry.position())
+                            .toList());
+        }
+    }
+
+    private static void startRelay() {
+        relay = cluster.run(
+                "relay",
+                "--json",
+                "--listen=127.0.0.1:" + port,
+                "--soup=127.0.0.1:" + (port + 1),
+                "--soup-users",
+                users);
+        relay.awaitJson(1);
+    }
+
+    private static void addUser(String name, String... flags) {
+        Path key = users.resolve(name + ".key");
+        cluster.run(Stream.concat(Stream.of("key", "add", "--out", key), Stream.of(flags))
+                        .toArray())
+                .succeeds();
+        PASSWORDS.put(
+                name, cluster.run("key", "password", key).succeeds().stdout().strip());
+    }
+
+    private static SoupClient logIn(String user, String session, long next) throws IOException {
+        return new SoupClient(port + 1, user, PASSWORDS.get(user), session, next);
+    }
+
+    private static char rejection(String user, String password, String session, long next) throws IOException {
+        try (SoupClient client = new SoupClient(port + 1, user, password, session, next)) {
+            return client.rejection;
+        }
+    }
+
+    private static void publish(SoupClient writer, long first, long last) throws IOException {
+        for (long seq = first; seq <= last; seq++) {
+            writer.publish(seq, "order " + seq);
+        }
+    }
+
+    private static Run python(String script, String user, long argument) {
+        ProcessBuilder builder = new ProcessBuilder("python3", script, "127.0.0.1:" + (port + 1), user, "" + argument)
+                .directory(Path.of("../examples/python").toFile());
+        builder.environment().put("KESTREL_PASSWORD", PASSWORDS.get(user));
+        return new Run(cluster.folder, builder);
+    }
+}

@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""Publishes each line of stdin through a relay that serves SoupBinTCP, and prints its number and position.
+
+usage: KESTREL_PASSWORD=... publish.py HOST:PORT USER CLIENT-ID
+"""
+import os, socket, struct, sys, time
+
+host, port = sys.argv[1].split(":")
+user, client, password = sys.argv[2], sys.argv[3], os.environ["KESTREL_PASSWORD"]
+link, seq = None, 0  # 0 asks the relay for this client's next number.
+
+
+def exchange(packet):
+    """Sends a packet, and returns the payload of its answer."""
+    link.sendall(struct.pack(">H", len(packet)) + packet)
+    while len(header := incoming.read(3)) == 3:
+        length, kind = struct.unpack(">Hc", header)
+        body = incoming.read(length - 1)
+        if kind == b"+" and not body.startswith(b"unknown"):
+            sys.exit(body.decode())
+        if kind in b"AS" and len(body) == length - 1:
+            return body
+    raise ConnectionError("the relay closed the connection")
+
+
+for line in filter(None, (line.rstrip(b"\n") for line in sys.stdin.buffer)):
+    for attempt in range(30):
+        try:
+            if link is None:
+                link = socket.create_connection((host, int(port)), timeout=15)
+                incoming = link.makefile("rb")
+                seq = int(exchange(f"L{user:<6}{password:<10}{client:>10}{seq:>20}".encode())[10:])
+            print(*struct.unpack(">qq", exchange(b"U" + struct.pack(">q", seq) + line)), flush=True)
+            seq += 1
+            break
+        except OSError as error:  # The message may have got in. Under the same number, it cannot get in twice.
+            print(f"{error}; retrying", file=sys.stderr)
+            link = None
+            time.sleep(1)
+    else:
+        sys.exit(f"Gave up; message {seq} may or may not be in the stream.")

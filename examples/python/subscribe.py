@@ -1,0 +1,51 @@
+#!/usr/bin/env python3
+"""Prints the stream from a relay that serves SoupBinTCP, and resumes after a lost connection.
+
+usage: KESTREL_PASSWORD=... subscribe.py HOST:PORT USER [FIRST-MESSAGE-NUMBER]
+"""
+import os, socket, struct, sys, time
+
+host, port = sys.argv[1].split(":")
+user, password = sys.argv[2], os.environ["KESTREL_PASSWORD"]
+session, number = "", int(sys.argv[3]) if len(sys.argv) > 3 else 1
+
+
+def show(number, message):
+    try:
+        print(number, message.decode(errors="backslashreplace"), flush=True)
+    except BrokenPipeError:
+        os._exit(0)
+
+
+def send(link, packet):
+    link.sendall(struct.pack(">H", len(packet)) + packet)
+
+
+def read(incoming, count):
+    data = incoming.read(count)
+    if len(data) < count:
+        raise ConnectionError("the relay closed the connection")
+    return data
+
+
+while True:
+    try:
+        with socket.create_connection((host, int(port)), timeout=15) as link, link.makefile("rb") as incoming:
+            send(link, f"L{user:<6}{password:<10}{session:>10}{number:>20}".encode())
+            sent_at = time.monotonic()
+            while True:
+                packet = read(incoming, struct.unpack(">H", read(incoming, 2))[0])
+                kind, body = packet[:1], packet[1:]
+                if kind == b"A":
+                    session, number = body[:10].decode().strip(), int(body[10:])
+                elif kind == b"S":
+                    show(number, body)
+                    number += 1
+                elif kind == b"+":  # The relay sends these only to say why it ends the session.
+                    sys.exit(body.decode())
+                if time.monotonic() - sent_at >= 1:
+                    send(link, b"R")
+                    sent_at = time.monotonic()
+    except OSError as error:
+        print(f"{error}; resuming at message {number}", file=sys.stderr)
+        time.sleep(1)

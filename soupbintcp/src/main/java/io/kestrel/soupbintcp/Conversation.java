@@ -1,0 +1,91 @@
+package io.kestrel.soupbintcp;
+
+import io.kestrel.client.KestrelException;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+
+/** An accepted session. The caller's thread sends, and one more receives, so that neither direction blocks the other. */
+final class Conversation {
+    private static final Duration PATIENCE = Duration.ofMillis(200);
+    private static final Duration PARTING = Duration.ofSeconds(2);
+
+    private final Link link;
+    private final Service service;
+
+    private volatile boolean listening = true;
+    private volatile String complaint;
+
+    Conversation(Link link, Service service) {
+        this.link = link;
+        this.service = service;
+    }
+
+    /** Returns the error that ended it, if one did. */
+    Optional<String> run() throws IOException, InterruptedException {
+        link.send(Link.LOGIN_ACCEPTED, String.format(Locale.ROOT, "%10s%20d", service.name(), service.first()));
+        Thread receiver = Thread.ofPlatform().name("soup-in").daemon().start(this::receive);
+        try {
+            Optional<String> error = send();
+            // Not End of Session, which would tell the client that it has missed nothing.
+            if (error.isPresent()) {
+                link.send(Link.DEBUG, error.get());
+            }
+            link.finishSending();
+            boolean _ = receiver.join(PARTING);
+            return error;
+        } finally {
+            receiver.interrupt();
+        }
+    }
+
+    private Optional<String> send() throws IOException, InterruptedException {
+        try {
+            while (listening || service.owesAnswers()) {
+                Optional<byte[]> payload = service.next(Duration.ZERO);
+                if (payload.isEmpty()) {
+                    link.flush();
+                    payload = service.next(PATIENCE);
+                }
+                if (payload.isPresent()) {
+                    link.send(Link.SEQUENCED_DATA, payload.get());
+                }
+            }
+            return Optional.ofNullable(complaint);
+        } catch (KestrelException e) {
+            return Optional.of(e.getMessage());
+        }
+    }
+
+    /** A client that falls silent is cut off, which also frees a sender that waits for it. */
+    private void receive() {
+        try {
+            receiveUntilLogout();
+            listening = false;
+            link.discardInput();
+        } catch (IOException | InterruptedException e) {
+            listening = false;
+            link.close();
+        }
+    }
+
+    private void receiveUntilLogout() throws IOException, InterruptedException {
+        try {
+            while (true) {
+                Link.Packet packet = link.receive(Link.MAX_PAYLOAD_BYTES);
+                switch (packet.type()) {
+                    case Link.UNSEQUENCED_DATA -> service.accept(packet.payload());
+                    case Link.LOGOUT_REQUEST -> {
+                        return;
+                    }
+                    case Link.CLIENT_HEARTBEAT, Link.DEBUG -> {}
+                    default -> throw new ProtocolException("A client sends no packet of type " + packet.type() + ".");
+                }
+            }
+        } catch (KestrelException | ProtocolException e) {
+            complaint = e.getMessage();
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.kestrel.soupbintcp;
+
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.ProtocolException;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+
+/** One TCP connection's packets. One thread receives, and one sends. It has no buffers until it is {@link #admit}ted. */
+final class Link implements AutoCloseable {
+    /** The length field has 16 bits, and counts the type. */
+    static final int MAX_PAYLOAD_BYTES = 0xFFFF - 1;
+
+    static final int DEBUG = '+';
+    static final int LOGIN_ACCEPTED = 'A';
+    static final int LOGIN_REJECTED = 'J';
+    static final int SEQUENCED_DATA = 'S';
+    static final int SERVER_HEARTBEAT = 'H';
+    static final int LOGIN_REQUEST = 'L';
+    static final int UNSEQUENCED_DATA = 'U';
+    static final int CLIENT_HEARTBEAT = 'R';
+    static final int LOGOUT_REQUEST = 'O';
+
+    private static final int SILENCE_MS = 15_000;
+    private static final int BUFFER_BYTES = 16 << 10;
+    private static final long HEARTBEAT_NS = TimeUnit.SECONDS.toNanos(1);
+
+    record Packet(int type, byte[] payload) {}
+
+    private final java.net.Socket socket;
+    private DataInputStream in;
+    private DataOutputStream out;
+    private long sentNs;
+
+    Link(java.net.Socket socket) throws IOException {
+        this.socket = socket;
+        this.in = new DataInputStream(socket.getInputStream());
+        this.out = new DataOutputStream(socket.getOutputStream());
+        socket.setSoTimeout(SILENCE_MS);
+        socket.setTcpNoDelay(true);
+    }
+
+    void admit() {
+        in = new DataInputStream(new java.io.BufferedInputStream(in, BUFFER_BYTES));
+        out = new DataOutputStream(new BufferedOutputStream(out, BUFFER_BYTES));
+    }
+
+    Packet receive(int maxPayloadBytes) throws IOException {
+        int length = in.readUnsignedShort();
+        if (length < 1 || length - 1 > maxPayloadBytes) {
+            throw new ProtocolException("A packet of " + length + " bytes is not valid here.");
+        }
+        Packet packet = new Packet(in.readUnsignedByte(), new byte[length - 1]);
+        in.readFully(packet.payload);
+        return packet;
+    }
+
+    /** Closing a socket that has unread input resets it, and the client might never see the last packets. */
+    void discardInput() throws IOException {
+        in.transferTo(OutputStream.nullOutputStream());
+    }
+
+    /** Waits for as long as the client takes nothing, so a slow client costs no memory. */
+    void send(int type, byte[] payload) throws IOException {
+        out.writeShort(1 + payload.length);
+        out.writeByte(type);
+        out.write(payload);
+        sentNs = System.nanoTime();
+    }
+
+    void send(int type, String text) throws IOException {
+        send(type, text.getBytes(StandardCharsets.US_ASCII));
+    }
+
+    /** For when there is nothing more to send just now. */
+    void flush() throws IOException {
+        if (System.nanoTime() - sentNs >= HEARTBEAT_NS) {
+            send(SERVER_HEARTBEAT, "");
+        }
+        out.flush();
+    }
+
+    void finishSending() throws IOException {
+        out.flush();
+        socket.shutdownOutput();
+    }
+
+    /** For any thread. */
+    @Override
+    public void close() {
+        try {
+            socket.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return String.valueOf(socket.getRemoteSocketAddress());
+    }
+}

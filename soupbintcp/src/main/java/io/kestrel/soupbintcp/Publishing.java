@@ -1,0 +1,98 @@
+package io.kestrel.soupbintcp;
+
+import io.kestrel.client.Gateway;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Outcome;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * One client ID as a session: packet n acknowledges that client's message n. So the number that a SoupBinTCP client
+ * keeps for reconnecting is also that of the first message that it must send again.
+ */
+final class Publishing implements Service {
+    private static final int MAX_UNANSWERED = 4096;
+
+    private final Gateway gateway;
+    private final long first;
+    private final BlockingQueue<CompletableFuture<Outcome>> unanswered = new ArrayBlockingQueue<>(MAX_UNANSWERED);
+    /** The receiving thread's. */
+    private long expected;
+    /** The sending thread's: taken from the queue, and not yet answered. */
+    private CompletableFuture<Outcome> oldest;
+
+    Publishing(Kestrel kestrel, int client, long requested) {
+        this.gateway = kestrel.gateway(client);
+        long unused = gateway.lastSequenced() + 1;
+        if (requested > unused) {
+            throw new KestrelException("That number skips ahead; client " + client + "'s next is " + unused + ".");
+        }
+        this.first = requested == 0 ? unused : requested;
+        this.expected = first;
+    }
+
+    @Override
+    public String name() {
+        return String.valueOf(gateway.client());
+    }
+
+    @Override
+    public long first() {
+        return first;
+    }
+
+    @Override
+    public void accept(byte[] payload) throws InterruptedException {
+        if (payload.length <= Long.BYTES || ByteBuffer.wrap(payload).getLong() != expected) {
+            throw new KestrelException(
+                    "The next packet must hold the number " + expected + " in 8 bytes, and then a message.");
+        }
+        unanswered.put(gateway.publishAsync(expected++, Arrays.copyOfRange(payload, Long.BYTES, payload.length)));
+    }
+
+    @Override
+    public Optional<byte[]> next(Duration patience) throws InterruptedException {
+        if (oldest == null) {
+            oldest = unanswered.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
+        }
+        if (oldest == null || (patience.isZero() && !oldest.isDone())) {
+            return Optional.empty();
+        }
+        try {
+            Outcome outcome = oldest.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+            oldest = null;
+            return Optional.of(acknowledge(outcome));
+        } catch (TimeoutException e) {
+            return Optional.empty();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("a gateway's future never fails", e);
+        }
+    }
+
+    @Override
+    public boolean owesAnswers() {
+        return oldest != null || !unanswered.isEmpty();
+    }
+
+    private static byte[] acknowledge(Outcome outcome) {
+        return switch (outcome) {
+            case Outcome.Sequenced done ->
+                ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(done.seq())
+                        .putLong(done.position())
+                        .array();
+            case Outcome.Refused no -> throw new KestrelException("refused " + no.seq() + ": " + no.reason() + ".");
+            case Outcome.Unknown maybe ->
+                throw new KestrelException("unknown " + maybe.seq() + ": " + maybe.reason() + ".");
+        };
+    }
+}

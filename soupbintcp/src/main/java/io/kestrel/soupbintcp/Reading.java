@@ -1,0 +1,58 @@
+package io.kestrel.soupbintcp;
+
+import io.kestrel.client.Delivery;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Subscription;
+import io.kestrel.log.From;
+import java.time.Duration;
+import java.util.Optional;
+
+/** The stream as a session: packet n is the stream's n-th message, on every relay and after any fail-over. */
+final class Reading implements Service {
+    private final String name;
+    private final long first;
+    private final Subscription subscription;
+    private long number;
+
+    Reading(Kestrel kestrel, String name, long requested) {
+        this.name = name;
+        this.first = requested == 0 ? kestrel.messageCount() + 1 : requested;
+        this.number = first;
+        this.subscription = kestrel.subscribe(From.number(first));
+    }
+
+    @Override
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public long first() {
+        return first;
+    }
+
+    @Override
+    public void accept(byte[] payload) {
+        throw new KestrelException("This session only reads; to publish, log in with a client ID as the session.");
+    }
+
+    @Override
+    public Optional<byte[]> next(Duration patience) {
+        return subscription.next(patience).map(this::payload);
+    }
+
+    @Override
+    public boolean owesAnswers() {
+        return false;
+    }
+
+    private byte[] payload(Delivery message) {
+        if (message.bytes().length > Link.MAX_PAYLOAD_BYTES) {
+            throw new KestrelException("Message " + number + " has " + message.bytes().length
+                    + " bytes, too many for SoupBinTCP; read it with `kestrel sub --from " + message.position() + "`.");
+        }
+        number++;
+        return message.bytes();
+    }
+}

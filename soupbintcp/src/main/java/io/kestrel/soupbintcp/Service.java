@@ -1,0 +1,22 @@
+package io.kestrel.soupbintcp;
+
+import java.time.Duration;
+import java.util.Optional;
+
+/** What a session does once its user is known. A {@link KestrelException} ends the session, and the client is told. */
+sealed interface Service permits Reading, Publishing {
+    /** The session's name in the Login Accepted packet. */
+    String name();
+
+    /** The sequence number of the first packet. */
+    long first();
+
+    /** Takes the payload of an Unsequenced Data packet, on the receiving thread. It may wait for room. */
+    void accept(byte[] payload) throws InterruptedException;
+
+    /** The payload of the next Sequenced Data packet, if it comes in time; on the sending thread. */
+    Optional<byte[]> next(Duration patience) throws InterruptedException;
+
+    /** Whether something that the client sent has yet to be answered. */
+    boolean owesAnswers();
+}

@@ -1,0 +1,163 @@
+package io.kestrel.soupbintcp;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Via;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Rejection;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Listens, checks logins, and gives each session threads and a {@link Kestrel} of its own. */
+public final class SoupServer implements AutoCloseable {
+    /** A session that replays tiny messages holds about 1 MiB of a relay's heap. */
+    private static final int MAX_SESSIONS = 100;
+
+    private static final String NOT_AUTHORIZED = "A";
+    private static final String SESSION_NOT_AVAILABLE = "S";
+    private static final long ACCEPT_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** Shared memory asks for no key, so it would let a revoked one read on. */
+    private static final Kestrel.Options OPTIONS = new Kestrel.Options(Via.UDP, Kestrel.Options.DEFAULTS.timeout());
+
+    private static final Logger LOG = LoggerFactory.getLogger(SoupServer.class);
+
+    private final Cluster cluster;
+    private final Users users;
+    private final String streamName;
+    private final ServerSocket listener;
+    private final Lobby lobby = new Lobby();
+    private final Semaphore places = new Semaphore(MAX_SESSIONS);
+    private final Set<Link> links = ConcurrentHashMap.newKeySet();
+
+    /** Sessions read from the cluster's relays if they can, and otherwise from its nodes. */
+    public SoupServer(Cluster cluster, long address, Users users) {
+        this.cluster = cluster;
+        this.users = users;
+        this.streamName = "K" + HexFormat.of().withUpperCase().toHexDigits(cluster.id(), 9);
+        if (!Files.isDirectory(users.folder())) {
+            throw new KestrelException("There is no folder " + users.folder() + "; make it, for the users' keys.");
+        }
+        try {
+            listener = new ServerSocket();
+            listener.bind(new InetSocketAddress(Address.host(address), Address.port(address)), Lobby.PLACES);
+        } catch (IOException e) {
+            throw new KestrelException(
+                    "Cannot serve SoupBinTCP at " + Address.toString(address) + " (" + e.getMessage()
+                            + "); stop what uses that port, or choose another.",
+                    e);
+        }
+        Thread.ofPlatform().name("soup-accept").daemon().start(this::acceptAll);
+    }
+
+    /** How many clients are logged in. */
+    public int sessions() {
+        return MAX_SESSIONS - places.availablePermits();
+    }
+
+    @Override
+    public void close() {
+        try {
+            listener.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        links.forEach(Link::close);
+    }
+
+    private void acceptAll() {
+        while (!listener.isClosed()) {
+            try {
+                Link link = new Link(listener.accept());
+                links.add(link);
+                lobby.enter(link);
+                Thread.ofPlatform().name("soup-out").daemon().start(() -> serve(link));
+            } catch (IOException e) {
+                LOG.debug("Cannot accept a connection: {}", e.getMessage());
+                LockSupport.parkNanos(ACCEPT_RETRY_NS);
+            }
+        }
+    }
+
+    private void serve(Link link) {
+        try (link) {
+            greet(link);
+        } catch (IOException | InterruptedException e) {
+            LOG.debug("The connection from {} ended: {}", link, e.toString());
+        } catch (KestrelException | UncheckedIOException e) {
+            LOG.warn("Cannot serve {}: {}", link, e.getMessage());
+        } finally {
+            lobby.leave(link);
+            links.remove(link);
+        }
+    }
+
+    private void greet(Link link) throws IOException, InterruptedException {
+        Login login;
+        try {
+            login = Login.parse(link.receive(Login.BYTES));
+        } catch (ProtocolException e) {
+            link.send(Link.DEBUG, e.getMessage());
+            return;
+        }
+        Optional<Key> key = users.authenticate(login);
+        if (key.isEmpty()) {
+            reject(link, NOT_AUTHORIZED, "Wrong user or password.");
+        } else if (!places.tryAcquire()) {
+            reject(link, SESSION_NOT_AVAILABLE, "This relay has " + MAX_SESSIONS + " sessions; use another.");
+        } else {
+            try {
+                lobby.leave(link);
+                link.admit();
+                converse(link, login, key.get());
+            } finally {
+                places.release();
+            }
+        }
+    }
+
+    private void converse(Link link, Login login, Key key) throws IOException, InterruptedException {
+        boolean reads = login.session().isEmpty() || login.session().equalsIgnoreCase(streamName);
+        long client = login.session().matches("\\d+") ? Long.parseLong(login.session()) : -1;
+        if (!reads && (client < 0 || client > Integer.MAX_VALUE)) {
+            reject(link, SESSION_NOT_AVAILABLE, "Leave the session blank to read, or name a client ID to publish.");
+        } else if (reads ? !key.grant().maySubscribe() : !key.grant().mayPublishAs((int) client)) {
+            reject(
+                    link,
+                    NOT_AUTHORIZED,
+                    "This key may not " + (reads ? "subscribe." : "publish as client " + client + "."));
+        } else {
+            try (Kestrel kestrel = Kestrel.connect(cluster, key, OPTIONS)) {
+                Service service = reads
+                        ? new Reading(kestrel, streamName, login.next())
+                        : new Publishing(kestrel, (int) client, login.next());
+                new Conversation(link, service)
+                        .run()
+                        .ifPresent(error -> LOG.info("Ended the session of {} at {}: {}", login.user(), link, error));
+            } catch (KestrelException e) {
+                boolean revoked = e.getMessage().contains(Rejection.REVOKED.advice());
+                reject(link, revoked ? NOT_AUTHORIZED : SESSION_NOT_AVAILABLE, e.getMessage());
+            }
+        }
+    }
+
+    private static void reject(Link link, String code, String reason) throws IOException {
+        link.send(Link.DEBUG, reason);
+        link.send(Link.LOGIN_REJECTED, code);
+        link.finishSending();
+    }
+}
