@@ -1,11 +1,14 @@
 package io.kestrel.sim;
 
+import io.kestrel.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -15,6 +18,9 @@ import java.util.stream.LongStream;
 public final class Campaign {
     /** From this many seeds on, a path that none of them took is a failure. */
     public static final int LONG_RUN_SEEDS = 1000;
+
+    /** A thousand times what a seed takes. */
+    private static final long HANG_SECONDS = 100;
 
     private final List<Simulation.Result> failures = new ArrayList<>();
     private final Map<String, Reach> paths = new LinkedHashMap<>();
@@ -34,7 +40,7 @@ public final class Campaign {
         AtomicInteger next = new AtomicInteger();
         Runnable share = () -> {
             for (int i = next.getAndIncrement(); i < all.length; i = next.getAndIncrement()) {
-                campaign.add(Simulation.run(all[i], trace), listener);
+                campaign.add(runWatched(all[i], trace), listener);
             }
         };
         IntStream.range(0, threads)
@@ -67,6 +73,24 @@ public final class Campaign {
         return paths.keySet().stream()
                 .filter(path -> seeds >= LONG_RUN_SEEDS && paths.get(path).times == 0)
                 .toList();
+    }
+
+    /** Virtual time cannot catch a worker that never returns, so the real clock must. Its thread is left spinning. */
+    private static Simulation.Result runWatched(long seed, Consumer<String> trace) {
+        CompletableFuture<Simulation.Result> result = new CompletableFuture<>();
+        Thread thread = Thread.ofPlatform()
+                .daemon()
+                .uncaughtExceptionHandler((_, failure) -> result.completeExceptionally(failure))
+                .start(() -> result.complete(Simulation.run(seed, trace)));
+        return result.orTimeout(HANG_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(failure -> {
+                    StackTraceElement[] stack = thread.getStackTrace();
+                    Violation violation = stack.length == 0 || !(failure instanceof TimeoutException)
+                            ? new Violation(failure, "the run")
+                            : new Violation("the run hangs in %s", stack[0]);
+                    return new Simulation.Result(seed, violation, 0, 0, Map.of());
+                })
+                .join();
     }
 
     private synchronized void add(Simulation.Result result, Consumer<Simulation.Result> listener) {

@@ -13,6 +13,8 @@ enum Fault {
     STEP_DOWN,
     CLOCK_JUMP,
     ISOLATE,
+    /** Several leaders in a row lose their voice just after they win, which leaves layers of uncommitted tails. */
+    CHURN,
     SPLIT,
     ONE_WAY,
     CUT_ONE_LINK,

@@ -39,6 +39,7 @@ final class Nemesis {
     private final double aimedShare;
     private final long[] restartDueNs;
     private final Map<Moment, Fault> traps = new HashMap<>();
+    private int leadersToSilence;
     private boolean active = true;
 
     Nemesis(Venue venue, Crowd crowd) {
@@ -89,6 +90,10 @@ final class Nemesis {
     }
 
     private void onMoment(Moment moment, Member member) {
+        if (moment == Moment.ELECTED && leadersToSilence > 0) {
+            leadersToSilence--;
+            world.after(coin() ? 0 : world.spread(1, 2000) * US, () -> silence(member));
+        }
         Fault kind = traps.remove(moment);
         if (kind != null) {
             world.after(world.spread(1, 2000) * US, () -> {
@@ -141,6 +146,7 @@ final class Nemesis {
             case CLOCK_JUMP ->
                 member.machine.jumpWallClock(world.spread(MS, 7200 * SECOND) * world.oneOf(List.of(-1, 1)));
             case ISOLATE -> faults.isolate(member, duration());
+            case CHURN -> churn();
             case SPLIT -> split();
             case ONE_WAY -> oneWay(alone, world.chance(0.5) ? faults.allBut(alone) : List.of(otherThan(member)));
             case CUT_ONE_LINK -> faults.partition(alone, List.of(otherThan(member)), duration());
@@ -205,6 +211,23 @@ final class Nemesis {
                 restartDueNs[member.id] = 0;
             }
         });
+    }
+
+    private void churn() {
+        leadersToSilence = 1 + world.random().nextInt(6);
+        venue.leader().ifPresent(this::silence);
+    }
+
+    /** Publishers still reach it, so its log grows. */
+    private void silence(Member leader) {
+        if (active) {
+            List<Machine> peers = venue.members.stream()
+                    .map(peer -> peer.machine)
+                    .filter(_ -> world.chance(0.9))
+                    .toList();
+            long timeoutNs = venue.plan.settings().electionTimeoutNs();
+            faults.partition(List.of(leader.machine), peers, world.spread(timeoutNs, 3 * timeoutNs));
+        }
     }
 
     private void blackOut() {
