@@ -133,7 +133,8 @@ final class Follower {
             replica.restartAt(match.oldest());
             enter(Stage.LIVE, nowNs);
         } else if (!empty && shared < replica.end()) {
-            replica.truncateTo(shared);
+            // The leader's end is a batch's end in this log too only if both mean the same epoch.
+            replica.truncateTo(own.epoch() == match.sharedEpoch() ? shared : own.position());
         } else {
             enter(Stage.LIVE, nowNs);
         }

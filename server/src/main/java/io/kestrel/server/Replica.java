@@ -149,6 +149,10 @@ final class Replica {
             throw new IllegalStateException("The leader's log leaves this node's at position " + position
                     + ", but this one is committed up to " + commit() + "; a trusted disk must have been an old one.");
         }
+        if (batchAt(position).position() != position) {
+            throw new IllegalStateException(
+                    "no batch starts at position " + position + ", so the log cannot end there");
+        }
         LOG.info("Dropping {} uncommitted bytes from position {}", end() - position, position);
         counters.increment(Counter.TRUNCATIONS);
         long end = end();

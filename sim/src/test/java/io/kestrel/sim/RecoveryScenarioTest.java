@@ -9,6 +9,8 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
+import io.kestrel.sim.world.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -122,6 +124,42 @@ class RecoveryScenarioTest {
 
         assertThat(stage.committedDuring(SECOND)).isZero();
         stage.finish();
+    }
+
+    /** The first leader ends with epochs 1 and 3, and its rival's epoch 2 ends in the middle of one of those batches. */
+    @Test
+    void logsWithAlternatingUncommittedEpochsAreCutBackToWhereTheyPart() {
+        Member rival = electAndSilence(leader);
+        stage.faults.heal();
+        assertThat(electAndSilence(rival)).isSameAs(leader);
+
+        stage.faults.heal();
+        stage.faults.isolate(leader, SECOND);
+        stage.gateway.program.resume();
+        stage.awaitService();
+        assertThat(stage.leader()).isSameAs(rival);
+
+        stage.finish();
+        assertThat(leader.count(Counter.TRUNCATIONS)).isEqualTo(2);
+    }
+
+    /** Cuts one node off from its peers, and then the winner that follows, before it has replicated anything. */
+    private Member electAndSilence(Member absent) {
+        List<Machine> nodes =
+                stage.venue.members.stream().map(member -> member.machine).toList();
+        List<Member> winners = new ArrayList<>();
+        stage.faults.partition(List.of(absent.machine), nodes, SECOND);
+        stage.venue.aim((moment, member) -> {
+            if (moment == Moment.ELECTED) {
+                winners.add(member);
+                stage.gateway.program.pause();
+                stage.faults.partition(List.of(member.machine), nodes, SECOND);
+            }
+        });
+        stage.await("another node has won", () -> !winners.isEmpty());
+        stage.venue.aim(null);
+        stage.world.runFor(300 * MS);
+        return winners.getFirst();
     }
 
     private interface Forgetting {
