@@ -59,7 +59,7 @@ final class NodeCommand implements Runnable {
         long address = cluster.peerAddress(options.node("--id", id));
         Key key = options.nodeKey(keyFile);
         CompletableFuture<Void> stop = Termination.intercept();
-        if (cluster.settings().spinNs() > 0 && !Boolean.getBoolean("cold")) {
+        if (cluster.settings().spinNs() > 0) {
             Rehearsal.run(cluster, id);
             System.gc();
         }

@@ -33,7 +33,7 @@ import org.agrona.concurrent.NanoClock;
  * }</pre>
  */
 public final class Connection implements AutoCloseable {
-    private static final long MIN_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MIN_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long AGAIN_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long SHARED_MEMORY_POLL_NS = TimeUnit.MICROSECONDS.toNanos(50);

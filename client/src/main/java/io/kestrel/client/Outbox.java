@@ -55,6 +55,9 @@ final class Outbox {
         if (tail + bytes + (payloadBytes > 0 ? RESERVE_BYTES : 0) - head > ring.capacity()) {
             return -1;
         }
+        if (isEmpty()) {
+            ring.rewindTo(tail);
+        }
         ring.putLong(tail + DEADLINE, deadlineNs);
         ring.putInt(tail + OWNER, owner);
         ring.putInt(tail + IS_NEW, isNew ? 1 : 0);

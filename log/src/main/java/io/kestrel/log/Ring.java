@@ -9,6 +9,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Ring {
     private final UnsafeBuffer buffer;
     private final int mask;
+    private long origin;
 
     public Ring(UnsafeBuffer buffer) {
         if (!BitUtil.isPowerOfTwo(buffer.capacity())) {
@@ -27,7 +28,15 @@ public final class Ring {
     }
 
     public int offset(long position) {
-        return (int) position & mask;
+        return (int) (position - origin) & mask;
+    }
+
+    /**
+     * For a ring that holds nothing and that one thread owns: that position, a multiple of 8, moves to the start. A ring
+     * that is mostly empty then keeps to a few cache lines instead of walking through all of its memory.
+     */
+    public void rewindTo(long position) {
+        origin = position;
     }
 
     public int getInt(long position) {

@@ -24,10 +24,10 @@ import org.agrona.DirectBuffer;
  */
 final class Lane implements Worker, AutoCloseable {
     private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long PACE_SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final int PACE_US = 100;
-    private static final int PACE_ABOVE_DATAGRAMS = 120;
-    private static final int PACE_BELOW_DATAGRAMS = 60;
+    /** A receive that brings this many has probably left more behind. */
+    private static final int DEEP_QUEUE_DATAGRAMS = 32;
+
+    private static final int MAX_RECEIVES_PER_CYCLE = 8;
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -40,6 +40,7 @@ final class Lane implements Worker, AutoCloseable {
     private final Network coreNetwork;
     private final Intakes intakes;
     private final Gate gate;
+    private final Pace pace;
     private final Socket.Listener receiver = this::onDatagram;
     private final ArrayDeque<Intake> ready = new ArrayDeque<>();
     private final ArrayDeque<Intake> dirty = new ArrayDeque<>();
@@ -48,9 +49,6 @@ final class Lane implements Worker, AutoCloseable {
     private long nowNs;
     private long busyNs;
     private long sweepDueNs;
-    private long sampledNs;
-    private int sampledDatagrams;
-    private int paceUs;
     private int tickets;
 
     Lane(Context node, int index, Handoff handoff, Network coreNetwork, Ledger ledger, Secret cookies) {
@@ -71,7 +69,7 @@ final class Lane implements Worker, AutoCloseable {
                 intakes);
         this.nowNs = node.nowNs();
         this.sweepDueNs = nowNs;
-        this.sampledNs = nowNs;
+        this.pace = new Pace(node.counters(), nowNs);
     }
 
     @Override
@@ -93,13 +91,19 @@ final class Lane implements Worker, AutoCloseable {
             intakes.sweep(nowNs);
             callEveryone();
         }
-        sampledDatagrams += socket.receive(receiver);
-        int work = forward();
+        int work = 0;
+        int datagrams = 0;
+        // A backlog is taken in before any answer goes out, so that the answers to it can share datagrams.
+        for (int receives = 0, more = DEEP_QUEUE_DATAGRAMS;
+                more >= DEEP_QUEUE_DATAGRAMS && receives < MAX_RECEIVES_PER_CYCLE;
+                receives++) {
+            more = socket.receive(receiver);
+            datagrams += more;
+            work += forward();
+        }
         work += releaseAnswers();
         flush();
-        if (nowNs - sampledNs >= PACE_SAMPLE_NS) {
-            setPace();
-        }
+        pace.onCycle(datagrams, work > 0, nowNs);
         if (nowNs >= sweepDueNs) {
             sweepDueNs = nowNs + SWEEP_NS;
             intakes.sweep(nowNs);
@@ -228,7 +232,7 @@ final class Lane implements Worker, AutoCloseable {
                 if (intake.pipe != intake.udp) {
                     intake.pipe.flush(nowNs);
                 }
-                intake.udp.askForPace(paceUs);
+                intake.udp.askForPace(pace.micros());
                 intake.udp.flush(nowNs);
                 if (intake.udp.hasBacklog()) {
                     markDirty(intake);
@@ -236,17 +240,6 @@ final class Lane implements Worker, AutoCloseable {
             }
         }
         socket.flush();
-    }
-
-    /** A busy lane asks its clients to gather their messages for a moment, which costs less than it saves. */
-    private void setPace() {
-        long datagrams = sampledDatagrams * PACE_SAMPLE_NS / (nowNs - sampledNs);
-        paceUs = datagrams > PACE_ABOVE_DATAGRAMS ? PACE_US : datagrams < PACE_BELOW_DATAGRAMS ? 0 : paceUs;
-        if (sampledDatagrams > 0) {
-            node.counters().add(Counter.DATAGRAMS_IN, sampledDatagrams);
-        }
-        sampledDatagrams = 0;
-        sampledNs = nowNs;
     }
 
     /** Clients keep a session with every node, so a new leader calls them rather than waiting to be found. */

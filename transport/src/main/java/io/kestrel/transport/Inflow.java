@@ -50,6 +50,10 @@ public final class Inflow {
         nakDelayNs = delayNs;
     }
 
+    public boolean hasGaps() {
+        return gapCount > 0;
+    }
+
     /** Everything before this has arrived. */
     public long received() {
         return gapCount == 0 ? highest : gaps[0].from;

@@ -60,6 +60,12 @@ public final class UdpPipe extends Pipe implements Outflow.Source {
         }
         outflow.onStatus(decoder.received(), decoder.window());
         outflow.onGaps(wire, decoder.gaps());
+        if (outflow.acknowledged() == written()) {
+            out().rewindTo(written());
+        }
+        if (readable() == 0 && !inflow.hasGaps()) {
+            in().rewindTo(consumed());
+        }
         long limit = consumed() + in().capacity();
         if (wire.restBytes() > 0) {
             inflow.accept(decoder.position(), wire.in(), wire.restOffset(), wire.restBytes(), in(), limit, atNs);
