@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -25,6 +26,8 @@ import org.slf4j.LoggerFactory;
 /** A lane's sessions: who is let in, with what memory, and who is let go. */
 final class Intakes implements Gate.Sessions {
     private static final Logger LOG = LoggerFactory.getLogger(Intakes.class);
+    /** Four missed keep-alives. Gateways that crash and come back must not be locked out by their own remains. */
+    private static final long CROWDED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
     /** By slot; null where a slot is free. */
     final List<Intake> slots = new ArrayList<>();
@@ -80,6 +83,9 @@ final class Intakes implements Gate.Sessions {
             close(byId.get(session.id()));
         }
         if (byId.size() >= maxSessions) {
+            sweep(nowNs, CROWDED_TIMEOUT_NS);
+        }
+        if (byId.size() >= maxSessions) {
             return false;
         }
         int slot = slots.indexOf(null);
@@ -107,11 +113,15 @@ final class Intakes implements Gate.Sessions {
 
     /** Lets go of those that have fallen silent, or whose key has been revoked. */
     void sweep(long nowNs) {
+        sweep(nowNs, Feeds.SESSION_TIMEOUT_NS);
+    }
+
+    private void sweep(long nowNs, long timeoutNs) {
         Set<Long> revoked = ledger.revokedKeys();
         for (int slot = 0; slot < slots.size(); slot++) {
             Intake intake = slots.get(slot);
             if (intake != null
-                    && (nowNs - intake.heardNs > Feeds.SESSION_TIMEOUT_NS
+                    && (nowNs - intake.heardNs > timeoutNs
                             || (!revoked.isEmpty()
                                     && revoked.contains(intake.session.grant().keyId())))) {
                 close(intake);
