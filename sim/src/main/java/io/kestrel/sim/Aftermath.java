@@ -2,12 +2,12 @@ package io.kestrel.sim;
 
 import static io.kestrel.sim.world.World.SECOND;
 
+import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
-import io.kestrel.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +21,7 @@ final class Aftermath {
     private static final int PROBE_CLIENT = 900;
 
     private final Venue venue;
+    private Gateway probe;
 
     Aftermath(Venue venue) {
         this.venue = venue;
@@ -92,18 +93,22 @@ final class Aftermath {
 
     /** A new client joins those that are there, because all of them may have been fenced. */
     private void requirePublishing() {
-        venue.gateways.stream()
-                .filter(gateway -> gateway.load.firstClient() == PROBE_CLIENT)
-                .forEach(gateway -> gateway.stop(true));
-        Gateway probe =
-                Gateway.start(venue, venue.world.oneOf(venue.clientHosts), Gateway.Load.steady(PROBE_CLIENT), Via.AUTO);
+        startProbe();
         venue.gateways.forEach(Gateway::finish);
-        venue.await(
-                "every publisher has finished",
-                LIMIT_NS,
-                () -> venue.gateways.stream().allMatch(Gateway::isFinished));
-        if (probe.acknowledged() == 0) {
-            throw new Violation("a new client was turned away after the faults had stopped");
+        venue.await("every publisher has finished", LIMIT_NS, () -> {
+            // A leader notices only at its next review that its disk has room again.
+            if (probe.desks.getFirst().state() == Publisher.State.REFUSED) {
+                startProbe();
+            }
+            return probe.acknowledged() > 0 && venue.gateways.stream().allMatch(Gateway::isFinished);
+        });
+    }
+
+    private void startProbe() {
+        if (probe != null) {
+            probe.stop(true);
         }
+        probe = Gateway.start(venue, venue.world.oneOf(venue.clientHosts), Gateway.Load.steady(PROBE_CLIENT), Via.AUTO);
+        probe.finish();
     }
 }

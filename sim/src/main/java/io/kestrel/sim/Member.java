@@ -42,7 +42,6 @@ final class Member {
     private long owedEnd;
 
     private boolean hasStanding;
-    private boolean hasCounted;
 
     /** Its disk has healed once it has all of the stream up to here. */
     private long damagedEnd;
@@ -74,12 +73,12 @@ final class Member {
             return;
         }
         world.note("%s starts", this);
-        if (holder.isFaulty() && hasCounted) {
+        if (holder.isFaulty() && holder.counts()) {
             // Recovery ends the log at the damage, which also costs what the node has synced since.
             willBeDamaged(venue.chronicle.end(), false);
         }
         retireCounters();
-        hasCounted = false;
+        holder.setCounts(false);
         state = null;
         hasStanding = false;
         mustRestartToHeal = false;
@@ -234,7 +233,7 @@ final class Member {
                 throw new Violation("%s left recovery without the stream up to %d", this, owedEnd);
             }
             hasStanding = true;
-            hasCounted = true;
+            holder.setCounts(true);
             venue.announce(Moment.GAINED_STANDING, this);
         }
     }
@@ -248,7 +247,7 @@ final class Member {
 
     /** It has just sent part of the stream or an answer, or has claimed good standing to a peer. */
     void onServed(String what) {
-        hasCounted = true;
+        holder.setCounts(true);
         if (!hasStanding && owedEnd > 0 && !venue.chronicle.reaches(holder, owedEnd)) {
             throw new Violation("%s sent %s before it had caught up to %d", this, what, owedEnd);
         }

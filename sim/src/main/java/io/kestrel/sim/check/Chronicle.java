@@ -183,7 +183,7 @@ public final class Chronicle {
     private int holders(StoredBatch batch, boolean countRobbed) {
         int count = 0;
         for (Holder holder : disks) {
-            count += (countRobbed ? holder.holdsOrWasRobbedOf(batch) : batch.isIn(holder.folder())) ? 1 : 0;
+            count += (countRobbed ? holder.holdsOrWasRobbedOf(batch) : holder.vouchesFor(batch)) ? 1 : 0;
         }
         return count;
     }

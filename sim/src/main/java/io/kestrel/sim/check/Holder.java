@@ -11,6 +11,8 @@ public final class Holder {
     private final Drive drive;
     private final List<Folder> beforeDamage = new ArrayList<>();
 
+    private boolean counts;
+
     public Holder(Drive drive) {
         this.drive = drive;
     }
@@ -22,6 +24,15 @@ public final class Holder {
     /** To be called just before any damage is done. */
     public void willBeDamaged() {
         beforeDamage.add(drive.folder().copy());
+    }
+
+    /** Whether the node, in its present life, has acted as one in good standing. */
+    public boolean counts() {
+        return counts;
+    }
+
+    public void setCounts(boolean nowCounts) {
+        counts = nowCounts;
     }
 
     public void hasHealed() {
@@ -38,6 +49,11 @@ public final class Holder {
 
     List<Folder> beforeDamage() {
         return beforeDamage;
+    }
+
+    /** What a damaged node copies while it recovers may come from a deposed leader, and decides nothing. */
+    boolean vouchesFor(StoredBatch batch) {
+        return (counts || !isFaulty()) && batch.isIn(drive.folder());
     }
 
     boolean holdsOrWasRobbedOf(StoredBatch batch) {
