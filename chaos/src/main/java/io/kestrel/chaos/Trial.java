@@ -63,13 +63,17 @@ final class Trial implements AutoCloseable {
         progress.accept(String.format(Locale.ROOT, "%6.1f s  %s", (nowNs - startNs) / 1e9, text));
     }
 
-    /** Waits until every steady publisher has been served anew. */
+    /** Waits until every steady publisher has been served anew, and subscribers have seen that. */
     void demandService(String circumstances) {
         long sinceNs = System.nanoTime();
         boolean served = Venue.await(PATIENCE_NS, () -> gateways.areServedSince(sinceNs));
         write(new Event.Demand(sinceNs, System.nanoTime(), circumstances));
         if (!served) {
             throw stuck(5, "no service " + circumstances);
+        }
+        long newest = venue.newest.get();
+        if (!Venue.await(PATIENCE_NS, () -> audience.hasReached(newest))) {
+            throw stuck(2, "position " + newest + " does not reach every subscriber " + circumstances);
         }
     }
 

@@ -25,18 +25,27 @@ public final class Audience {
     private final long patienceNs;
     private final CompletableFuture<Long> end = new CompletableFuture<>();
     private final List<CompletableFuture<Void>> threads = new ArrayList<>();
+    /** Those that follow the run and may read from any node, so that no minority can keep them waiting. */
+    private final List<CompletableFuture<Reader>> free = new ArrayList<>();
 
     public Audience(Venue venue, long seed, long patienceNs) {
         this.venue = venue;
         this.patienceNs = patienceNs;
-        follow(From.START, Via.AUTO, List.of());
-        follow(From.START, Via.UDP, nodeFeeds());
-        follow(From.LIVE, Via.UDP, venue.cluster.relays());
+        free.add(follow(From.START, Via.AUTO, List.of()));
+        free.add(follow(From.START, Via.UDP, nodeFeeds()));
+        var _ = follow(From.LIVE, Via.UDP, venue.cluster.relays());
         SplittableRandom seeds = new SplittableRandom(seed);
         for (int i = 0; i < VISITORS; i++) {
             RandomGenerator random = seeds.split();
             threads.add(venue.start("visitor", (network, diary) -> visit(network, diary, random)));
         }
+    }
+
+    /** Whether the message at that position has reached each subscriber that follows the run on any node. */
+    public boolean hasReached(long position) {
+        return free.stream()
+                .map(reader -> reader.isDone() ? reader.join().latest() : null)
+                .allMatch(latest -> latest != null && latest.position() >= position);
     }
 
     /** Reads a stretch of the stream from that node and no other. */
@@ -79,13 +88,16 @@ public final class Audience {
         threads.forEach(CompletableFuture::join);
     }
 
-    private void follow(From from, Via via, List<Long> feeds) {
+    private CompletableFuture<Reader> follow(From from, Via via, List<Long> feeds) {
+        CompletableFuture<Reader> started = new CompletableFuture<>();
         threads.add(venue.start("follower", (network, diary) -> {
             try (Reader reader = new Reader(venue, network, diary, from, via, feeds)) {
+                started.complete(reader);
                 reader.readWhile(() -> !end.isDone());
                 reader.readTo(end.join(), patienceNs);
             }
         }));
+        return started;
     }
 
     private void visit(Network network, Diary diary, RandomGenerator random) {

@@ -24,7 +24,7 @@ final class Reader implements Subscriber.Handler, AutoCloseable {
     private long owed;
     private String error = "";
     private long deliveries;
-    private Event.Delivered latest;
+    private volatile Event.Delivered latest;
 
     /** @param feeds empty for any */
     Reader(Venue venue, Network network, Diary diary, From from, Via via, List<Long> feeds) {
@@ -40,7 +40,7 @@ final class Reader implements Subscriber.Handler, AutoCloseable {
         return deliveries;
     }
 
-    /** Null before the first delivery. */
+    /** Any thread. Null before the first delivery. */
     Event.Delivered latest() {
         return latest;
     }

@@ -73,6 +73,7 @@ final class Sender implements Publisher.Listener {
     @Override
     public void onSequenced(long seq, long position, boolean duplicate) {
         diary.write(new Event.Acked(System.nanoTime(), id, seq, position, duplicate));
+        venue.newest.accumulateAndGet(position, Math::max);
         account.servedNs = Objects.requireNonNullElse(offeredNs.poll(), Long.MIN_VALUE);
         if (!duplicate && random.nextInt(LANDMARK_GAP) == 0) {
             venue.landmarks.add(position);

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -29,6 +30,9 @@ public final class Venue {
     public final Host host;
     /** Some positions that publishers were told, from which a subscriber may therefore start. */
     public final NavigableSet<Long> landmarks = new ConcurrentSkipListSet<>();
+
+    /** The highest position that any publisher was told. */
+    public final AtomicLong newest = new AtomicLong();
 
     private final Path folder;
     private final AtomicInteger diaries = new AtomicInteger();
