@@ -156,8 +156,10 @@ final class Publishing {
                     "an acknowledged message is at its position",
                     attempt,
                     message);
+            // A twin's connection may have resent it unseen, and cannot tell that copy from the other twin's.
+            boolean mayBeOwnCopy = attempt.tenure.opening.habit() == Event.Habit.TWIN;
             boolean truthful = ack.duplicate()
-                    ? others(attempt).anyMatch(other -> other.offer.atNs() < ack.atNs())
+                    ? mayBeOwnCopy || others(attempt).anyMatch(other -> other.offer.atNs() < ack.atNs())
                     : others(attempt).noneMatch(other -> other.ackedNs() < attempt.offer.atNs());
             verdict.require(truthful, 3, "a duplicate is called one", attempt, byName.get(attempt.name()));
         }

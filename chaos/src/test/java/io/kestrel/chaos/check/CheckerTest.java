@@ -149,6 +149,21 @@ class CheckerTest {
     }
 
     @Test
+    void aTwinMayCallItsOwnMessageADuplicate() throws IOException {
+        assertThat(check(HONEST.replace("STEADY", "TWIN").replace("200 false", "200 true"))
+                        .violations())
+                .isEmpty();
+    }
+
+    @Test
+    void aTwinMustStillCallADuplicateOne() throws IOException {
+        assertThat(check(HONEST.replace("STEADY", "TWIN").replace("100 true", "100 false"))
+                        .violations())
+                .extracting(Verdict.Violation::rule)
+                .containsExactly("a duplicate is called one");
+    }
+
+    @Test
     void whatIsWrittenIsReadBackWithoutATornLastLine() throws IOException {
         List<Event> written = List.of(new Event.Failed(1, 2, 3, Failure.FENCED), new Event.Left(4, 5, 6, ""));
         try (Diary diary = new Diary(folder, "killed")) {
