@@ -41,6 +41,7 @@ import io.kestrel.transport.wire.VoteEncoder;
 import io.kestrel.transport.wire.WantEncoder;
 import io.kestrel.transport.wire.WelcomeEncoder;
 import java.util.Arrays;
+import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -64,7 +65,7 @@ class DatagramFuzzTest {
         while (mischief.goesOn()) {
             hostile.offer();
             Forger.Overheard session = data.pickValue(forger.sessions);
-            mischief.compose(forger.wire, session.id(), new PieceEncoder(), new ByeEncoder(), new DemandEncoder());
+            mischief.compose(forger.wire, session.id(), rarely(data) ? new ByeEncoder() : new PieceEncoder());
             forger.send(session.client(), session.server(), session.seal());
             mischief.maybeSendRaw(session.client(), session.server());
             maybeGreet(data, mischief, forger, hostile.key, hostile.key.write(), session.server());
@@ -109,7 +110,7 @@ class DatagramFuzzTest {
     void subscriberKeyHarmsNobodyThroughAFeed(FuzzedDataProvider data) {
         Mischief mischief = serve(data);
         // Enough to push the start of the stream out of memory.
-        honest.publish(data.consumeBoolean() ? 130 : 0);
+        honest.publish(data.consumeInt(0, 7) == 7 ? 130 : 0);
         Key key = new Receiver(rig).key;
         Forger forger = new Forger(rig).overhear(key.read());
         SupplyDecoder supply = new SupplyDecoder();
@@ -118,7 +119,11 @@ class DatagramFuzzTest {
         rig.await("it has a session", () -> !forger.sessions.isEmpty());
         while (mischief.goesOn()) {
             Forger.Overheard session = data.pickValue(forger.sessions);
-            mischief.compose(forger.wire, session.id(), new DemandEncoder(), new SeekEncoder(), new ByeEncoder());
+            mischief.compose(
+                    forger.wire,
+                    session.id(),
+                    new DemandEncoder(),
+                    rarely(data) ? new ByeEncoder() : new SeekEncoder());
             forger.send(session.client(), session.server(), session.seal());
             mischief.maybeSendRaw(session.client(), session.server());
             maybeGreet(data, mischief, forger, key, key.read(), session.server());
@@ -169,34 +174,37 @@ class DatagramFuzzTest {
         Program status = rig.outside.start("status");
         Network network = status.host().networks().get();
         Rig.run(status, network, new Survey(status.host(), network, rig.cluster, operator)::poll);
-        Forger forger = new Forger(rig).overhear(sender.key.write()).overhear(receiver.key.read());
+        Forger lane = new Forger(rig).overhear(sender.key.write());
+        Forger feed = new Forger(rig).overhear(receiver.key.read());
+        Forger node = new Forger(rig);
         InquiryDecoder inquiry = new InquiryDecoder();
         Seal statusSeal = new Seal(operator.write());
-        forger.onEach(
+        node.onEach(
                 inquiry,
-                asked -> forger.sessions.add(
-                        new Forger.Overheard(inquiry.nonce(), statusSeal, asked.from(), asked.to())));
+                asked ->
+                        node.sessions.add(new Forger.Overheard(inquiry.nonce(), statusSeal, asked.from(), asked.to())));
         sender.program.mayDieOf(IllegalStateException.class::isInstance);
         receiver.program.mayDieOf(KestrelException.class::isInstance);
         if (data.consumeBoolean()) {
             // The subscriber is left with its question open, for the forger to answer.
-            forger.onEach(new SeekDecoder(), _ -> rig.hosts.forEach(host -> rig.fabric.cut(host, rig.outside)));
+            feed.onEach(new SeekDecoder(), _ -> rig.hosts.forEach(host -> rig.fabric.cut(host, rig.outside)));
         }
-        rig.await("the first session is open", () -> !forger.sessions.isEmpty());
+        rig.await(
+                "all have spoken",
+                () -> !lane.sessions.isEmpty() && !feed.sessions.isEmpty() && !node.sessions.isEmpty());
         while (mischief.goesOn()) {
             sender.offer();
+            Forger forger = data.pickValue(List.of(feed, feed, lane, node));
             Forger.Overheard session = data.pickValue(forger.sessions);
-            mischief.compose(
-                    forger.wire,
-                    session.id(),
-                    new PieceEncoder(),
-                    new SupplyEncoder(),
-                    new OfferEncoder(),
-                    new FoundEncoder(),
-                    new StateEncoder(),
-                    new ChallengeEncoder(),
-                    new WelcomeEncoder(),
-                    new RejectEncoder());
+            if (rarely(data)) {
+                mischief.compose(
+                        forger.wire, session.id(), new ChallengeEncoder(), new WelcomeEncoder(), new RejectEncoder());
+            } else if (forger == feed) {
+                mischief.compose(
+                        forger.wire, session.id(), new FoundEncoder(), new SupplyEncoder(), new OfferEncoder());
+            } else {
+                mischief.compose(forger.wire, session.id(), forger == lane ? new PieceEncoder() : new StateEncoder());
+            }
             forger.send(session.server(), session.client(), session.seal());
             mischief.maybeSendRaw(session.server(), session.client());
         }
@@ -207,6 +215,11 @@ class DatagramFuzzTest {
         rig = new Rig();
         honest = new Sender(rig, rig.outside, HONEST).awaitOpen().publish(1);
         return new Mischief(data, rig);
+    }
+
+    /** For acts that lead nowhere, or after which the rest of the input would find its session closed. */
+    private static boolean rarely(FuzzedDataProvider data) {
+        return data.consumeInt(0, 31) == 31;
     }
 
     private void requireService() {
