@@ -1,0 +1,70 @@
+# The simulator
+
+**Problem.** The recovery rule had been argued but never run, and its hard cases need several faults within a few
+milliseconds. Real processes meet such a case rarely, and never twice.
+
+**Choice.** The real node, relay and client run in one thread (`sim/world`). A seed picks the installation (3 or 5
+nodes, segments of 16 to 64 KiB, retention, MTU, lanes), the load, and a subset of the kinds of fault; some faults wait
+for a vote, an election or a truncation. After 1 to 2.5 virtual seconds the faults stop, and each step of recovery gets
+5 s. A seed costs about 65 to 110 ms of one thread: 8,000 took 31 to 44 s on 16 threads of a busy machine, and 40,000
+took 272 s.
+
+## How it judges
+
+The checker (`sim/check`) has its own parser. Its copy of the stream grows only when a client or a node *claims* that
+more is committed, and then only by batches that a majority of disks hold synced at that instant. Acknowledgments,
+deliveries, refusals, fences and checkpoints are held against that copy, and every 5 ms it is held against the disks
+again. Votes and admissions are read off the wire.
+
+A disk that the simulator has damaged is credited with what it held before. That took three corrections, each shown by
+a false alarm: a flipped bit also costs what the node syncs *later*; a bit must flip in unsynced writes too; and what a
+wiped node copies from a deposed leader decides nothing.
+
+Other workers may run in the middle of a disk call, by re-entering the event loop. Continuations would be more general,
+but the JDK does not export them. One thread cannot honour a lock, so a node's other disk workers stay out of every
+call but a read. Races inside one cycle, and memory ordering, are out of reach.
+
+## What it found
+
+| found as | cause |
+|---|---|
+| the core never returned | **A follower cut its log in the middle of a batch**, at the end of an epoch that only the leader had. |
+| a revoked key opened a publisher | A node let it in while trailing the log, and won before its next sweep. |
+| subscribers stalled | A follower that could hear but not speak stayed "current". |
+| a subscriber stalled | At an expired position it kept asking a relay, which cannot know. |
+| nodes never caught up, or never repaired | Peers that lacked the same bytes, or could not read them, each counted the other as a source (two bugs). |
+| publishers locked out | Dead sessions filled a lane for 10 s. |
+| damage stayed | Not scrubbed in the unfinished last stride; a repair left unsynced by a kill; expired on the peers but too recent to give up; given up at one segment a second (four bugs). |
+| an archive stayed short | With the start file and the oldest segment both lost, the next file was taken for the start. |
+| no service, for ever | The leader's copy of a stride is damaged, a follower needs it, and the only whole copy is on a recovering node, which serves nothing and cannot be admitted without those two. 2 seeds in 40,000. The cure is to let a recovering node supply committed bytes to its peers. |
+
+The first row is the lesson. It first showed after some 100,000 runs, because independent faults seldom leave three layers of
+uncommitted tails. A fault that silences several new leaders in a row raised that to 15 in 3,000. More seeds are a poor
+substitute for a fault shaped like the protocol's hard case. Requiring service beside *half-connected* nodes, and not
+only dead ones, found the third row within 8,000 seeds.
+
+## Planted bugs
+
+One at a time, in a scratch copy, seeds 1 to 1,000 (4 to 12 s on 16 threads).
+
+| bug | seeds that fail | first | caught as |
+|---|---|---|---|
+| acknowledge before the sync | 904 | 1 | no majority has synced it |
+| deliver past the commit position | 907 | 1 | the same |
+| let a wiped node vote | 432 | 3 | a leader without enough votes that count |
+| do not rewind the client table | 253 | 4 | the node's own invariant; once, a wrong checkpoint |
+| admit a node at an uncommitted marker | 208 | 8 | read off the heartbeat; missed in 1,500 seeds before that check |
+| ignore the witness's log position | 15 | 155 | a confirmed commit that went back, and others |
+| count an earlier epoch's report | 11 | 201 | only as a stall: no run got as far as a wrong commit |
+| do not undo a truncated fence | 6 | 186 | a wrong checkpoint; missed in 1,500 seeds before that check |
+| do not persist a vote | 4 | 429 | two votes in one epoch |
+
+An earlier build, over 1,500 seeds, also caught: no folder sync after a rename (1,490), no sync of the tail at start
+(33), an unconfirmed leader's answer (21), commit without a marker (17), votes by length alone (7), and no link between
+checksums (1). It missed two, which are still open: taking reports from a node's earlier life, and calling a resent
+message refused. Other rules may make both harmless, but that is an argument and not a measurement.
+
+## Limits
+
+A seed repeats only on the same build, so `failed-seeds.txt` decays into ordinary seeds; the scripted scenarios do not.
+`--trust-disk`, forged datagrams with a valid tag, and clocks that run at different rates are not simulated.
