@@ -35,7 +35,7 @@
     <field name="attempt" id="3" type="int32"/>
     <field name="shared" id="4" type="int8"/>
   </sbe:message>
-  <sbe:message name="Reject" id="4" description="A hint for an error message; it is never acted on">
+  <sbe:message name="Reject" id="4" description="A hint for an error message; only a revocation is sealed and believed">
     <field name="session" id="1" type="int64"/>
     <field name="reason" id="2" type="int32"/>
   </sbe:message>

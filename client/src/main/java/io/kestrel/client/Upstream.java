@@ -150,9 +150,12 @@ public final class Upstream implements AutoCloseable {
 
     /** What a source has claimed to be wrong with this reader, if any has: a hint for an error message. */
     public Optional<Rejection> rejection() {
+        // Anyone can claim that a key is bad, but one that has opened a session is not.
         return Arrays.stream(sources)
                 .map(source -> source.handshake.rejection())
                 .filter(Objects::nonNull)
+                .filter(why ->
+                        why != Rejection.BAD_KEY || Arrays.stream(sources).allMatch(it -> it.session == null))
                 .findFirst();
     }
 

@@ -75,7 +75,7 @@ public final class Gate {
         Rejection rejection = sessions.screen(grant);
         long period = Math.floorDiv(nowNs, COOKIE_PERIOD_NS);
         if (rejection != null) {
-            reject(from, rejection);
+            reject(from, rejection, seal);
         } else if (hello.cookie() == cookie(from, period) || hello.cookie() == cookie(from, period - 1)) {
             welcome(from, grant, proof, seal, nowNs);
         } else {
@@ -116,7 +116,11 @@ public final class Gate {
 
     /** Its tag means nothing: one made with the claimed grant's secret would hand a stranger a sample. */
     private void reject(long from, Rejection rejection) {
+        reject(from, rejection, new Seal(cookies.derive("reject")));
+    }
+
+    private void reject(long from, Rejection rejection, Seal seal) {
         wire.begin(new RejectEncoder()).session(hello.session()).reason(rejection.ordinal());
-        wire.send(socket, from, new Seal(cookies.derive("reject")));
+        wire.send(socket, from, seal);
     }
 }

@@ -77,7 +77,7 @@ public final class Handshake {
         return running ? dueNs : Long.MAX_VALUE;
     }
 
-    /** What the server last claimed to be wrong, or null. Anyone could have sent it. */
+    /** What the server last claimed to be wrong, or null. Anyone could have sent it, unless it is REVOKED. */
     public Rejection rejection() {
         return rejection;
     }
@@ -111,7 +111,8 @@ public final class Handshake {
             return null;
         }
         if (type == RejectDecoder.TEMPLATE_ID && wire.read(reject)) {
-            rejection = REJECTIONS[Math.floorMod(reject.reason(), REJECTIONS.length)];
+            Rejection claimed = REJECTIONS[Math.floorMod(reject.reason(), REJECTIONS.length)];
+            rejection = claimed != Rejection.REVOKED || wire.bears(seal) ? claimed : rejection;
         } else if (type == ChallengeDecoder.TEMPLATE_ID && cookie == 0 && wire.read(challenge)) {
             if (challenge.attempt() == attempt && wire.bears(seal)) {
                 cookie = challenge.cookie();

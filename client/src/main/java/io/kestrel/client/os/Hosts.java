@@ -7,6 +7,7 @@ import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.os.ImpairedNetwork;
 import io.kestrel.transport.os.IsolationSwitch;
+import io.kestrel.transport.os.LoopbackNetwork;
 import io.kestrel.transport.os.UdpNetwork;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -23,7 +24,7 @@ public final class Hosts {
         SecureRandom random = new SecureRandom();
         NanoClock clock = System::nanoTime;
         Impairment impairment = cluster.settings().impairment();
-        Supplier<Network> links = links(impairment.isolationSwitch());
+        Supplier<Network> links = links(sockets(cluster), impairment.isolationSwitch());
         Supplier<Network> networks = impairment.touchesDatagrams()
                 ? () -> new ImpairedNetwork(links.get(), impairment, clock, random.nextLong())
                 : links;
@@ -41,11 +42,18 @@ public final class Hosts {
                 cluster.settings().sharedMemory(), "kestrel-" + HexFormat.of().toHexDigits(cluster.id()));
     }
 
-    private static Supplier<Network> links(String switchFile) {
+    /** Nothing can be reached from another host unless the cluster file names one. */
+    private static Supplier<Network> sockets(Cluster cluster) {
+        boolean local = cluster.nodes().stream().allMatch(LoopbackNetwork::reaches)
+                && cluster.relays().stream().allMatch(LoopbackNetwork::reaches);
+        return local ? () -> new LoopbackNetwork(new UdpNetwork()) : UdpNetwork::new;
+    }
+
+    private static Supplier<Network> links(Supplier<Network> sockets, String switchFile) {
         if (switchFile.isEmpty()) {
-            return UdpNetwork::new;
+            return sockets;
         }
         IsolationSwitch isolation = IsolationSwitch.watch(Path.of(switchFile));
-        return () -> isolation.guard(new UdpNetwork());
+        return () -> isolation.guard(sockets.get());
     }
 }
