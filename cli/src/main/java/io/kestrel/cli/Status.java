@@ -46,12 +46,16 @@ record Status(Cluster cluster, Operator.Answers answers) {
         return json;
     }
 
-    String text() {
-        List<String> lines = new ArrayList<>();
-        lines.add(answers.leader()
+    String headline() {
+        return answers.leader()
                 .map(it -> "Node %d leads in epoch %d, and has committed up to position %d."
                         .formatted(it.node(), it.epoch(), it.commit()))
-                .orElseGet(() -> "There is no leader. " + advice()));
+                .orElseGet(() -> "There is no leader. " + advice());
+    }
+
+    String text() {
+        List<String> lines = new ArrayList<>();
+        lines.add(headline());
         lines.add("");
         lines.add(ROW.formatted("node", "address", "role", "durable", "").stripTrailing());
         for (int id = 0; id < cluster.size(); id++) {
@@ -80,7 +84,7 @@ record Status(Cluster cluster, Operator.Answers answers) {
         return Address.toString(cluster.peerAddress(id));
     }
 
-    private String role(int id) {
+    String role(int id) {
         return answers.nodes()
                 .get(id)
                 .map(state -> state.role().name().toLowerCase(Locale.ROOT))

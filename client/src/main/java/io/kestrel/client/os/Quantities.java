@@ -3,6 +3,7 @@ package io.kestrel.client.os;
 import io.kestrel.client.KestrelException;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -71,6 +72,16 @@ public final class Quantities {
     /** Writes a size exactly, in the largest unit that divides it. */
     public static String formatBytes(long bytes) {
         return format(bytes, SIZES);
+    }
+
+    /** Writes a size for the eye, to about three digits. */
+    public static String roughBytes(long bytes) {
+        Unit unit = SIZES.stream()
+                .filter(u -> u.symbol().matches("(.i)?B") && Math.max(bytes, 1) >= u.scale())
+                .findFirst()
+                .orElseThrow();
+        double value = (double) bytes / unit.scale();
+        return String.format(Locale.ROOT, value < 10 && unit.scale() > 1 ? "%.1f%s" : "%.0f%s", value, unit.symbol());
     }
 
     private static long parse(String text, List<Unit> units, String expected) {

@@ -1,0 +1,166 @@
+package io.kestrel.cli;
+
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.os.FolderDisk;
+import io.kestrel.client.Settings;
+import io.kestrel.client.os.Quantities;
+import io.kestrel.log.os.HostMemory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.agrona.IoUtil;
+import org.agrona.collections.LongArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Holds this host against what a node with those settings needs. {@code folder} exists, on the data's disk. */
+record Checkup(Settings settings, Path folder) {
+    private static final int SYNCS = 500;
+    private static final Duration SYNC_PATIENCE = Duration.ofSeconds(3);
+    private static final long SLOW_SYNC_US = 1000;
+    /** What each socket asks for. */
+    private static final long SOCKET_BUFFER_BYTES = 4 << 20;
+    /** Besides the lanes: the core, the disk writer, the feed, and a sender for each of two followers. */
+    private static final int OTHER_BUSY_THREADS = 5;
+    /** What retention keeps whatever the settings, and the one being written. */
+    private static final int LEAST_SEGMENTS = 6;
+
+    Finding sync() {
+        String check = "sync time";
+        try {
+            if (isInMemory(Files.getFileStore(folder))) {
+                return Finding.warn(
+                        check,
+                        folder + " is in memory, so a sync keeps nothing through a power loss",
+                        "put --data on a disk");
+            }
+            long[] timesUs = timeSyncs();
+            long medianUs = timesUs[timesUs.length / 2];
+            String seen = "median %d us, worst %d us, of %d writes in %s"
+                    .formatted(medianUs, timesUs[timesUs.length - 1], timesUs.length, folder);
+            return medianUs <= SLOW_SYNC_US
+                    ? Finding.ok(check, seen)
+                    : Finding.warn(
+                            check,
+                            seen,
+                            "every acknowledgment waits for a sync; use a local NVMe disk with power-loss protection");
+        } catch (IOException | UncheckedIOException e) {
+            return Finding.fail(
+                    check,
+                    "cannot write in " + folder + " (" + e.getMessage() + ")",
+                    "give --data a folder that this user may write, with free space");
+        }
+    }
+
+    Finding socketBuffers() {
+        String check = "socket buffers";
+        String remedy = "sysctl -w net.core.rmem_max=%d net.core.wmem_max=%<d".formatted(SOCKET_BUFFER_BYTES);
+        try {
+            long limitBytes = Math.min(sysctl("rmem_max"), sysctl("wmem_max"));
+            String seen = "limited to " + Quantities.roughBytes(limitBytes);
+            return limitBytes >= SOCKET_BUFFER_BYTES
+                    ? Finding.ok(check, seen)
+                    : Finding.warn(check, seen + ", so a node that is not root drops datagrams in bursts", remedy);
+        } catch (IOException e) {
+            return Finding.warn(check, "the limits are hidden here, as in a container", "on the host: " + remedy);
+        }
+    }
+
+    Finding cores() {
+        int cores = Runtime.getRuntime().availableProcessors();
+        int wanted = settings.lanes() + OTHER_BUSY_THREADS;
+        String seen = cores + ", for up to " + wanted + " busy threads";
+        return cores >= wanted
+                ? Finding.ok("cores", seen)
+                : Finding.warn(
+                        "cores",
+                        seen,
+                        "give the node " + wanted
+                                + " cores for peak load; with fewer, keep spin = 0 and election_timeout at 100ms or more");
+    }
+
+    /** A running node's own region counts as used, so {@code heldBytes} adds it back. */
+    Finding sharedMemory(long heldBytes) {
+        String check = "shared memory";
+        long neededBytes = (long) settings.terms() * settings.segmentBytes();
+        try {
+            FileStore store = Files.getFileStore(Path.of(settings.sharedMemory()));
+            long freeBytes = store.getUsableSpace() + heldBytes;
+            String seen = "%s for Kestrel in %s; a node or relay needs %s"
+                    .formatted(
+                            Quantities.roughBytes(freeBytes),
+                            settings.sharedMemory(),
+                            Quantities.roughBytes(neededBytes));
+            if (freeBytes <= neededBytes) {
+                return Finding.fail(
+                        check,
+                        seen,
+                        "enlarge it (mount -o remount,size=..., or a container's --shm-size), or lower terms");
+            }
+            return isInMemory(store)
+                    ? Finding.ok(check, seen)
+                    : Finding.warn(
+                            check,
+                            settings.sharedMemory() + " is on a disk, where a witness could outlive a reboot",
+                            "set shared_memory to a tmpfs, such as /dev/shm");
+        } catch (IOException e) {
+            return Finding.fail(
+                    check, "there is no " + settings.sharedMemory(), "set shared_memory to a tmpfs, such as /dev/shm");
+        }
+    }
+
+    /** {@code heldBytes} is what the node's files fill already. */
+    Finding freeSpace(long heldBytes) {
+        String check = "free space";
+        long freeBytes = folder.toFile().getUsableSpace();
+        long leastBytes = (long) (LEAST_SEGMENTS + settings.spareSegments()) * settings.segmentBytes();
+        long budgetBytes = settings.diskBudgetBytes();
+        String seen = Quantities.roughBytes(freeBytes) + " in " + folder;
+        if (freeBytes + heldBytes < leastBytes) {
+            return Finding.fail(check, seen, "make room for at least " + Quantities.roughBytes(leastBytes));
+        }
+        if (budgetBytes != Long.MAX_VALUE && freeBytes + heldBytes < budgetBytes) {
+            return Finding.warn(check, seen + ", which is short of disk_budget", "make room, or lower disk_budget");
+        }
+        return freeBytes < folder.toFile().getTotalSpace() / 10
+                ? Finding.warn(check, seen + ", under a tenth of the disk", "make room, or shorten retention")
+                : Finding.ok(check, seen);
+    }
+
+    /** As the node writes: direct, into blocks that were written before. Returns them sorted. */
+    private long[] timeSyncs() throws IOException {
+        Path scratch = Files.createTempDirectory(folder, "kestrel-doctor-");
+        try (FolderDisk disk = new FolderDisk(scratch);
+                Disk.File file = disk.create("probe", (long) SYNCS * disk.blockBytes())) {
+            int blockBytes = disk.blockBytes();
+            UnsafeBuffer blocks = new HostMemory(scratch).allocate(SYNCS * blockBytes);
+            file.write(0, blocks, 0, SYNCS * blockBytes);
+            file.sync();
+            LongArrayList timesUs = new LongArrayList();
+            Deadline deadline = new Deadline(SYNC_PATIENCE);
+            do {
+                long startNs = System.nanoTime();
+                file.write((long) timesUs.size() * blockBytes, blocks, 0, blockBytes);
+                file.sync();
+                timesUs.addLong(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNs));
+            } while (timesUs.size() < SYNCS && !deadline.hasPassed());
+            return Arrays.stream(timesUs.toLongArray()).sorted().toArray();
+        } finally {
+            IoUtil.delete(scratch.toFile(), true);
+        }
+    }
+
+    private static boolean isInMemory(FileStore store) {
+        return Set.of("tmpfs", "ramfs").contains(store.type());
+    }
+
+    private static long sysctl(String name) throws IOException {
+        return Long.parseLong(
+                Files.readAllLines(Path.of("/proc/sys/net/core", name)).getFirst());
+    }
+}

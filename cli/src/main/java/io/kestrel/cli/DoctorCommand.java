@@ -1,0 +1,95 @@
+package io.kestrel.cli;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Settings;
+import io.kestrel.client.os.Hosts;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "doctor",
+        description = "Check that this host suits a node, and name each remedy.",
+        footer = {
+            "",
+            "Without a cluster file it assumes the default settings. It exits 1 only if a node",
+            "could not run. It writes and syncs a small file, and then removes it.",
+            "",
+            "Example:",
+            "  kestrel doctor --data /data/kestrel"
+        })
+final class DoctorCommand implements Runnable {
+    @Mixin
+    ClusterOption options;
+
+    @Option(
+            names = "--data",
+            paramLabel = "D",
+            description = "Where the node's data is to go. Default: where `dev` keeps it.")
+    Path data = ClusterOption.devFolder();
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        Optional<Cluster> cluster = options.given != null || Files.exists(options.file())
+                ? Optional.of(options.cluster())
+                : Optional.empty();
+        Settings settings = cluster.map(Cluster::settings)
+                .orElseGet(() -> Settings.defaults(Runtime.getRuntime().availableProcessors()));
+        Checkup checkup =
+                new Checkup(settings, nearestFolder(data.toAbsolutePath().normalize()));
+        List<Finding> findings = List.of(
+                checkup.sync(),
+                checkup.socketBuffers(),
+                checkup.cores(),
+                checkup.sharedMemory(cluster.map(Hosts::sharedMemoryFolder)
+                        .map(DoctorCommand::fileBytes)
+                        .orElse(0L)),
+                checkup.freeSpace(fileBytes(data)));
+        print(findings);
+        if (findings.stream().anyMatch(finding -> finding.level() == Finding.Level.FAIL)) {
+            throw new KestrelException("A node cannot run here yet; apply the remedy for each check that failed.");
+        }
+    }
+
+    private void print(List<Finding> findings) {
+        ObjectNode json = Output.object();
+        ArrayNode checks = json.putArray("checks");
+        List<String> lines = new ArrayList<>();
+        for (Finding finding : findings) {
+            String level = finding.level().name().toLowerCase(Locale.ROOT);
+            checks.addObject()
+                    .put("check", finding.check())
+                    .put("level", level)
+                    .put("seen", finding.seen())
+                    .put("remedy", finding.remedy());
+            lines.add("%-5s %-15s %s".formatted(level, finding.check(), finding.seen()));
+            if (finding.remedy() != null) {
+                lines.add("%-5s %-15s %s".formatted("", "  remedy:", finding.remedy()));
+            }
+        }
+        output.print(String.join("\n", lines), json);
+    }
+
+    private static Path nearestFolder(Path path) {
+        return Files.isDirectory(path) ? path : nearestFolder(path.getParent());
+    }
+
+    private static long fileBytes(Path folder) {
+        File[] files = folder.toFile().listFiles(File::isFile);
+        return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
+    }
+}

@@ -1,0 +1,66 @@
+package io.kestrel.cli;
+
+import java.io.Console;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "top",
+        description = "Show each node's role, rates and latencies, live, until Ctrl-C.",
+        footer = {
+            "",
+            "With --json it prints one object for each interval.",
+            "",
+            "Example:",
+            "  kestrel top --interval 500ms"
+        })
+final class TopCommand implements Runnable {
+    private static final Duration MAX_PATIENCE = Duration.ofMillis(250);
+    private static final String HOME_AND_ERASE = "\u001b[H\u001b[J";
+
+    @Mixin
+    ClientOptions client;
+
+    @Option(names = "--interval", paramLabel = "TIME", defaultValue = "1s", description = "Default: ${DEFAULT-VALUE}.")
+    Duration interval;
+
+    @Option(names = "--count", paramLabel = "N", description = "Stop after that many views.")
+    long count = Long.MAX_VALUE;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        Operator operator = client.operator();
+        CompletableFuture<Void> stop = Termination.intercept();
+        boolean redraws = Optional.ofNullable(System.console())
+                .filter(Console::isTerminal)
+                .isPresent();
+        long earlierNs = System.nanoTime();
+        Operator.Answers earlier = survey(operator);
+        for (long shown = 0; shown < count && !System.out.checkError(); shown++) {
+            stop.copy()
+                    .completeOnTimeout(null, interval.toNanos(), TimeUnit.NANOSECONDS)
+                    .join();
+            if (stop.isDone()) {
+                return;
+            }
+            long nowNs = System.nanoTime();
+            Operator.Answers answers = survey(operator);
+            Activity activity = new Activity(new Status(client.cluster(), answers), earlier, nowNs - earlierNs);
+            output.print((redraws ? HOME_AND_ERASE : "") + activity.text() + "\n", activity.json());
+            earlier = answers;
+            earlierNs = nowNs;
+        }
+    }
+
+    private static Operator.Answers survey(Operator operator) {
+        return operator.survey(some -> some.isComplete() && some.leader().isPresent(), MAX_PATIENCE);
+    }
+}

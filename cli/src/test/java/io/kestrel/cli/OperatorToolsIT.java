@@ -1,0 +1,98 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.client.Gateway;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Via;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** {@code top}, {@code doctor}, and what ops/ expects of the metrics. */
+class OperatorToolsIT {
+    @Test
+    void topShowsTheLeadersRateAndThenItsDeath() {
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                Kestrel kestrel = cluster.connect(Via.AUTO)) {
+            Run top = cluster.run("top", "--json", "--interval=100ms");
+            Gateway gateway = kestrel.gateway(1);
+            Run.until("a rate and latencies", () -> {
+                gateway.publish(new byte[1]);
+                return top.json().stream()
+                        .flatMap(view -> view.get("nodes").valueStream())
+                        .anyMatch(node -> node.get("role").asText().equals("leader")
+                                && node.get("sequenced_per_s").asLong() > 0
+                                && node.get("commit_us").isNumber()
+                                && node.get("sync_us").isNumber());
+            });
+            int leader = cluster.leader();
+            cluster.kill(List.of(leader));
+
+            String text = cluster.run("top", "--count=1", "--interval=10ms")
+                    .succeeds()
+                    .stdout();
+
+            assertThat(text).containsPattern(leader + " +unreachable +- ").contains("msg/s");
+            top.terminate().succeeds();
+        }
+    }
+
+    @Test
+    void doctorNamesARemedyForEachThingThatIsWrong() {
+        try (ProcessCluster cluster =
+                ProcessCluster.planned(3, "shared_memory=/no/such/folder", "disk_budget=1000TB")) {
+            Run doctor =
+                    cluster.run("doctor", "--json", "--data", cluster.data(0)).failsWith(1, "remedy");
+
+            Map<String, JsonNode> checks = new HashMap<>();
+            doctor.json()
+                    .getFirst()
+                    .get("checks")
+                    .forEach(it -> checks.put(it.get("check").asText(), it));
+            assertThat(checks).containsOnlyKeys("sync time", "socket buffers", "cores", "shared memory", "free space");
+            assertThat(checks.get("shared memory").toString()).contains("fail", "set shared_memory");
+            assertThat(checks.get("free space").toString()).contains("warn", "lower disk_budget");
+            assertThat(checks.values())
+                    .allMatch(it -> it.get("remedy").isNull()
+                            == it.get("level").asText().equals("ok"));
+            assertThat(cluster.folder).isDirectoryNotContaining("glob:**doctor-[0-9]*[0-9]");
+        }
+    }
+
+    @Test
+    void doctorPassesAHostOnWhichNodesRunButWarnsOfDataInMemory() {
+        try (ProcessCluster cluster = ProcessCluster.planned(3)) {
+            assertThat(cluster.run("doctor", "--data=/dev/shm").succeeds().stdout())
+                    .contains("put --data on a disk");
+        }
+    }
+
+    @Test
+    void everyMetricThatTheAlertsAndTheDashboardNameIsServed() throws IOException {
+        String queries =
+                Files.readString(Path.of("../ops/alerts.yml")) + Files.readString(Path.of("../ops/dashboard.json"));
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            JsonNode relay = cluster.run("relay", "--json", "--listen=127.0.0.1:" + ProcessCluster.freePorts(1))
+                    .awaitJson(1)
+                    .getFirst();
+            String served = ProcessCluster.get(relay.get("metrics").asText())
+                    + ProcessCluster.get(
+                            cluster.status().get("nodes").get(0).get("metrics").asText());
+
+            assertThat(Pattern.compile("kestrel_\\w+")
+                            .matcher(queries)
+                            .results()
+                            .map(MatchResult::group))
+                    .isNotEmpty()
+                    .allSatisfy(name -> assertThat(served).contains("# TYPE " + name + " "));
+        }
+    }
+}

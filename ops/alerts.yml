@@ -1,0 +1,93 @@
+# `page` means that publishing has stopped or soon will. docs/runbook.md has the procedures.
+groups:
+  - name: kestrel
+    rules:
+      - alert: KestrelNoLeader
+        expr: |
+          count by (cluster) (up{job="kestrel", kind="node"})
+            unless count by (cluster) (kestrel_role{role="leader"} == 1)
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.cluster }} has no leader, so nothing is sequenced. `kestrel status` says what it waits for."
+
+      - alert: KestrelRefusingForRoom
+        expr: increase(kestrel_refused_for_room_total[1m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses messages for lack of room. See 'A full disk' in the runbook."
+
+      - alert: KestrelArchiveFullWithinAnHour
+        expr: predict_linear(kestrel_archive_room_bytes{kind="node"}[10m], 3600) <= 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "At this rate {{ $labels.instance }} has no room within an hour. See 'A full disk' in the runbook."
+
+      - alert: KestrelDown
+        expr: up{job="kestrel"} == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.kind }} at {{ $labels.instance }} does not answer. Restart or replace it."
+
+      - alert: KestrelNodeRecovering
+        expr: kestrel_role{role="recovering"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} still has no vote. `kestrel status` shows how far it has to go."
+
+      - alert: KestrelNodeBehind
+        expr: kestrel_behind_bytes > 64 * 1024 * 1024
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} trails the leader by {{ $value | humanize1024 }}B. Check its disk and its link."
+
+      - alert: KestrelFrequentElections
+        expr: sum by (cluster) (increase(kestrel_elections_won_total[10m]) - increase(kestrel_handovers_total[10m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.cluster }} keeps losing its leader. Look for pauses and loss, or raise election_timeout."
+
+      - alert: KestrelSlowCommits
+        expr: rate(kestrel_commit_seconds_total[1m]) / rate(kestrel_commits_timed_total[1m]) > 0.005
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Commits on {{ $labels.instance }} take {{ $value | humanizeDuration }}. Compare the nodes' sync times."
+
+      - alert: KestrelSlowSyncs
+        expr: rate(kestrel_sync_seconds_total[1m]) / rate(kestrel_syncs_total[1m]) > 0.005
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Syncs on {{ $labels.instance }} take {{ $value | humanizeDuration }}. Run `kestrel doctor` there."
+
+      - alert: KestrelPacketLoss
+        expr: rate(kestrel_naks_received_total[1m]) > 100
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is often asked for repairs. Check the links and its readers' socket buffers."
+
+      - alert: KestrelSubscribersBehind
+        expr: kestrel_subscribers_behind > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has long had readers that are behind. That is a fault unless they replay."
+
+      - alert: KestrelRelayStale
+        expr: kestrel_relay_current == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The relay at {{ $labels.instance }} has lost touch with the leader. Check its upstreams."
+
+      - alert: KestrelArchiveDamaged
+        expr: increase(kestrel_damaged_strides_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damage on its disk. It repairs that from its peers, but check the disk."
