@@ -283,6 +283,7 @@
       <id>quick</id>
       <properties>
         <maven.test.skip>true</maven.test.skip>
+        <assembly.skipAssembly>true</assembly.skipAssembly>
         <format.phase>none</format.phase>
       </properties>
       <build>

@@ -123,10 +123,27 @@
         </executions>
       </plugin>
       <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.8.0</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals><goal>single</goal></goals>
+            <configuration>
+              <descriptors><descriptor>src/assembly/release.xml</descriptor></descriptors>
+              <finalName>kestrel-${project.version}</finalName>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
             <kestrel.launcher>${project.parent.basedir}/kestrel</kestrel.launcher>
+            <kestrel.release>${project.build.directory}/kestrel-${project.version}.tar.gz</kestrel.release>
           </systemPropertyVariables>
           <environmentVariables>
             <KESTREL_JAR>${project.build.directory}/kestrel.jar</KESTREL_JAR>

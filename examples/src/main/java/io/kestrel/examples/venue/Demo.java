@@ -93,7 +93,7 @@ public final class Demo {
         long resumedAt = Snapshot.read(processes.snapshot("A")).position();
         screen.tell("Killed engine A. Its twin carries on.");
         watchTrading();
-        screen.tell("Restarted engine A from its snapshot: it " + processes.startEngine("A") + ".");
+        screen.tell("Restarted engine A. Its snapshot " + processes.startEngine("A") + ".");
         watchTrading();
         screen.tell("Killed node " + processes.killLeader(venue.results()) + ", the leader of the results.");
         watchTrading();

@@ -42,7 +42,7 @@ public final class Engine {
         long handled = 0;
         From from = snapshot.position() == 0 ? From.START : From.position(snapshot.position());
         Subscription subscription = orders.subscribe(from);
-        System.out.println("resumes at position " + snapshot.position() + ", after result " + seq);
+        System.out.println("resumes at position " + snapshot.position() + ", result " + (seq + 1));
         for (Delivery order : subscription) {
             for (Result result : book.apply(order.position(), Order.parse(order.bytes()))) {
                 pending.add(Pending.publish(results, ++seq, result.bytes()));
