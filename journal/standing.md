@@ -38,3 +38,13 @@ start is committed, this node never had it, so a majority holds it without this 
 ballot and (epoch, durable position), which identifies a log up to there. A failed write or sync removes it.
 
 **The price** is the one that the design names: with one of three hosts dead and another rebooted, the cluster waits.
+
+**A deadlock that the simulator found.** All three nodes are up, and only one disk is faulty. The leader has a damaged
+stride; a follower that was away needs it; the third node has the only whole copy, but was rebooted, so it serves nothing
+until the other two commit a marker, which the follower cannot reach. Three cures were built:
+
+| cure | outcome |
+|---|---|
+| a recovering node supplies committed bytes to its peers only | worked, but promise 6 and the simulator's rule for it had to be loosened. Dropped |
+| admit without a commit once every node has answered a later heartbeat | we think it safe, but it is a fourth way into standing, and the simulator rejected it in 118 of 2,000 seeds. Dropped |
+| a leader that has waited 20 timeouts, and hears every node, stands again and waits for *every* vote | an ordinary unanimous election; no rule changed. Kept |

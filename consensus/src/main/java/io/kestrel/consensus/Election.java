@@ -65,6 +65,7 @@ public final class Election {
     private long deadlineNs;
     private long canvassDueNs;
     private boolean hasYielded;
+    private boolean insistsOnEveryone;
     private Canvass voteOwed;
 
     /** What a node knows when it starts. Only a founder may stand with an empty log. */
@@ -224,6 +225,12 @@ public final class Election {
         }
     }
 
+    /** The leader stands again and waits for every vote, so that all nodes gain good standing without a commit. */
+    public void askEveryone(long nowNs) {
+        begin(Phase.CANDIDATE, nowNs);
+        insistsOnEveryone = true;
+    }
+
     /** The leader has lost touch with its majority. */
     public void resign(long nowNs) {
         phase = Phase.FOLLOWER;
@@ -254,6 +261,7 @@ public final class Election {
             enter(new Ballot(epoch() + 1, id, incarnation));
         }
         phase = next;
+        insistsOnEveryone = false;
         Arrays.fill(grants, null);
         waitForVotes(nowNs);
         canvass(nowNs);
@@ -284,7 +292,8 @@ public final class Election {
                 everyone[grant.voter()] = grant.incarnation();
             }
         }
-        if (all < size && !(standing && inStanding > size / 2)) {
+        boolean byMajority = standing && inStanding > size / 2 && !insistsOnEveryone;
+        if (all < size && !byMajority) {
             return;
         }
         if (phase == Phase.TRIAL) {
@@ -294,7 +303,7 @@ public final class Election {
             leader = id;
             lastLeader = id;
             counters.increment(Counter.ELECTIONS_WON);
-            counters.add(Counter.UNANIMOUS_ELECTIONS, standing && inStanding > size / 2 ? 0 : 1);
+            counters.add(Counter.UNANIMOUS_ELECTIONS, byMajority ? 0 : 1);
             member.onElected(all == size ? everyone : null);
         }
     }

@@ -27,6 +27,7 @@ public final class Quorum {
         long echoNs = Long.MIN_VALUE;
         long heardNs;
         long rejoinAt = UNSET;
+        long firstHeardNs;
     }
 
     /** @param unanimous each voter's incarnation, if every node voted for this leader; otherwise null */
@@ -54,6 +55,7 @@ public final class Quorum {
                 return;
             }
             peer.incarnation = incarnation;
+            peer.firstHeardNs = nowNs;
             peer.standing = false;
             peer.durable = 0;
             peer.rejoinAt = UNSET;
@@ -105,6 +107,22 @@ public final class Quorum {
             return markerEnd;
         }
         return commit >= peers[node].rejoinAt ? peers[node].rejoinAt : UNSET;
+    }
+
+    /**
+     * Whether a recovering node has waited in vain since before {@code longAgoNs}, though every node has been heard since
+     * {@code justNowNs}. The majority that should admit it may need it, as when it has the only whole copy of something.
+     */
+    public boolean needsEveryone(long longAgoNs, long justNowNs) {
+        boolean waits = false;
+        for (int node = 0; node < peers.length; node++) {
+            Peer peer = peers[node];
+            if (node != id && (peer.incarnation == 0 || peer.heardNs < justNowNs)) {
+                return false;
+            }
+            waits |= node != id && !peer.standing && admitAt(node) == UNSET && peer.firstHeardNs < longAgoNs;
+        }
+        return waits;
     }
 
     /** A majority in good standing still followed this leader at or after the time returned. */

@@ -18,6 +18,7 @@ final class Leader {
     private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
     private static final int HEARTBEATS_PER_TIMEOUT = 6;
     private static final int TIMEOUTS_WITHOUT_MAJORITY = 4;
+    private static final int TIMEOUTS_WITHOUT_ADMISSION = 20;
     private static final long MIN_HEARTBEAT_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Context node;
@@ -160,6 +161,11 @@ final class Leader {
             LOG.warn("Node {} gives up epoch {}: no majority in good standing answers", node.id(), reign.epoch);
             node.counters().increment(Counter.QUORUMS_LOST);
             election.resign(nowNs);
+            return;
+        }
+        if (quorum.needsEveryone(nowNs - TIMEOUTS_WITHOUT_ADMISSION * timeoutNs, nowNs - timeoutNs)) {
+            LOG.warn("Node {} cannot get a recovering node admitted, so it asks every node to vote", node.id());
+            election.askEveryone(nowNs);
             return;
         }
         if (timedEnd == 0 && replica.end() > replica.commit()) {

@@ -162,6 +162,20 @@ class RecoveryScenarioTest {
         return winners.getFirst();
     }
 
+    @Test
+    void followerCatchesUpPastDamageOfWhichOnlyARecoveringNodeHasAWholeCopy() {
+        second.kill();
+        long missed = stage.venue.chronicle.end() + stage.venue.plan.settings().segmentBytes();
+        stage.awaitSegments(8);
+        first.losePower();
+        stage.damage.flipBit(leader, missed);
+
+        first.start();
+        second.start();
+
+        stage.finish();
+    }
+
     private interface Forgetting {
         void apply(Damage damage, Member member, boolean reboot);
     }
