@@ -114,7 +114,8 @@
     <field name="incarnation" id="3" type="int64"/>
     <field name="durable" id="4" type="int64"/>
     <field name="echoNs" id="5" type="int64"/>
-    <field name="standing" id="6" type="int8"/>
+    <field name="roomEnd" id="6" type="int64"/>
+    <field name="standing" id="7" type="int8"/>
   </sbe:message>
   <sbe:message name="Want" id="38" description="To a replicator: what has arrived. Followed by the gaps">
     <field name="sender" id="1" type="int32"/>

@@ -158,13 +158,16 @@ public final class Quorum {
         return peers[node].incarnation;
     }
 
+    /** Whether that is a follower in good standing which has been heard since then. */
+    public boolean isFit(int node, long heardSinceNs) {
+        return node != id && peers[node].standing && peers[node].heardNs >= heardSinceNs;
+    }
+
     /** The follower in good standing that has synced most, of those heard since then; or {@link Ballot#NOBODY}. */
     public int bestSuccessor(long heardSinceNs) {
         int best = Ballot.NOBODY;
         for (int node = 0; node < peers.length; node++) {
-            Peer peer = peers[node];
-            boolean fit = node != id && peer.standing && peer.heardNs >= heardSinceNs;
-            if (fit && (best == Ballot.NOBODY || peer.durable > peers[best].durable)) {
+            if (isFit(node, heardSinceNs) && (best == Ballot.NOBODY || peers[node].durable > peers[best].durable)) {
                 best = node;
             }
         }

@@ -252,7 +252,7 @@ final class Core implements Worker, Election.Member {
         if (type == HeartbeatDecoder.TEMPLATE_ID && wire.read(heartbeat)) {
             if (follower == null || sender != election.leader()) {
                 election.onLeader(sender, nowNs);
-                follower = new Follower(node, replica, peers, election, catchUp);
+                follower = new Follower(node, parts, peers, election, catchUp);
             }
             follower.onHeartbeat(heartbeat, nowNs);
         } else if (follower == null) {

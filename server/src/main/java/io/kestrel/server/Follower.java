@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Retention;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Quorum;
@@ -38,6 +39,7 @@ final class Follower {
 
     private final Context node;
     private final Replica replica;
+    private final Retention retention;
     private final Peers peers;
     private final Election election;
     private final CatchUp catchUp;
@@ -64,9 +66,10 @@ final class Follower {
     private long toldReceived;
     private long toldNs;
 
-    Follower(Context node, Replica replica, Peers peers, Election election, CatchUp catchUp) {
+    Follower(Context node, Core.Parts parts, Peers peers, Election election, CatchUp catchUp) {
         this.node = node;
-        this.replica = replica;
+        this.replica = parts.replica();
+        this.retention = parts.retention();
         this.peers = peers;
         this.election = election;
         this.catchUp = catchUp;
@@ -260,6 +263,7 @@ final class Follower {
                 .incarnation(election.incarnation())
                 .durable(stage == Stage.MATCHING ? 0 : toldDurable)
                 .echoNs(echoNs)
+                .roomEnd(retention.roomEnd())
                 .standing(Wire.flag(replica.hasStanding()));
         peers.send(leader);
     }

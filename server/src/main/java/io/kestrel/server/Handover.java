@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Retention;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Counter;
@@ -9,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes leadership on, when the operator asks or when the leader's own disk stays behind the others'. The leader stops
+ * Passes leadership on, when the operator asks or when the leader's own disk stays behind the others' or fills up first. The leader stops
  * taking requests, lets its successor sync the rest of the log, and tells it to stand at once.
  */
 final class Handover {
@@ -21,6 +22,8 @@ final class Handover {
 
     private final Context node;
     private final Replica replica;
+    private final Retention retention;
+    private final long[] roomEnds;
     private final Peers peers;
     private final Quorum quorum;
 
@@ -35,9 +38,11 @@ final class Handover {
     private long sampledCommit;
     private int slowSamples;
 
-    Handover(Context node, Replica replica, Peers peers, Quorum quorum, int epoch) {
+    Handover(Context node, Core.Parts parts, Peers peers, Quorum quorum, int epoch) {
         this.node = node;
-        this.replica = replica;
+        this.replica = parts.replica();
+        this.retention = parts.retention();
+        this.roomEnds = new long[node.cluster().size()];
         this.peers = peers;
         this.quorum = quorum;
 
@@ -65,9 +70,16 @@ final class Handover {
         }
     }
 
+    void onRoom(int follower, long roomEnd) {
+        roomEnds[follower] = roomEnd;
+    }
+
     void poll(long nowNs) {
         if (diskIsSlow(nowNs) && nowNs >= retryDueNs) {
             start(Ballot.NOBODY, nowNs);
+        }
+        if (retention.roomEnd() - replica.end() < node.geometry().segmentBytes() / 2 && nowNs >= retryDueNs) {
+            makeWayForRoom(nowNs);
         }
         if (!isUnderWay()) {
             return;
@@ -83,6 +95,22 @@ final class Handover {
                     .epoch(epoch)
                     .successor(successor);
             peers.send(successor);
+        }
+    }
+
+    /** Only if a majority can go on without this node: otherwise refusing is better than filling their disks too. */
+    private void makeWayForRoom(long nowNs) {
+        long enough = replica.end() + 2L * node.geometry().segmentBytes();
+        int withRoom = 0;
+        int best = Ballot.NOBODY;
+        for (int peer = 0; peer < roomEnds.length; peer++) {
+            if (roomEnds[peer] >= enough && quorum.isFit(peer, nowNs - timeoutNs)) {
+                withRoom++;
+                best = best == Ballot.NOBODY || roomEnds[peer] > roomEnds[best] ? peer : best;
+            }
+        }
+        if (withRoom > roomEnds.length / 2) {
+            start(best, nowNs);
         }
     }
 

@@ -50,7 +50,7 @@ final class Leader {
         this.reign = new Reign(epoch, replica.end());
         this.quorum = new Quorum(node.id(), node.cluster().size(), unanimous, nowNs + 2 * election.patienceNs());
         this.replicators = parts.replicators();
-        this.handover = new Handover(node, replica, peers, quorum, epoch);
+        this.handover = new Handover(node, parts, peers, quorum, epoch);
         this.sequencer = new Sequencer(node, parts, epoch, successor -> handover.start(successor, node.nowNs()));
         LOG.info("Node {} leads epoch {} from position {}", node.id(), epoch, replica.end());
         announce(reign);
@@ -80,6 +80,7 @@ final class Leader {
     void onReport(ReportDecoder report, long nowNs) {
         boolean standing = report.standing() != 0;
         quorum.onReport(report.sender(), report.incarnation(), standing, report.durable(), report.echoNs(), nowNs);
+        handover.onRoom(report.sender(), report.roomEnd());
     }
 
     void onProbe(ProbeDecoder probe) {

@@ -111,6 +111,19 @@ class LeadershipScenarioTest {
     }
 
     @Test
+    void leaderWhoseDiskFillsUpHandsOverToNodesWithRoom() {
+        Stage stage = new Stage(nodes);
+        Member full = stage.leader();
+
+        stage.faults.fillDisk(full, 0, UNTIL_HEALED);
+        stage.await("it has handed over", () -> full.count(Counter.HANDOVERS) > 0);
+        stage.awaitSegments(8);
+
+        assertThat(stage.leader()).isNotSameAs(full);
+        stage.finish();
+    }
+
+    @Test
     void leaderWhoseDiskStaysSlowHandsOver() {
         Stage stage = new Stage(nodes);
         Member slow = stage.leader();
