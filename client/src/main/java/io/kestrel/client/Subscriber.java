@@ -39,7 +39,7 @@ public final class Subscriber implements AutoCloseable {
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final long AHEAD_IS_FINAL_NS = TimeUnit.SECONDS.toNanos(1);
+
     private static final int MAX_RELAYS = 3;
 
     /** Called from within {@link #poll}. It may close the subscriber, after which it is called no more. */
@@ -67,6 +67,7 @@ public final class Subscriber implements AutoCloseable {
     private final From from;
     private final Via via;
     private final Supplier<Upstream> upstreams;
+    private final Supplier<Survey> surveys;
     private final LocalStream local;
     private final Ring ring;
     private final Chain chain;
@@ -75,7 +76,7 @@ public final class Subscriber implements AutoCloseable {
     private Upstream upstream;
     private boolean located;
     private long seekDueNs = Long.MIN_VALUE;
-    private long aheadSinceNs = Long.MAX_VALUE;
+    private Survey survey;
     /** Everything before this has been handled or was not wanted. */
     private long position;
 
@@ -103,6 +104,7 @@ public final class Subscriber implements AutoCloseable {
         this.from = from;
         this.via = options.via();
         this.upstreams = () -> new Upstream(host, network, cluster.settings(), key, feeds, wantsRelay);
+        this.surveys = () -> new Survey(host, network, cluster, key);
         this.local = new LocalStream(host.memory(), via == Via.UDP ? List.of() : anyFeed, geometry);
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.chain = new Chain(geometry);
@@ -172,6 +174,7 @@ public final class Subscriber implements AutoCloseable {
     public void close() {
         if (!closed) {
             closed = true;
+            endSurvey();
             local.close();
             if (upstream != null) {
                 upstream.close();
@@ -193,6 +196,9 @@ public final class Subscriber implements AutoCloseable {
             upstream().seek(from, nowNs);
         }
         upstream.poll(0, nowNs);
+        if (survey != null) {
+            survey.poll();
+        }
         Place place = upstream.place();
         if (place == null || seekDueNs != Long.MAX_VALUE) {
             return 0;
@@ -211,17 +217,27 @@ public final class Subscriber implements AutoCloseable {
         return 1;
     }
 
-    /** A follower may hear of a commit a moment after the publisher has. */
+    /** The source may be behind, so only one that has all that a confirmed leader has committed can say where it ends. */
     private void retryAhead(Place place, long nowNs) {
-        aheadSinceNs = Math.min(aheadSinceNs, nowNs);
+        survey = survey == null ? surveys.get() : survey;
         seekDueNs = nowNs + RETRY_NS;
-        if (nowNs - aheadSinceNs >= AHEAD_IS_FINAL_NS) {
+        if (survey.confirmedLeader()
+                .filter(leader -> leader.commit() <= place.position())
+                .isPresent()) {
             throw new KestrelException("That is past the end of the stream, which is at position " + place.position()
                     + "; start at or before it.");
         }
     }
 
+    private void endSurvey() {
+        if (survey != null) {
+            survey.close();
+            survey = null;
+        }
+    }
+
     private void start(Place place) {
+        endSurvey();
         located = true;
         live = from.kind() == From.Kind.LIVE;
         position = place.position();
