@@ -99,13 +99,14 @@ final class Leader {
     /** Answers come first, as they have waited longest. */
     int doWork(long nowNs) {
         int work = advanceCommit(nowNs);
+        boolean committed = work > 0;
         if (quorum.needsMarker() && sequencer.appendMarker()) {
             quorum.onMarker(replica.end());
         }
         if (!handover.isUnderWay() && replica.ledger.epochs().last() == reign.epoch) {
-            work += sequencer.sequence();
+            work += sequencer.sequence(nowNs);
         }
-        if (work > 0 || replica.end() != reign.end()) {
+        if (committed || replica.end() != reign.end()) {
             reign.onAppended(replica.end());
             for (Replicator replicator : replicators) {
                 replicator.network().wake();

@@ -20,6 +20,13 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class Sequencer {
     private static final int LANE_BYTES_PER_CYCLE = 32 << 10;
+    /**
+     * The sequencer rests this long for each message of its last batch. Left to spin, it makes batches of two or three at
+     * peak, whose headers and checksums every disk and reader then pays for. A lone message is never held up noticeably.
+     */
+    private static final long REST_PER_MESSAGE_NS = 1000;
+
+    private static final long MAX_REST_NS = 16_000;
 
     /** Told of an operator's request to hand over. */
     @FunctionalInterface
@@ -45,6 +52,7 @@ final class Sequencer {
     /** For each lane, the highest gate among the replies that it has been given. */
     private final long[] gates;
 
+    private long restUntilNs = Long.MIN_VALUE;
     private int firstLane;
     private long roomEnd;
     private int sequenced;
@@ -87,8 +95,11 @@ final class Sequencer {
         return true;
     }
 
-    /** Takes what the lanes have, as one batch. Returns how many envelopes there were. */
-    int sequence() {
+    /** Takes what the lanes have, as one batch. Returns 0 if there is no reason to call again at once. */
+    int sequence(long nowNs) {
+        if (nowNs < restUntilNs) {
+            return 1;
+        }
         long before = replica.end();
         long limit = Math.min(bufferLimit(), replica.commit() + maxUncommittedBytes);
         roomEnd = retention.roomEnd();
@@ -101,6 +112,7 @@ final class Sequencer {
         if (replica.end() > before) {
             replica.onAppended();
             counters.add(Counter.MESSAGES_SEQUENCED, sequenced);
+            restUntilNs = nowNs + Math.min(MAX_REST_NS, sequenced * REST_PER_MESSAGE_NS);
             sequenced = 0;
         }
         return envelopes;

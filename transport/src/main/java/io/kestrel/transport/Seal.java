@@ -5,10 +5,13 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
+import java.util.Objects;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 import org.agrona.BitUtil;
+import org.agrona.BufferUtil;
 import org.agrona.DirectBuffer;
+import org.agrona.UnsafeApi;
 
 /**
  * A key that puts a 128-bit tag on datagrams: PMAC (Black and Rogaway) over the JDK's AES. It needs no nonce, and its
@@ -19,6 +22,7 @@ public final class Seal {
 
     private static final int BLOCK = 16;
     private static final int LEVELS = 13;
+    private static final long ARRAY = BufferUtil.ARRAY_BASE_OFFSET;
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** Working space that a thread's seals share. The JDK would copy if a cipher's input and output overlapped. */
@@ -72,33 +76,51 @@ public final class Seal {
         }
     }
 
-    /** Leaves the tag in the scratch. Plain array loops, because the compiler vectorises those. */
+    /**
+     * Leaves the tag in the scratch. The bounds are checked once, here: with the launcher's flags the compiler would
+     * check them on every word, which triples the cost.
+     */
     void tag(DirectBuffer buffer, int offset, int length, Scratch scratch) {
         int body = Math.max(0, length - 1) & -BLOCK;
         byte[] in = scratch.in;
         byte[] out = scratch.out;
+        Objects.checkFromIndexSize(offset, length, buffer.capacity());
+        Objects.checkFromIndexSize(body, BLOCK, in.length);
         if (masks.length < body) {
             extendMasks(in.length);
         }
         byte[] mask = masks;
-        WORD.set(in, body, 0L);
-        WORD.set(in, body + Long.BYTES, 0L);
-        buffer.getBytes(offset, in, 0, length);
-        for (int at = 0; at < body; at++) {
-            in[at] ^= mask[at];
+        byte[] base = buffer.byteArray();
+        long address = buffer.addressOffset() + offset;
+        for (int at = 0; at < body; at += BLOCK) {
+            long first = UnsafeApi.getLong(base, address + at) ^ UnsafeApi.getLong(mask, ARRAY + at);
+            long second = UnsafeApi.getLong(base, address + at + 8) ^ UnsafeApi.getLong(mask, ARRAY + at + 8);
+            UnsafeApi.putLong(in, ARRAY + at, first);
+            UnsafeApi.putLong(in, ARRAY + at + 8, second);
         }
         encrypt(scratch, body);
-        boolean lastIsFull = length - body == BLOCK;
-        in[length] = (byte) 0x80;
-        long sum0 = (long) WORD.get(in, body) ^ (lastIsFull ? full[0] : 0);
-        long sum1 = (long) WORD.get(in, body + Long.BYTES) ^ (lastIsFull ? full[1] : 0);
+        int rest = length - body;
+        long sum0 = lastWord(buffer, offset + body, rest) ^ (rest == BLOCK ? full[0] : 0);
+        long sum1 = lastWord(buffer, offset + body + 8, rest - 8) ^ (rest == BLOCK ? full[1] : 0);
         for (int at = 0; at < body; at += BLOCK) {
-            sum0 ^= (long) WORD.get(out, at);
-            sum1 ^= (long) WORD.get(out, at + Long.BYTES);
+            sum0 ^= UnsafeApi.getLong(out, ARRAY + at);
+            sum1 ^= UnsafeApi.getLong(out, ARRAY + at + 8);
         }
         WORD.set(in, 0, sum0);
         WORD.set(in, Long.BYTES, sum1);
         encrypt(scratch, BLOCK);
+    }
+
+    /** Half of the last block, which is padded with a one bit and then zeros. */
+    private static long lastWord(DirectBuffer buffer, int offset, int bytesLeft) {
+        if (bytesLeft >= Long.BYTES) {
+            return buffer.getLong(offset);
+        }
+        long word = bytesLeft < 0 ? 0 : 0x80;
+        for (int i = bytesLeft - 1; i >= 0; i--) {
+            word = word << Byte.SIZE | (buffer.getByte(offset + i) & 0xFF);
+        }
+        return word;
     }
 
     private void extendMasks(int bytes) {
