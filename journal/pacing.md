@@ -1,0 +1,23 @@
+# How much a gateway gathers, and how much the sequencer does
+
+**Problem.** With the core relieved, peak on tmpfs still had a p50 of 334–566 µs and a p99 of 8–21 ms, against the floor's
+112–174 and 292–455. The leader's own timing said that a batch was committed in 47–72 µs, and the bench's that a message
+was in the client library within 17–93 µs. So the queue was in a lane's socket. A lane took at most 32 datagrams and then
+answered everyone, so falling behind made it no more efficient.
+
+**Options**, at 2M msg/s on tmpfs, 32 cores (AMD EPYC), three runs each in successive sittings; p50 / p99 in µs:
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| a fixed 100 µs between a gateway's datagrams once a lane is busy, as the floor has (38606ad) | 566 / 8,139 | 334 / 18,907 | 338 / 20,742 |
+| the pace follows the lane's load, up to 500 µs; a backlog is taken in before any answer goes out; a session's rings restart at their first byte whenever they are empty (2f7f56c) | 220 / 726 | 256 / 774 | 246 / 767 |
+
+The three changes went in together, so we do not know each one's share. On disk the worst p99 of six runs went from
+107 ms to 2.6 ms.
+
+**Choice.** The second. A lane aims to be busy 70–80% of the time, and tells its clients the pace in every answer. Below
+50,000 datagrams a second it asks for none, so a quiet gateway's message leaves at once.
+
+**The runaway gateway needed nothing more.** We sketched a token bucket for each client, and then measured first. A
+session may have 256 KiB unanswered and gets one quantum a turn; with that alone the others' p99 was 2.3–3.4 ms, against
+1.8–2.4 without it. A fixed rate would also have capped a gateway that is legitimately busy, so it was not built.
