@@ -16,6 +16,7 @@
     <module>consensus</module>
     <module>client</module>
     <module>server</module>
+    <module>s3</module>
     <module>sim</module>
     <module>bench</module>
     <module>chaos</module>

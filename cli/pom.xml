@@ -44,6 +44,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-s3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -139,6 +144,29 @@
         </executions>
       </plugin>
       <plugin>
+        <!-- The tests run S3Proxy as a process, so that its libraries stay off their class path. -->
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.8.1</version>
+        <executions>
+          <execution>
+            <phase>pre-integration-test</phase>
+            <goals><goal>copy</goal></goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.gaul</groupId>
+                  <artifactId>s3proxy</artifactId>
+                  <version>2.6.0</version>
+                  <classifier>jar-with-dependencies</classifier>
+                  <destFileName>s3proxy.jar</destFileName>
+                </artifactItem>
+              </artifactItems>
+              <outputDirectory>${project.build.directory}</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
@@ -147,6 +175,8 @@
           </systemPropertyVariables>
           <environmentVariables>
             <KESTREL_JAR>${project.build.directory}/kestrel.jar</KESTREL_JAR>
+            <AWS_ACCESS_KEY_ID>test-identity</AWS_ACCESS_KEY_ID>
+            <AWS_SECRET_ACCESS_KEY>test-credential</AWS_SECRET_ACCESS_KEY>
           </environmentVariables>
         </configuration>
         <executions>

@@ -186,4 +186,31 @@
     <field name="role" id="10" type="int32"/>
     <field name="confirmed" id="11" type="int8"/>
   </sbe:message>
+
+  <!-- With a node's notary, without a session. The Query is padded to the size of its answer. -->
+  <sbe:message name="Query" id="50" blockLength="224">
+    <field name="clusterId" id="1" type="int64"/>
+    <field name="nonce" id="2" type="int64"/>
+    <field name="keyId" id="3" type="int64"/>
+    <field name="segment" id="4" type="int64"/>
+    <field name="role" id="5" type="int32"/>
+    <field name="firstClient" id="6" type="int32"/>
+    <field name="lastClient" id="7" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Account" id="51" description="Followed by an imprint, if the node has any">
+    <field name="nonce" id="1" type="int64"/>
+    <field name="asked" id="2" type="int64"/>
+    <field name="oldest" id="3" type="int64"/>
+    <field name="commit" id="4" type="int64"/>
+    <field name="sealedEnd" id="5" type="int64"/>
+    <field name="coldStart" id="6" type="int64"/>
+    <field name="storedEnd" id="7" type="int64"/>
+    <field name="busyEnd" id="8" type="int64"/>
+    <field name="wallTimeNs" id="9" type="int64"/>
+    <field name="damageCount" id="10" type="int64"/>
+    <field name="lastDamaged" id="11" type="int64"/>
+    <field name="node" id="12" type="int32"/>
+    <field name="leads" id="13" type="int8"/>
+    <field name="troubled" id="14" type="int8"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -5,6 +5,7 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -15,6 +16,7 @@ public final class Retention {
     /** Recovery starts up to this many segments before the end. */
     private static final int SEGMENTS_ALWAYS_KEPT = 4;
 
+    private static final long COLD_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
     private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
 
     /**
@@ -23,22 +25,39 @@ public final class Retention {
      */
     public record Policy(long ageNs, long budgetBytes, boolean expireBySize, int spareSegments) {}
 
+    /** What must have happened to a segment before it may go. Each answer is cheap. */
+    public interface Custody {
+        /** The chain covers all before this, so it can go on without those bytes. */
+        long sealedEnd();
+
+        /** The cold tier is known to hold all before this; negative if there is no cold tier. */
+        long heldEnd();
+
+        /** As {@link #heldEnd}, but further ahead and not checked lately: good enough for a forecast. */
+        long storedEnd();
+    }
+
     private final Segments segments;
     private final Geometry geometry;
     private final Policy policy;
+    private final Custody custody;
     private final StreamReader reader;
     private final EpochNanoClock wallClock;
     private final Counters counters;
     private final UnsafeBuffer stride;
+    private final Forecast forecast = new Forecast();
 
     private volatile long roomEnd = Long.MAX_VALUE;
     private long datedSegment = -1;
     private long datedTimeNs;
-    private boolean warned;
+    private volatile boolean makingRoom;
+    private long usableBytes;
+    private long hadRoomNs;
 
     public Retention(
             Segments segments,
             Policy policy,
+            Custody custody,
             StreamReader reader,
             Memory memory,
             EpochNanoClock wallClock,
@@ -46,6 +65,7 @@ public final class Retention {
         this.segments = segments;
         this.geometry = segments.geometry();
         this.policy = policy;
+        this.custody = custody;
         this.reader = reader;
         this.wallClock = wallClock;
         this.counters = counters;
@@ -57,18 +77,27 @@ public final class Retention {
         return roomEnd;
     }
 
+    /** For any thread: the cold tier has freed room lately, so what does not fit should wait rather than be refused. */
+    public boolean isMakingRoom() {
+        return makingRoom;
+    }
+
     /** Expires one segment if that is due, and returns whether it did. */
-    public boolean review(long durable) {
+    public boolean review(long durable, long nowNs) {
         int resets = segments.resets();
+        measureRoom(durable, nowNs);
         long next = segments.oldest() + geometry.segmentBytes();
         long settled = geometry.segmentStart(Math.min(durable, reader.commit()));
         long wanted = geometry.segmentStart(durable) + bytes(1 + policy.spareSegments()) - segments.oldest();
+        boolean makesRoom = policy.expireBySize()
+                ? wanted > policy.budgetBytes()
+                : next <= custody.heldEnd() && wanted > usableBytes;
         boolean expires = next + bytes(SEGMENTS_ALWAYS_KEPT) <= settled
-                && ((policy.expireBySize() && wanted > policy.budgetBytes()) || startedLongAgo(next));
+                && next <= custody.sealedEnd()
+                && (makesRoom || startedLongAgo(next));
         if (expires) {
             segments.expireBefore(next, resets);
         }
-        measureRoom(durable);
         return expires;
     }
 
@@ -84,17 +113,26 @@ public final class Retention {
         return wallClock.nanoTime() - datedTimeNs > policy.ageNs();
     }
 
-    private void measureRoom(long durable) {
+    private void measureRoom(long durable, long nowNs) {
         long reachable = segments.fileBytes() + Math.max(0, segments.disk().freeBytes() - bytes(1));
-        long usable = policy.expireBySize() ? reachable : Math.min(reachable, policy.budgetBytes());
-        roomEnd = segments.oldest() + geometry.segmentStart(usable) - geometry.segmentBytes() / 2;
-        long roomBytes = Math.max(0, roomEnd - durable);
-        counters.set(Counter.ARCHIVE_ROOM_BYTES, roomBytes);
-        boolean low = roomBytes < usable / 10;
-        if (low && !warned) {
-            LOG.warn("The archive has room for only {} more bytes; publishes will then be refused", roomBytes);
+        usableBytes = policy.expireBySize() ? reachable : Math.min(reachable, policy.budgetBytes());
+        // What the cold tier holds is as good as gone, so a late review refuses nothing.
+        long needed = Math.max(segments.oldest(), custody.heldEnd());
+        long end = needed + geometry.segmentStart(usableBytes) - geometry.segmentBytes() / 2;
+        hadRoomNs = durable < end || end != roomEnd ? nowNs : hadRoomNs;
+        makingRoom = custody.heldEnd() >= 0 && nowNs - hadRoomNs < COLD_PATIENCE_NS;
+        roomEnd = end;
+        long roomBytes = Math.max(0, roomEnd + Math.max(0, custody.storedEnd() - needed) - durable);
+        boolean knowsColdTier = custody.heldEnd() < 0 || custody.storedEnd() >= 0 || !makingRoom;
+        if (knowsColdTier && forecast.update(roomBytes, usableBytes, nowNs)) {
+            LOG.warn(
+                    "The archive has room for {} more bytes, so publishes must stop {}; {}",
+                    roomBytes,
+                    roomBytes == 0 ? "now" : forecast.describe(),
+                    custody.heldEnd() < 0 ? "add space, or set cold_store" : "check the cold tier, which is behind");
         }
-        warned = low;
+        counters.set(Counter.ARCHIVE_ROOM_BYTES, roomBytes);
+        counters.set(Counter.ARCHIVE_ROOM_SECONDS, TimeUnit.NANOSECONDS.toSeconds(forecast.timeLeftNs()));
     }
 
     private long bytes(int segmentCount) {

@@ -32,24 +32,25 @@ public final class Segments implements Shelf {
     private final Slots startFile;
     private final NavigableSet<Long> files = new TreeSet<>();
     private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
+    /** Those of the damaged strides that would pass their checksums. */
+    private final NavigableSet<Long> forged = new ConcurrentSkipListSet<>();
+
     private final boolean startWasRecorded;
 
     private volatile long oldest;
     private volatile int resets;
+    private volatile long lastDamaged = -1;
 
     public Segments(Disk disk, Memory memory, Geometry geometry, Counters counters) {
         this.disk = disk;
         this.geometry = geometry;
         this.counters = counters;
-        this.startFile = new Slots(disk, memory, "start", 1);
+        this.startFile = startFile(disk, memory);
         disk.syncFolder();
         for (String name : disk.list()) {
-            String digits = name.substring(0, Math.min(name.length(), NAME_DIGITS));
-            if (name.equals(digits + SUFFIX) && digits.chars().allMatch(HexFormat::isHexDigit)) {
-                long position = HexFormat.fromHexDigitsToLong(digits);
-                if (position >= 0 && position == geometry.segmentStart(position)) {
-                    files.add(position);
-                }
+            long position = positionOf(name);
+            if (position >= 0 && position == geometry.segmentStart(position)) {
+                files.add(position);
             }
         }
         long[] start = startFile.read();
@@ -57,8 +58,20 @@ public final class Segments implements Shelf {
         this.oldest = start != null ? start[0] : files.isEmpty() ? 0 : files.first();
     }
 
+    /** Holds the oldest position that is kept. */
+    public static Slots startFile(Disk disk, Memory memory) {
+        return new Slots(disk, memory, "start", 1);
+    }
+
     public static String name(long segment) {
         return HexFormat.of().toHexDigits(segment) + SUFFIX;
+    }
+
+    /** Negative if that is not a segment's name. */
+    public static long positionOf(String name) {
+        String digits = name.substring(0, Math.min(name.length(), NAME_DIGITS));
+        boolean named = name.equals(digits + SUFFIX) && digits.chars().allMatch(HexFormat::isHexDigit);
+        return named ? HexFormat.fromHexDigitsToLong(digits) : -1;
     }
 
     public Geometry geometry() {
@@ -72,6 +85,9 @@ public final class Segments implements Shelf {
 
     @Override
     public boolean read(long stride, UnsafeBuffer into) {
+        if (!forged.isEmpty() && forged.contains(stride)) {
+            return false;
+        }
         long segment = geometry.segmentStart(stride);
         try (Disk.File file = disk.open(name(segment))) {
             counters.add(Counter.ARCHIVE_BYTES_READ, geometry.strideBytes());
@@ -90,9 +106,27 @@ public final class Segments implements Shelf {
     @Override
     public void onDamage(long stride) {
         if (damaged.size() < MAX_DAMAGED && damaged.add(stride)) {
+            lastDamaged = stride;
             counters.increment(Counter.DAMAGED_STRIDES);
-            LOG.warn("The archive is damaged at or after position {}; it will be repaired from a peer", stride);
+            LOG.warn("The archive is damaged at or after position {}; it will be repaired", stride);
         }
+    }
+
+    /** The segment is not the one that was sealed, so none of it is read until it has been replaced. */
+    synchronized void condemn(long segment, int expectedResets) {
+        if (resets == expectedResets && segment >= oldest) {
+            counters.increment(Counter.FORGED_SEGMENTS);
+            LOG.warn("The segment at position {} is not the one that was sealed; it will be replaced", segment);
+            for (long stride = segment; stride < segment + geometry.segmentBytes(); stride += geometry.strideBytes()) {
+                forged.add(stride);
+                damaged.add(stride);
+            }
+        }
+    }
+
+    /** The stride that last failed its checksums, repaired or not; -1 if none has. */
+    public long lastDamaged() {
+        return lastDamaged;
     }
 
     /** The strides that wait to be repaired. */
@@ -113,6 +147,7 @@ public final class Segments implements Shelf {
                 file.write(stride - segment, bytes, 0, geometry.strideBytes());
                 file.sync();
             }
+            forged.remove(stride);
             counters.increment(Counter.REPAIRED_STRIDES);
             LOG.info("Repaired the archive at position {}", stride);
         }
@@ -134,6 +169,7 @@ public final class Segments implements Shelf {
             startFile.write(segment);
             oldest = segment;
             damaged.headSet(segment).clear();
+            forged.headSet(segment).clear();
         }
     }
 
@@ -144,6 +180,7 @@ public final class Segments implements Shelf {
         startFile.write(segment);
         oldest = segment;
         damaged.clear();
+        forged.clear();
     }
 
     synchronized void deleteAll(List<Long> segments) {

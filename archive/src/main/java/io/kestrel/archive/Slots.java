@@ -2,6 +2,7 @@ package io.kestrel.archive;
 
 import io.kestrel.log.Memory;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -44,6 +45,19 @@ public final class Slots {
             }
         }
         return latest;
+    }
+
+    /** Whether the file is there with every bit as it was written, in the older slot too. */
+    public boolean isUndamaged() {
+        int bytes = block.capacity();
+        int used = VALUES + count * Long.BYTES + Integer.BYTES;
+        try (Disk.File file = disk.open(name)) {
+            return file != null
+                    && IntStream.range(0, 2)
+                            .allMatch(slot -> file.read((long) slot * bytes, block, 0, bytes) == bytes
+                                    && isIntact()
+                                    && IntStream.range(used, bytes).allMatch(at -> block.getByte(at) == 0));
+        }
     }
 
     /** Returns when the values are durable. Must follow {@link #read}. */

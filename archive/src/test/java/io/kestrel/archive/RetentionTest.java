@@ -13,7 +13,10 @@ import org.junit.jupiter.api.io.TempDir;
 class RetentionTest {
     private static final long NEVER = Long.MAX_VALUE;
 
+    private record Custody(long sealedEnd, long heldEnd, long storedEnd) implements Retention.Custody {}
+
     private Archive archive;
+    private Custody custody = new Custody(9L * SEGMENT, -1, -1);
 
     @BeforeEach
     void write(@TempDir Path folder) {
@@ -62,10 +65,38 @@ class RetentionTest {
         assertThat(archive.segments.oldest()).isEqualTo(5L * SEGMENT);
     }
 
+    @Test
+    void whatIsNotSealedIsKeptWhateverThePolicy() {
+        custody = new Custody(2L * SEGMENT, -1, -1);
+
+        review(new Retention.Policy(0, 0, true, 1));
+
+        assertThat(archive.segments.oldest()).isEqualTo(2L * SEGMENT);
+    }
+
+    @Test
+    void youngSegmentsMakeRoomOnlyAsFarAsTheColdTierWasSeenToHoldThem() {
+        custody = new Custody(9L * SEGMENT, SEGMENT, 9L * SEGMENT);
+        Retention retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
+        assertThat(archive.segments.oldest()).isEqualTo(SEGMENT);
+        assertThat(retention.roomEnd()).isLessThan(archive.end());
+
+        custody = new Custody(9L * SEGMENT, 9L * SEGMENT, 9L * SEGMENT);
+        retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
+        assertThat(archive.segments.oldest()).isEqualTo(3L * SEGMENT);
+        assertThat(retention.roomEnd()).isGreaterThan(archive.end());
+    }
+
     private Retention review(Retention.Policy policy) {
         Retention retention = new Retention(
-                archive.segments, policy, archive.reader, archive.memory, () -> archive.timeNs, archive.counters);
-        for (int expired = 0; retention.review(archive.writer.durable()); expired++) {
+                archive.segments,
+                policy,
+                custody,
+                archive.reader,
+                archive.memory,
+                () -> archive.timeNs,
+                archive.counters);
+        for (int expired = 0; retention.review(archive.writer.durable(), 0); expired++) {
             assertThat(expired).isLessThan(10);
         }
         return retention;

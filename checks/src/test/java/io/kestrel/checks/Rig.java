@@ -76,7 +76,7 @@ final class Rig {
         programs[id] = hosts.get(id).start("node " + id);
         Host own = programs[id].host();
         Host host = memory == null ? own : new Host(own.clock(), own.wallClock(), own.random(), memory, own.networks());
-        nodes[id] = new Node(host, cluster, nodeKey, id, drives.get(id).mount(programs[id]), false);
+        nodes[id] = new Node(host, cluster, nodeKey, id, drives.get(id).mount(programs[id]), null, false);
         nodes[id].workers().forEach(programs[id]::run);
     }
 
@@ -129,6 +129,7 @@ final class Rig {
                 1,
                 1 << 30,
                 8 << 20,
+                Settings.Cold.NONE,
                 "",
                 Impairment.NONE);
     }

@@ -4,6 +4,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.Quantities;
 import io.kestrel.log.From;
+import io.kestrel.server.audit.Head;
 import java.time.Duration;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -32,6 +33,7 @@ import picocli.CommandLine.TypeConversionException;
             StepDownCommand.class,
             DoctorCommand.class,
             KeyCommand.class,
+            VerifyCommand.class,
             BenchCommand.class,
             SimCommand.class,
             ChaosCommand.class,
@@ -52,6 +54,7 @@ public final class Main {
                 .setExpandAtFiles(false)
                 .registerConverter(Duration.class, converter(text -> Duration.ofNanos(Quantities.durationNs(text))))
                 .registerConverter(Endpoint.class, converter(Endpoint::parse))
+                .registerConverter(Head.class, converter(Head::parse))
                 .registerConverter(From.class, converter(SubCommand::parsePlace))
                 .setParameterExceptionHandler((e, _) -> Errors.reportUsage(e))
                 .setExecutionExceptionHandler((e, _, _) -> Errors.report(e));

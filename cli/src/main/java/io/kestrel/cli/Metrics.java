@@ -22,8 +22,14 @@ import java.util.function.IntSupplier;
 final class Metrics {
     private static final String PREFIX = "kestrel_";
     private static final double SECOND_NS = 1e9;
-    private static final Set<Counter> GAUGES =
-            EnumSet.of(Counter.SUBSCRIBERS, Counter.SUBSCRIBERS_BEHIND, Counter.ARCHIVE_ROOM_BYTES);
+    private static final Set<Counter> GAUGES = EnumSet.of(
+            Counter.SUBSCRIBERS,
+            Counter.SUBSCRIBERS_BEHIND,
+            Counter.ARCHIVE_ROOM_BYTES,
+            Counter.ARCHIVE_ROOM_SECONDS,
+            Counter.SEALED_END,
+            Counter.COLD_START,
+            Counter.COLD_END);
 
     private Metrics() {}
 

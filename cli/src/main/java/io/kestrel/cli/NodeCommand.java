@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
@@ -63,10 +64,13 @@ final class NodeCommand implements Runnable {
             Rehearsal.run(cluster, id);
             System.gc();
         }
+        Store store = ColdStores.open(cluster, id);
+        // The store closes first, or a thread that waits for it would hold up the rest.
         try (FolderDisk disk = new FolderDisk(data);
-                Node node = new Node(Hosts.of(cluster), cluster, key, id, disk, trustDisk);
+                Node node = new Node(Hosts.of(cluster), cluster, key, id, disk, store, trustDisk);
                 MetricsServer metrics = new MetricsServer(address, Metrics.of(node), () -> isReady(node.state()));
-                Crew _ = new Crew(node.workers(), cluster.settings())) {
+                Crew _ = new Crew(node.workers(), cluster.settings());
+                store) {
             output.print(
                     "Node " + id + " runs at " + Address.toString(address) + "; metrics are at " + metrics.url() + ".",
                     Output.object()

@@ -117,7 +117,7 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
             FolderDisk disk = new FolderDisk(folder.resolve("node-" + node));
             closers.push(disk::close);
             Node.format(cluster, node, disk, host.memory());
-            nodes.add(new Node(host, cluster, key, node, disk, false));
+            nodes.add(new Node(host, cluster, key, node, disk, null, false));
             closers.push(nodes.getLast()::close);
             workers.addAll(nodes.getLast().workers());
         }

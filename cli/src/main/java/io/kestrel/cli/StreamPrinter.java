@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
 
 /** Prints the messages that {@code sub} was asked for, and knows where they end. */
@@ -16,6 +17,10 @@ final class StreamPrinter implements Subscriber.Handler {
     private final IntHashSet clients = new IntHashSet();
     private final long endTimeNs;
     private long endPosition;
+    private long firstPosition = -1;
+    private long firstTimeNs;
+    private long position;
+    private long timeNs;
 
     /** With no clients, it prints every client's. {@code to} may be null. */
     StreamPrinter(Stdout out, boolean json, List<Integer> clients, From to) {
@@ -34,8 +39,30 @@ final class StreamPrinter implements Subscriber.Handler {
         return subscriber.isLocated() && subscriber.position() >= endPosition;
     }
 
+    /** Of all that was read, printed or not, so that a search for one client is seen to move. */
+    void show(ProgressLine progress) {
+        if (firstPosition >= 0) {
+            double share = endTimeNs != Long.MAX_VALUE
+                    ? (double) (timeNs - firstTimeNs) / (endTimeNs - firstTimeNs)
+                    : endPosition != Long.MAX_VALUE
+                            ? (double) (position - firstPosition) / (endPosition - firstPosition)
+                            : -1;
+            progress.draw(
+                    share,
+                    position - firstPosition,
+                    Instant.ofEpochSecond(TimeUnit.NANOSECONDS.toSeconds(timeNs))
+                            .toString());
+        }
+    }
+
     @Override
     public void onMessage(Message message) {
+        position = message.position();
+        timeNs = message.timeNs();
+        if (firstPosition < 0) {
+            firstPosition = position;
+            firstTimeNs = timeNs;
+        }
         if (message.timeNs() >= endTimeNs) {
             stopBefore(message.position());
         }

@@ -106,14 +106,15 @@ final class SubCommand implements Runnable {
         Host host = Hosts.of(options.cluster());
         Stdout out = new Stdout();
         StreamPrinter printer = new StreamPrinter(out, output.json, clients, to);
-        try (Network network = host.networks().get();
+        try (ProgressLine progress = new ProgressLine(true);
+                Network network = host.networks().get();
                 Subscriber subscriber =
                         new Subscriber(host, network, options.cluster(), options.key(), from, sources)) {
             if (toEnd) {
                 Duration patience = Objects.requireNonNullElse(timeout, LEADER_PATIENCE);
                 printer.stopBefore(options.operator().requireLeader(patience).commit());
             }
-            follow(host, network, subscriber, printer, out);
+            follow(host, network, subscriber, printer, out, progress);
         } finally {
             out.flush();
         }
@@ -130,12 +131,21 @@ final class SubCommand implements Runnable {
         return feeds;
     }
 
-    private void follow(Host host, Network network, Subscriber subscriber, StreamPrinter printer, Stdout out) {
+    private void follow(
+            Host host,
+            Network network,
+            Subscriber subscriber,
+            StreamPrinter printer,
+            Stdout out,
+            ProgressLine progress) {
         Duration patience = Objects.requireNonNullElse(timeout, SOURCE_PATIENCE);
         Deadline stalled = new Deadline(patience);
         Deadline lookAround = new Deadline(LOOK_AROUND);
         long reached = -1;
         while (!printer.isDone(subscriber) && !out.isAbandoned()) {
+            if (progress.isDue()) {
+                printer.show(progress);
+            }
             if (subscriber.poll(printer) > 0) {
                 continue;
             }

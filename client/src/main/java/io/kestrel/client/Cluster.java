@@ -14,12 +14,12 @@ import java.util.stream.IntStream;
  * @param relays addresses of the relays that subscribers should prefer
  */
 public record Cluster(long id, List<Long> nodes, List<Long> relays, Settings settings) {
-    /** How many ports a node may use, from its own upward: peers (and metrics, over TCP), the feed, lanes, replicators. */
+    /** How many ports a node may use, from its own upward: peers (and metrics, over TCP), the feed, lanes, the notary, replicators. */
     public static final int PORTS = 20;
 
     private static final int MAX_NODES = 5;
 
-    public static final int MAX_LANES = PORTS - 2 - MAX_NODES;
+    public static final int MAX_LANES = PORTS - 3 - MAX_NODES;
 
     public Cluster {
         nodes = List.copyOf(nodes);
@@ -40,6 +40,11 @@ public record Cluster(long id, List<Long> nodes, List<Long> relays, Settings set
 
     public long laneAddress(int node, int lane) {
         return nodes.get(node) + 2 + lane;
+    }
+
+    /** Where a node answers for its archive. */
+    public long notaryAddress(int node) {
+        return nodes.get(node) + 2 + MAX_LANES;
     }
 
     /** Where a leader hears from that follower about the flow of its log. */

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
  * @param spareSegments how many segments are pre-written ahead of the log
  * @param replayBytesPerSecond how fast one node reads its archive for subscribers and peers, in all
  * @param scrubBytesPerSecond how fast a node re-reads its archive to find rot
+ * @param cold where segments go before the disk is full
  * @param sharedMemory the folder under which shared memory is kept
  * @param impairment trouble that every process injects into its links, for tests
  */
@@ -39,9 +40,25 @@ public record Settings(
         int spareSegments,
         long replayBytesPerSecond,
         long scrubBytesPerSecond,
+        Cold cold,
         String sharedMemory,
         Impairment impairment) {
     private static final int IP_AND_UDP_HEADER_BYTES = 28;
+
+    /**
+     * The cold tier. With one, nothing expires by size.
+     *
+     * @param store a folder that every node sees, or {@code s3://BUCKET/PREFIX}; empty for none
+     * @param endpoint the URL of an S3-compatible service; empty for Amazon's
+     * @param streams how many segments a node uploads at once, and how many strides it fetches
+     */
+    public record Cold(String store, String endpoint, int streams) {
+        public static final Cold NONE = new Cold("", "", 4);
+
+        public boolean exists() {
+            return !store.isEmpty();
+        }
+    }
 
     /** Safe values for a host with that many cores. */
     public static Settings defaults(int cores) {
@@ -60,6 +77,7 @@ public record Settings(
                 2,
                 1L << 30,
                 16 << 20,
+                Cold.NONE,
                 "/dev/shm",
                 Impairment.NONE);
     }

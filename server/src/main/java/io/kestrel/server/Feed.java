@@ -32,7 +32,6 @@ import io.kestrel.transport.wire.SeekDecoder;
 import io.kestrel.transport.wire.SupplyEncoder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
@@ -62,6 +61,9 @@ final class Feed implements Worker, Gate.Sessions {
     final TermBuffers terms;
     final StreamReader reader;
     final StrideCache strides;
+    /** Apart, so that reads which wait for the store cannot take every slot. */
+    final StrideCache coldStrides;
+
     final Budget repairs;
     final Budget replays;
     final SupplyEncoder supply = new SupplyEncoder();
@@ -106,6 +108,7 @@ final class Feed implements Worker, Gate.Sessions {
         this.wire = new Wire(settings.datagramBytes());
         this.reader = new StreamReader(terms, station.shelf, settings.geometry());
         this.strides = new StrideCache(librarian, network, host.memory(), terms, settings.geometry());
+        this.coldStrides = new StrideCache(librarian, network, host.memory(), terms, settings.geometry());
         this.repairs = new Budget(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.replays = new Budget(settings.replayBytesPerSecond(), BURST_BYTES, nowNs);
         this.maxSessions = settings.maxSessions();
@@ -237,6 +240,11 @@ final class Feed implements Worker, Gate.Sessions {
         return type == SeekDecoder.TEMPLATE_ID && onSeek(outlet);
     }
 
+    /** A peer is never offered the cold tier: it needs no copy of it, and must not come to wait for the store. */
+    long oldestFor(Session session) {
+        return session.grant().role() == Grant.Role.NODE ? reader.oldest() : librarian.oldest();
+    }
+
     private void sendOffer(Outlet outlet) {
         int flags = (terms.isCurrent(nowNs) ? Feeds.CURRENT : 0)
                 | (station.leads.getAsBoolean() ? Feeds.LEADING : 0)
@@ -244,7 +252,7 @@ final class Feed implements Worker, Gate.Sessions {
                 | (isRelay() ? Feeds.RELAY : 0);
         wire.begin(offer)
                 .session(outlet.session.id())
-                .oldest(reader.oldest())
+                .oldest(oldestFor(outlet.session))
                 .commit(terms.commit())
                 .sent(outlet.sent())
                 .serial(++serial)
@@ -260,11 +268,12 @@ final class Feed implements Worker, Gate.Sessions {
         if (!wire.read(seek) || seek.kind() < 0 || seek.kind() >= kinds.length) {
             return false;
         }
-        if (outlet.search == null && searching.size() < MAX_SEARCHES) {
+        if (outlet.search == null
+                && searching.stream().filter(other -> !other.search.isCold()).count() < MAX_SEARCHES) {
             outlet.searchRequest = seek.request();
             outlet.searchFrom = new From(kinds[seek.kind()], seek.value());
             outlet.search = outlet.searchFrom.kind() == From.Kind.LIVE
-                    ? CompletableFuture.completedFuture(Place.at(terms.commit()))
+                    ? Errand.done(Place.at(terms.commit()))
                     : librarian.find(outlet.searchFrom, network);
             if (!answerSearch(outlet)) {
                 searching.add(outlet);
@@ -278,7 +287,7 @@ final class Feed implements Worker, Gate.Sessions {
         if (!outlet.search.isDone()) {
             return false;
         }
-        Place place = outlet.search.join();
+        Place place = outlet.search.result();
         From.Kind kind = outlet.searchFrom.kind();
         boolean aboutEnd = kind == From.Kind.LIVE || place.result() == Place.Result.AHEAD;
         boolean aboutStart = (kind == From.Kind.START && place.batch() > 0) || place.result() == Place.Result.EXPIRED;

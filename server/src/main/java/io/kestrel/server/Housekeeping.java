@@ -42,7 +42,7 @@ final class Housekeeping implements Worker {
         long nowNs = clock.nanoTime();
         long durable = writer.durable();
         if (nowNs >= reviewDueNs) {
-            reviewDueNs = retention.review(durable) ? nowNs : nowNs + REVIEW_NS;
+            reviewDueNs = retention.review(durable, nowNs) ? nowNs : nowNs + REVIEW_NS;
         }
         dueNs = Math.min(reviewDueNs, Math.min(spares.prepare(durable, nowNs), mender.poll(durable, nowNs)));
         return 0;

@@ -8,8 +8,8 @@ import io.kestrel.consensus.Ballot;
 import io.kestrel.log.Memory;
 
 /** The {@code ballot} file: whose folder this is, and the node's epoch and vote. */
-final class Identity {
-    static final String FILE = "ballot";
+public final class Identity {
+    public static final String FILE = "ballot";
 
     private final Slots slots;
     private final long clusterId;
@@ -20,7 +20,7 @@ final class Identity {
     private Ballot found;
 
     Identity(Cluster cluster, int id, Disk disk, Memory memory) {
-        this.slots = new Slots(disk, memory, FILE, 7);
+        this.slots = slots(disk, memory);
         this.clusterId = cluster.id();
         this.id = id;
         this.segmentBytes = cluster.settings().segmentBytes();
@@ -42,6 +42,16 @@ final class Identity {
         }
         founder = values[3] != 0;
         found = new Ballot((int) values[4], (int) values[5], values[6]);
+    }
+
+    /** The size of the segments in a folder whose cluster file is not at hand; 0 if the file does not say. */
+    public static int segmentBytes(Disk disk, Memory memory) {
+        long[] values = slots(disk, memory).read();
+        return values == null ? 0 : (int) values[2];
+    }
+
+    public static Slots slots(Disk disk, Memory memory) {
+        return new Slots(disk, memory, FILE, 7);
     }
 
     /** What the file held at the start; null if it was missing or damaged. */

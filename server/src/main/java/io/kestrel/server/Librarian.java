@@ -8,52 +8,77 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** The thread that reads the archive for those that may not wait. Each caller bounds what it has outstanding. */
+/**
+ * A thread that reads the archive for those that may not wait. Each caller bounds what it has outstanding. What the
+ * local disk no longer has is passed on to the {@link Annex}.
+ */
 final class Librarian implements Worker {
+    private static final Place UNAVAILABLE = Place.failure(Place.Result.UNAVAILABLE, 0);
+
+    private final String name;
     private final Network network;
     private final StreamReader reader;
     private final Seeker seeker;
     private final UnsafeBuffer stride;
-    private final Queue<Runnable> errands = new ConcurrentLinkedQueue<>();
+    private final Queue<Errand<?>> errands;
+    private final Annex annex;
 
-    Librarian(Host host, Network network, StreamReader reader) {
+    /** {@code annex} is null if there is no cold tier. */
+    Librarian(Host host, Network network, StreamReader reader, Annex annex) {
+        this(host, network, reader, annex, new ConcurrentLinkedQueue<>(), "disk-reader");
+    }
+
+    private Librarian(
+            Host host, Network network, StreamReader reader, Annex annex, Queue<Errand<?>> errands, String name) {
+        this.name = name;
         this.network = network;
         this.reader = reader;
+        this.annex = annex;
+        this.errands = errands;
         this.seeker = new Seeker(reader, host.memory());
         this.stride = host.memory().allocate(reader.geometry().strideBytes());
     }
 
-    CompletableFuture<Place> find(From from, Network asker) {
-        return submit(() -> seeker.find(from), asker);
+    static Librarian ofAnnex(Host host, Network network, StreamReader reader, Queue<Errand<?>> errands, int index) {
+        return new Librarian(host, network, reader, null, errands, "disk-cold-" + index);
     }
 
-    /** Completes as {@link StreamReader#read} returns. */
-    CompletableFuture<Integer> read(long start, UnsafeBuffer into, Network asker) {
-        return submit(() -> reader.read(start, into), asker);
+    /** For any thread: the oldest position in any tier. */
+    long oldest() {
+        return annex == null ? reader.oldest() : Math.min(reader.oldest(), annex.oldest());
     }
 
-    CompletableFuture<Recall> recall(int client, long seq) {
-        return submit(() -> Recall.search(reader, stride, client, seq), null);
+    Errand<Place> find(From from, Network asker) {
+        return submit(new Errand<>(by -> by == this ? findHere(from) : by.findInCold(from), UNAVAILABLE, asker));
+    }
+
+    /** Its result is as {@link StreamReader#read} returns. */
+    Errand<Integer> read(long start, UnsafeBuffer into, Network asker) {
+        return submit(new Errand<>(by -> by.readHere(start, into), StreamReader.UNREADABLE, asker));
+    }
+
+    Errand<Recall> recall(int client, long seq) {
+        return submit(new Errand<>(by -> by.recallHere(client, seq), Recall.NOTHING, null));
     }
 
     @Override
     public String name() {
-        return "disk-reader";
+        return name;
     }
 
     @Override
     public int doWork() {
-        Runnable errand = errands.poll();
+        Errand<?> errand = errands.poll();
         if (errand == null) {
             return 0;
         }
-        errand.run();
+        if (!errand.runBy(this)) {
+            annex.take(errand);
+        }
         return 1;
     }
 
@@ -72,15 +97,38 @@ final class Librarian implements Worker {
         return false;
     }
 
-    private <T> CompletableFuture<T> submit(Supplier<T> errand, Network asker) {
-        CompletableFuture<T> result = new CompletableFuture<>();
-        errands.add(() -> {
-            result.complete(errand.get());
-            if (asker != null) {
-                asker.wake();
-            }
-        });
+    private Place findHere(From from) {
+        Place place = seeker.find(from);
+        boolean mayBeEarlier = place.result() == Place.Result.EXPIRED || from.kind() == From.Kind.START;
+        return mayBeEarlier && annexHasMore() ? null : place;
+    }
+
+    /** Where the cold tier starts is known only as of a while ago, or not at all, until it has been read. */
+    private Place findInCold(From from) {
+        Place place = seeker.find(from);
+        return from.kind() == From.Kind.START && reader.read(place.batch(), stride) < 0 ? UNAVAILABLE : place;
+    }
+
+    private Integer readHere(long start, UnsafeBuffer into) {
+        int bytes = reader.read(start, into);
+        return bytes == StreamReader.EXPIRED && annexHasMore() ? null : bytes;
+    }
+
+    private Recall recallHere(int client, long seq) {
+        Recall recall = Recall.search(reader, stride, client, seq);
+        if (!annexHasMore()) {
+            return recall;
+        }
+        return recall.hasExpired(seq) ? null : recall.withoutExpiry();
+    }
+
+    private boolean annexHasMore() {
+        return annex != null && annex.oldest() < reader.oldest();
+    }
+
+    private <T> Errand<T> submit(Errand<T> errand) {
+        errands.add(errand);
         network.wake();
-        return result;
+        return errand;
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Inspector;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.client.Upstream;
@@ -25,6 +26,7 @@ final class Mender {
     private final Segments segments;
     private final Runnable rewriteTail;
     private final TermBuffers terms;
+    private final Inspector inspector;
     private final StreamReader reader;
     private final Geometry geometry;
     private final Ring ring;
@@ -40,12 +42,19 @@ final class Mender {
     private int resets;
     private long deadlineNs;
 
-    Mender(Context node, Network network, Segments segments, TermBuffers terms, Runnable rewriteTail) {
+    Mender(
+            Context node,
+            Network network,
+            Segments segments,
+            TermBuffers terms,
+            Inspector inspector,
+            Runnable rewriteTail) {
         this.node = node;
         this.network = network;
         this.segments = segments;
         this.rewriteTail = rewriteTail;
         this.terms = terms;
+        this.inspector = inspector;
         this.geometry = node.geometry();
         this.reader = new StreamReader(terms, segments, geometry);
         this.ring = new Ring(node.host().memory().allocate(geometry.strideBytes()));
@@ -90,7 +99,10 @@ final class Mender {
             settledEnd = geometry.segmentStart(scrubAt) + geometry.segmentBytes();
         }
         boolean intact = segments.read(scrubAt, scrubbed) && reader.verifies(scrubAt, scrubbed, scrubbed.capacity());
-        if (!intact && scrubAt >= segments.oldest() && resetsBefore == segments.resets()) {
+        node.counters().add(Counter.SCRUBBED_BYTES, scrubbed.capacity());
+        if (intact) {
+            inspector.onIntact(scrubAt, scrubbed, resetsBefore);
+        } else if (scrubAt >= segments.oldest() && resetsBefore == segments.resets()) {
             segments.onDamage(scrubAt);
             scrubDueNs = nowNs;
         }

@@ -2,10 +2,12 @@ package io.kestrel.server;
 
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.DiskWriter;
+import io.kestrel.archive.Inspector;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Spares;
 import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeState;
@@ -38,14 +40,18 @@ public final class Node implements AutoCloseable {
     private Core core;
     private Vitals vitals;
 
-    /** Binds the node's ports and recovers its log. It stays recovering unless the disk can be shown to be current. */
-    public Node(Host host, Cluster cluster, Key nodeKey, int id, Disk disk, boolean trustDisk) {
+    /**
+     * Binds the node's ports and recovers its log. It stays recovering unless the disk can be shown to be current.
+     *
+     * @param store the cold tier, or null if there is none; it is not touched until the workers run
+     */
+    public Node(Host host, Cluster cluster, Key nodeKey, int id, Disk disk, Store store, boolean trustDisk) {
         if (nodeKey.grant().role() != Grant.Role.NODE || nodeKey.clusterId() != cluster.id()) {
             throw new KestrelException("A node needs this cluster's node key; copy it beside the cluster file.");
         }
         this.resources = new Resources(host);
         try {
-            assemble(new Context(host, cluster, nodeKey, id, counters), disk, trustDisk);
+            assemble(new Context(host, cluster, nodeKey, id, counters), disk, store, trustDisk);
         } catch (RuntimeException e) {
             resources.close();
             throw e;
@@ -84,7 +90,7 @@ public final class Node implements AutoCloseable {
         resources.close();
     }
 
-    private void assemble(Context node, Disk disk, boolean trustDisk) {
+    private void assemble(Context node, Disk disk, Store store, boolean trustDisk) {
         Host host = node.host();
         Settings settings = node.settings();
         // The ports come first: they keep a second process for this node away from its shared memory.
@@ -99,8 +105,9 @@ public final class Node implements AutoCloseable {
         Segments segments = storage.segments;
         TermBuffers terms = storage.terms;
         vitals = new Vitals(node, segments);
-        Librarian librarian =
-                new Librarian(host, resources.network(), new StreamReader(terms, segments, node.geometry()));
+        Keeping keeping = new Keeping(node, resources, storage, disk, store);
+        Librarian librarian = new Librarian(
+                host, resources.network(), new StreamReader(terms, segments, node.geometry()), keeping.annex);
         Feed.Station station =
                 new Feed.Station(node.key(), feedAddress, terms, segments, storage.ledger, vitals::leads);
         Feed feed = new Feed(host, settings, feedNetwork, feedSocket, station, librarian, counters);
@@ -116,7 +123,8 @@ public final class Node implements AutoCloseable {
                 coreNetwork::wake);
         resources.add(writer::close);
         Replica replica = new Replica(storage, writer, counters, writerNetwork::wake, feed::onPublished);
-        Retention retention = addHousekeeping(node, storage, writer);
+        Retention retention = addHousekeeping(node, storage, writer, keeping);
+        workers.addAll(keeping.workers(writer, vitals::leads));
         Handoff[] handoffs = addLanes(node, coreNetwork, storage.ledger);
         Core.Parts parts = new Core.Parts(
                 replica, handoffs, addReplicators(node, terms), new Recalls(librarian, counters), retention, vitals);
@@ -124,19 +132,23 @@ public final class Node implements AutoCloseable {
         workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), librarian, feed, core));
     }
 
-    private Retention addHousekeeping(Context node, Storage storage, DiskWriter writer) {
+    private Retention addHousekeeping(Context node, Storage storage, DiskWriter writer, Keeping keeping) {
         Host host = node.host();
         Settings settings = node.settings();
         Retention.Policy policy = new Retention.Policy(
-                settings.retentionNs(), settings.diskBudgetBytes(), settings.expireBySize(), settings.spareSegments());
+                settings.retentionNs(),
+                settings.diskBudgetBytes(),
+                settings.expireBySize() && keeping.annex == null,
+                settings.spareSegments());
         StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry());
         Retention retention =
-                new Retention(storage.segments, policy, reader, host.memory(), host.wallClock(), counters);
-        retention.review(writer.durable());
+                new Retention(storage.segments, policy, keeping, reader, host.memory(), host.wallClock(), counters);
+        retention.review(writer.durable(), node.nowNs());
         Spares spares = new Spares(storage.segments, policy, host.memory(), writer.durable(), node.nowNs());
         resources.add(spares::close);
         Network network = resources.network();
-        Mender mender = new Mender(node, network, storage.segments, storage.terms, writer::rewriteTail);
+        Inspector inspector = new Inspector(storage.segments, keeping.sealer, host.memory());
+        Mender mender = new Mender(node, network, storage.segments, storage.terms, inspector, writer::rewriteTail);
         workers.add(new Housekeeping(host.clock(), network, writer, retention, spares, mender));
         return retention;
     }

@@ -10,7 +10,6 @@ import io.kestrel.transport.Session;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.DemandDecoder;
 import io.kestrel.transport.wire.SupplyEncoder;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +26,7 @@ final class Outlet implements Outflow.Source {
     final Session session;
     long heardNs;
     int flow;
-    CompletableFuture<Place> search;
+    Errand<Place> search;
     int searchRequest;
     From searchFrom;
 
@@ -140,11 +139,11 @@ final class Outlet implements Outflow.Source {
     }
 
     private int copyFromArchive(long position, int wanted) {
-        if (position < feed.reader.oldest() || feed.replays.available(nowNs) == 0) {
+        if (position < feed.oldestFor(session) || feed.replays.available(nowNs) == 0) {
             return 0;
         }
         long stride = feed.reader.geometry().strideStart(position);
-        StrideCache.Slot slot = feed.strides.get(stride, nowNs);
+        StrideCache.Slot slot = (position < feed.reader.oldest() ? feed.coldStrides : feed.strides).get(stride, nowNs);
         if (slot == null) {
             return 0;
         }

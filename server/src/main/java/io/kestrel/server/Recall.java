@@ -13,6 +13,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** What the archive holds for a run of one client's numbers: copies of their frames, or that they have expired. */
 final class Recall {
+    static final Recall NOTHING = new Recall(-1, 0);
+
     private static final int MAX_BYTES = 256 << 10;
 
     private final int client;
@@ -48,6 +50,12 @@ final class Recall {
             more = recall.collect(stride, reader.read(at, stride));
         }
         return recall;
+    }
+
+    /** For when what is before the searched archive has only gone cold. */
+    Recall withoutExpiry() {
+        expiredThrough = 0;
+        return this;
     }
 
     boolean covers(int id, long seq) {

@@ -5,7 +5,6 @@ import io.kestrel.log.Counters;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
 /** Looks up retries that are too old for memory, off the core's thread, and remembers the latest answers. */
 final class Recalls {
@@ -15,7 +14,7 @@ final class Recalls {
     private final Librarian librarian;
     private final Counters counters;
     private final ArrayDeque<Recall> kept = new ArrayDeque<>();
-    private final Map<Integer, CompletableFuture<Recall>> pending = new LinkedHashMap<>();
+    private final Map<Integer, Errand<Recall>> pending = new LinkedHashMap<>();
 
     Recalls(Librarian librarian, Counters counters) {
         this.librarian = librarian;
@@ -24,13 +23,14 @@ final class Recalls {
 
     /** Null if the answer is not at hand; the caller asks again later. */
     Recall find(int client, long seq) {
-        pending.values().removeIf(search -> search.isDone() && keep(search.join()));
+        pending.values().removeIf(search -> search.isDone() && keep(search.result()));
         for (Recall recall : kept) {
             if (recall.covers(client, seq)) {
                 return recall;
             }
         }
-        if (pending.size() < MAX_PENDING && !pending.containsKey(client)) {
+        if (!pending.containsKey(client)
+                && pending.values().stream().filter(search -> !search.isCold()).count() < MAX_PENDING) {
             counters.increment(Counter.ARCHIVE_LOOKUPS);
             pending.put(client, librarian.recall(client, seq));
         }

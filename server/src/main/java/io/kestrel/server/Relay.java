@@ -47,8 +47,8 @@ public final class Relay implements AutoCloseable {
             resources.add(stream::close);
             this.terms = stream.terms;
             Ledger ledger = new Ledger(cluster.id(), settings.geometry());
-            Librarian librarian =
-                    new Librarian(host, resources.network(), new StreamReader(terms, Shelf.NONE, settings.geometry()));
+            Librarian librarian = new Librarian(
+                    host, resources.network(), new StreamReader(terms, Shelf.NONE, settings.geometry()), null);
             Feed.Station station = new Feed.Station(key, listenAddress, terms, Shelf.NONE, ledger, () -> false);
             Feed feed = new Feed(host, settings, feedNetwork, socket, station, librarian, counters);
             List<Long> feeds = new ArrayList<>(upstreams);

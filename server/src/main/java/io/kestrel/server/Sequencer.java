@@ -103,6 +103,10 @@ final class Sequencer {
         long before = replica.end();
         long limit = Math.min(bufferLimit(), replica.commit() + maxUncommittedBytes);
         roomEnd = retention.roomEnd();
+        if (retention.isMakingRoom()) {
+            limit = Math.min(limit, roomEnd);
+            roomEnd = Long.MAX_VALUE;
+        }
         int envelopes = 0;
         firstLane = firstLane + 1 == handoffs.length ? 0 : firstLane + 1;
         for (int i = 0, lane = firstLane; i < handoffs.length; i++, lane = lane + 1 == handoffs.length ? 0 : lane + 1) {

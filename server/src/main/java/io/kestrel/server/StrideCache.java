@@ -6,7 +6,6 @@ import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Network;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -20,7 +19,7 @@ final class StrideCache {
     static final class Slot {
         final UnsafeBuffer bytes;
         private long stride;
-        private CompletableFuture<Integer> result;
+        private Errand<Integer> result;
         private long usedNs;
         /** A reader has been through it, so it may go before others have had their turn. */
         boolean spent;
@@ -30,7 +29,7 @@ final class StrideCache {
         }
 
         boolean hasFailed() {
-            return result.join() != bytes.capacity();
+            return result.result() != bytes.capacity();
         }
     }
 

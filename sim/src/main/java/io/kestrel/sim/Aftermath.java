@@ -72,6 +72,10 @@ final class Aftermath {
                 () -> venue.readers.stream().allMatch(Reader::isFinished));
         for (Member member : venue.members) {
             venue.await(member + " has the whole stream", LIMIT_NS, () -> member.firstLacking(Long.MAX_VALUE) < 0);
+            venue.await(member + " has sealed it", LIMIT_NS, () -> venue.chronicle.isSealedOn(member.holder));
+        }
+        if (venue.plan.settings().cold().exists()) {
+            venue.await("the cold tier has it", LIMIT_NS, venue.chronicle::isOffloaded);
         }
     }
 

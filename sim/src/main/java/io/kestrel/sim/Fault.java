@@ -25,6 +25,7 @@ enum Fault {
     SLOW_DISK,
     FULL_DISK,
     FAILING_DISK,
+    TROUBLED_STORE,
     WIPE,
     RESTORE,
     FLIP_BIT,

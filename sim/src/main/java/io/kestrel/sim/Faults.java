@@ -90,6 +90,12 @@ final class Faults {
         undoAfter(durationNs, () -> member.drive.slowBy(0));
     }
 
+    void troubleStore(List<Machine> hosts, double failures, long extraNs, long durationNs) {
+        world.note("the store fails %.0f%% of calls from %s for %d ms", 100 * failures, hosts, durationNs / MS);
+        venue.bucket.trouble(hosts::contains, failures, extraNs);
+        undoAfter(durationNs, venue.bucket::heal);
+    }
+
     void fillDisk(Member member, long leftBytes, long durationNs) {
         world.note("the disk of %s has %d bytes left for %d ms", member, leftBytes, durationNs / MS);
         member.drive.fill(leftBytes);

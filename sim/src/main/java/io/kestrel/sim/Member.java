@@ -1,6 +1,7 @@
 package io.kestrel.sim;
 
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.Counter;
@@ -86,7 +87,9 @@ final class Member {
         program = machine.start(toString());
         program.mayDieOf(this::isDiskFailure);
         Disk disk = drive.mount(program);
-        if (program.execute(() -> node = new Node(program.host(), venue.cluster, venue.nodeKey, id, disk, false))) {
+        Store store = venue.plan.settings().cold().exists() ? venue.bucket.connect(program) : null;
+        if (program.execute(
+                () -> node = new Node(program.host(), venue.cluster, venue.nodeKey, id, disk, store, false))) {
             node.workers().forEach(program::run);
             program.tasks().stream()
                     .filter(task -> task.name().equals("core"))
@@ -147,7 +150,7 @@ final class Member {
 
     /** The first position before {@code end} that it says it has, or that must be kept, but that its disk lacks. */
     long firstLacking(long end) {
-        return venue.chronicle.firstLacking(holder, Math.min(state.oldest(), venue.chronicle.keptFrom()), end);
+        return venue.chronicle.firstLacking(holder, state.oldest(), end);
     }
 
     boolean isRunning() {

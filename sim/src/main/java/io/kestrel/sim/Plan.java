@@ -31,7 +31,9 @@ record Plan(
         EXPIRE_BY_SIZE,
         EXPIRE_BY_AGE,
         /** Nothing expires, and the budget runs out. */
-        FILL_UP
+        FILL_UP,
+        /** Nothing expires, and what the budget cannot hold is in the cold tier. */
+        GO_COLD
     }
 
     static Plan random(World world) {
@@ -42,11 +44,14 @@ record Plan(
                 Retention.EXPIRE_BY_SIZE,
                 Retention.EXPIRE_BY_SIZE,
                 Retention.EXPIRE_BY_AGE,
-                Retention.FILL_UP));
+                Retention.FILL_UP,
+                Retention.GO_COLD,
+                Retention.GO_COLD));
+        boolean cold = retention == Retention.GO_COLD || (retention == Retention.EXPIRE_BY_AGE && world.chance(0.5));
         int segmentBytes = world.oneOf(List.of(16, 16, 32, retention == Retention.KEEP_ALL ? 64 : 16)) << 10;
         int terms = world.oneOf(List.of(4, 4, 8));
         int budgetSegments = MIN_BUDGET_SEGMENTS + terms - 4 + world.random().nextInt(6);
-        boolean budgeted = retention == Retention.EXPIRE_BY_SIZE || retention == Retention.FILL_UP;
+        boolean budgeted = retention == Retention.EXPIRE_BY_SIZE || retention == Retention.FILL_UP || cold;
         Settings settings = new Settings(
                 segmentBytes,
                 terms,
@@ -62,6 +67,7 @@ record Plan(
                 1 + world.random().nextInt(2),
                 world.spread(2 << 20, 1 << 30),
                 segmentBytes / 4 * world.spread(400, 1500),
+                cold ? new Settings.Cold("bucket", "", 1 + world.random().nextInt(3)) : Settings.Cold.NONE,
                 "",
                 Impairment.NONE);
         return new Plan(
@@ -91,9 +97,33 @@ record Plan(
                 2,
                 1 << 30,
                 16 << 20,
+                Settings.Cold.NONE,
                 "",
                 Impairment.NONE);
         return new Plan(nodes, 0, Retention.KEEP_ALL, settings, 50 * US, 100 * US, 0);
+    }
+
+    /** For scenarios: a disk of 16 small segments, with a cold tier behind it. */
+    static Plan cold(int nodes, Retention retention) {
+        Settings settings = new Settings(
+                16 << 10,
+                4,
+                1500,
+                Settings.defaults(32).electionTimeoutNs(),
+                2,
+                0,
+                16 << 10,
+                1024,
+                TimeUnit.DAYS.toNanos(30),
+                16 * (16 << 10),
+                false,
+                2,
+                1 << 30,
+                4 << 20,
+                new Settings.Cold("bucket", "", 2),
+                "",
+                Impairment.NONE);
+        return new Plan(nodes, 0, retention, settings, 50 * US, 100 * US, 0);
     }
 
     /**
@@ -104,7 +134,7 @@ record Plan(
         long segmentBytes = settings.segmentBytes();
         long keptSegments = settings.diskBudgetBytes() / segmentBytes - settings.spareSegments() - settings.terms() - 2;
         return switch (retention) {
-            case KEEP_ALL, FILL_UP -> 0;
+            case KEEP_ALL, FILL_UP, GO_COLD -> 0;
             case EXPIRE_BY_SIZE -> Math.max(0, end / segmentBytes - keptSegments) * segmentBytes;
             case EXPIRE_BY_AGE -> Math.max(0, end - 1) / segmentBytes * segmentBytes;
         };
@@ -127,6 +157,7 @@ record Plan(
                 settings.spareSegments(),
                 settings.replayBytesPerSecond(),
                 settings.scrubBytesPerSecond(),
+                settings.cold(),
                 settings.sharedMemory(),
                 settings.impairment());
     }

@@ -37,7 +37,9 @@ public final class Simulation {
             Counter.SESSIONS_EXPELLED,
             Counter.DAMAGED_STRIDES,
             Counter.REPAIRED_STRIDES,
-            Counter.SEGMENTS_RECYCLED);
+            Counter.SEGMENTS_RECYCLED,
+            Counter.SEGMENTS_OFFLOADED,
+            Counter.COLD_READS);
 
     /**
      * @param violation null if every promise held

@@ -9,6 +9,8 @@ import io.kestrel.sim.check.Chronicle;
 import io.kestrel.sim.check.Elections;
 import io.kestrel.sim.check.History;
 import io.kestrel.sim.check.Holder;
+import io.kestrel.sim.check.Vault;
+import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Fabric;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
@@ -34,6 +36,7 @@ final class Venue {
     final World world;
     final Plan plan;
     final Fabric fabric;
+    final Bucket bucket;
     final Key nodeKey;
     final List<Member> members = new ArrayList<>();
     final List<Machine> clientHosts = new ArrayList<>();
@@ -53,6 +56,7 @@ final class Venue {
         this.world = world;
         this.plan = plan;
         this.fabric = new Fabric(world, plan.networkLatencyNs());
+        this.bucket = new Bucket(world, plan.interleaving());
         this.nodeKey = Key.found(world.random().nextLong(), world.random());
         this.elections = new Elections(plan.nodes());
         this.relays = new Program[plan.relays()];
@@ -67,7 +71,11 @@ final class Venue {
                         .toList(),
                 plan.settings());
         List<Holder> disks = members.stream().map(member -> member.holder).toList();
-        this.chronicle = new Chronicle(disks, plan.settings().segmentBytes(), plan::keptFrom);
+        this.chronicle = new Chronicle(
+                disks,
+                new Vault(bucket, plan.settings().segmentBytes()),
+                plan.settings().segmentBytes(),
+                plan::keptFrom);
         this.history = new History(world, chronicle);
         this.wiretap = new Wiretap(this);
         TraceLogging.sendTo(world);

@@ -18,8 +18,12 @@ final class Stage {
     final Gateway gateway;
 
     Stage(int nodes) {
-        world = new World(nodes, Boolean.getBoolean("sim.trace") ? System.err::println : null);
-        venue = new Venue(world, Plan.plain(nodes));
+        this(Plan.plain(nodes));
+    }
+
+    Stage(Plan plan) {
+        world = new World(plan.nodes(), Boolean.getBoolean("sim.trace") ? System.err::println : null);
+        venue = new Venue(world, plan);
         faults = new Faults(venue);
         damage = new Damage(venue);
         gateway = Gateway.start(venue, venue.clientHosts.getFirst(), Gateway.Load.steady(1), Via.UDP);

@@ -131,7 +131,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     }
 
     /** A synced file is still lost if the folders that lead to it are. */
-    private static void makeDurably(Path folder) {
+    static void makeDurably(Path folder) {
         if (Files.isDirectory(folder)) {
             return;
         }
@@ -144,7 +144,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
         sync(folder.getParent());
     }
 
-    private static void sync(Path folder) {
+    static void sync(Path folder) {
         int descriptor = require(Descriptors.open(folder, O_RDONLY), "open " + folder);
         int synced = FSYNC.attempt(descriptor);
         Descriptors.close(descriptor);

@@ -17,6 +17,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 public final class Chronicle {
     private final List<Holder> disks;
+    private final Vault vault;
     private final int segmentBytes;
     private final LongUnaryOperator keptFrom;
     private final List<StoredBatch> batches = new ArrayList<>();
@@ -26,8 +27,9 @@ public final class Chronicle {
     private Consumer<Entry> listener = entry -> {};
 
     /** @param keptFrom given the stream's end, the position from which the settings let nothing expire */
-    public Chronicle(List<Holder> disks, int segmentBytes, LongUnaryOperator keptFrom) {
+    public Chronicle(List<Holder> disks, Vault vault, int segmentBytes, LongUnaryOperator keptFrom) {
         this.disks = disks;
+        this.vault = vault;
         this.segmentBytes = segmentBytes;
         this.keptFrom = keptFrom;
     }
@@ -74,10 +76,24 @@ public final class Chronicle {
         }
     }
 
-    /** The first position from {@code from} and before {@code to} that the disk lacks, or -1. */
-    public long firstLacking(Holder holder, long from, long to) {
-        for (int i = firstBatchFrom(from); i < batches.size() && batches.get(i).position() < to; i++) {
-            if (!batches.get(i).isIn(holder.folder())) {
+    /** Whether the disk has the right hash for all the segments that are full. */
+    public boolean isSealedOn(Holder holder) {
+        return vault.isSealedOn(holder.folder(), batches);
+    }
+
+    /** Whether the cold tier has every full segment that must be kept. */
+    public boolean isOffloaded() {
+        return batches.subList(firstBatchFrom(keptFrom()), firstBatchFrom(end() - end() % segmentBytes)).stream()
+                .allMatch(vault::holds);
+    }
+
+    /** The first position before {@code to} that the disk lacks, or -1. Before {@code oldest}, the cold tier will do. */
+    public long firstLacking(Holder holder, long oldest, long to) {
+        for (int i = firstBatchFrom(Math.min(oldest, keptFrom()));
+                i < batches.size() && batches.get(i).position() < to;
+                i++) {
+            boolean cold = batches.get(i).position() < oldest && vault.holds(batches.get(i));
+            if (!cold && !batches.get(i).isIn(holder.folder())) {
                 return batches.get(i).position();
             }
         }
@@ -86,7 +102,14 @@ public final class Chronicle {
 
     /** Whether the disk has, or had until it was damaged, the batch that ends there. */
     public boolean reaches(Holder holder, long end) {
-        return end <= keptFrom() || holder.holdsOrWasRobbedOf(batches.get(firstBatchFrom(end) - 1));
+        if (end <= keptFrom()) {
+            return true;
+        }
+        StoredBatch batch = batches.get(firstBatchFrom(end) - 1);
+        return holder.holdsOrWasRobbedOf(batch)
+                || (batches.subList(firstBatchFrom(end), batches.size()).stream()
+                                .anyMatch(holder::holdsOrWasRobbedOf)
+                        && vault.holds(batch));
     }
 
     void onEntry(Consumer<Entry> newListener) {
@@ -175,7 +198,7 @@ public final class Chronicle {
     }
 
     private void requireMajority(StoredBatch batch) {
-        if (!isMajority(holders(batch, true))) {
+        if (!isMajority(holders(batch, true)) && !vault.holds(batch)) {
             throw new Violation("the sequenced batch at %d is no longer on a majority of disks", batch.position());
         }
     }

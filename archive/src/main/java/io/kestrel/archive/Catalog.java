@@ -1,0 +1,105 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import java.io.UncheckedIOException;
+import java.util.HexFormat;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * One thread's view of a node's imprints. Each has a fixed place in a file, so none is kept in memory or read at the
+ * start. They outlive their segments, so that an old head can still be followed to the present one. Only the {@link
+ * Sealer} writes; a read that meets a write may find nothing, and is tried again like any other that does.
+ */
+public final class Catalog {
+    private static final String SUFFIX = ".imprints";
+
+    private final Disk disk;
+    private final int segmentBytes;
+    private final int fileBytes;
+    private final UnsafeBuffer block;
+
+    private String syncedName = "";
+
+    public Catalog(Disk disk, Memory memory, Geometry geometry) {
+        this.disk = disk;
+        this.segmentBytes = geometry.segmentBytes();
+        this.fileBytes = Math.max(disk.blockBytes(), geometry.strideBytes());
+        this.block = memory.allocate(disk.blockBytes());
+    }
+
+    /** Null if it is missing, damaged or unreadable. */
+    public Imprint get(long segment) {
+        try (Disk.File file = segment < 0 ? null : disk.open(name(segment))) {
+            return file == null ? null : imprintAt(load(file, segment), segment);
+        } catch (UncheckedIOException e) {
+            return null;
+        }
+    }
+
+    /** The first segment whose record is neither intact nor blank. */
+    public OptionalLong firstDamaged() {
+        for (String name : disk.list()) {
+            if (name.matches("[0-7]\\p{XDigit}{15}\\" + SUFFIX)) {
+                long first = HexFormat.fromHexDigitsToLong(name, 0, 16);
+                try (Disk.File file = disk.open(name)) {
+                    for (long segment = first; segment < first + span(); segment += segmentBytes) {
+                        int at = offset(segment) % block.capacity();
+                        if (imprintAt(at == 0 ? load(file, segment) : at, segment) == null && !isBlank(at)) {
+                            return OptionalLong.of(segment);
+                        }
+                    }
+                }
+            }
+        }
+        return OptionalLong.empty();
+    }
+
+    /** Returns when it is durable. */
+    void put(Imprint imprint) {
+        String name = name(imprint.segment());
+        Disk.File existing = disk.open(name);
+        syncedName = existing == null ? "" : syncedName;
+        try (Disk.File file = existing != null ? existing : disk.create(name, fileBytes)) {
+            int at = load(file, imprint.segment());
+            imprint.write(block, at);
+            file.write(offset(imprint.segment()) - at, block, 0, block.capacity());
+            file.sync();
+        }
+        if (!name.equals(syncedName)) {
+            disk.syncFolder();
+            syncedName = name;
+        }
+    }
+
+    /** Reads the block that holds the segment's record, and returns its place there. */
+    private int load(Disk.File file, long segment) {
+        int at = offset(segment) % block.capacity();
+        block.setMemory(0, block.capacity(), (byte) 0);
+        file.read(offset(segment) - at, block, 0, block.capacity());
+        return at;
+    }
+
+    private Imprint imprintAt(int at, long segment) {
+        Imprint imprint = Imprint.read(block, at);
+        return imprint != null && imprint.segment() == segment ? imprint : null;
+    }
+
+    private boolean isBlank(int at) {
+        return IntStream.range(at, at + Imprint.BYTES).allMatch(i -> block.getByte(i) == 0);
+    }
+
+    private long span() {
+        return (long) fileBytes / Imprint.BYTES * segmentBytes;
+    }
+
+    private int offset(long segment) {
+        return (int) (segment % span() / segmentBytes) * Imprint.BYTES;
+    }
+
+    private String name(long segment) {
+        return HexFormat.of().toHexDigits(segment - segment % span()) + SUFFIX;
+    }
+}

@@ -1,0 +1,44 @@
+package io.kestrel.archive;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Computes one SHA-256 after another without allocating for the bytes. It belongs to one thread. */
+public final class Hasher {
+    private static final int SCRATCH_BYTES = 4096;
+
+    private final MessageDigest sha256 = sha256();
+    private final byte[] scratch = new byte[SCRATCH_BYTES];
+
+    public void reset() {
+        sha256.reset();
+    }
+
+    public void add(DirectBuffer buffer, int bytes) {
+        for (int at = 0; at < bytes; at += SCRATCH_BYTES) {
+            int part = Math.min(SCRATCH_BYTES, bytes - at);
+            buffer.getBytes(at, scratch, 0, part);
+            sha256.update(scratch, 0, part);
+        }
+    }
+
+    public Hash finish() {
+        return Hash.read(new UnsafeBuffer(sha256.digest()), 0);
+    }
+
+    static Hash of(Hash first, Hash second) {
+        MessageDigest sha256 = sha256();
+        sha256.update(first.bytes());
+        return Hash.read(new UnsafeBuffer(sha256.digest(second.bytes())), 0);
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Extends the chain of imprints. It hashes each stride soon after it is committed and durable, while it is still in
+ * memory, so no message waits for it and it costs the disk one small write a segment. One thread drives it.
+ */
+public final class Sealer {
+    private static final int MAX_DOUBTS = 256;
+
+    private final Segments segments;
+    private final Geometry geometry;
+    private final StreamReader reader;
+    private final Catalog catalog;
+    private final Counters counters;
+    private final UnsafeBuffer stride;
+    private final Hasher hasher = new Hasher();
+    private final NavigableSet<Long> doubts = new ConcurrentSkipListSet<>();
+
+    private volatile long sealedEnd;
+    private Imprint last;
+    /** The segment being hashed; negative until the catalog has been looked at. */
+    private long segment = -1;
+
+    private long hashedEnd;
+    private Hash digest;
+
+    public Sealer(Segments segments, StreamReader reader, Memory memory, Counters counters) {
+        this.segments = segments;
+        this.geometry = segments.geometry();
+        this.reader = reader;
+        this.catalog = new Catalog(segments.disk(), memory, geometry);
+        this.counters = counters;
+        this.stride = memory.allocate(geometry.strideBytes());
+    }
+
+    /** For any thread: the chain reaches this far. */
+    public long sealedEnd() {
+        return sealedEnd;
+    }
+
+    /** For any thread: asks that this segment's imprint be compared with the peers', or fetched if it is missing. */
+    public void doubt(long doubted) {
+        if (doubted < sealedEnd && doubts.size() < MAX_DOUBTS) {
+            doubts.add(doubted);
+        }
+    }
+
+    /** Null if there is none. */
+    public Long nextDoubt() {
+        return doubts.pollFirst();
+    }
+
+    /** The segment that the next imprint is chained to; negative if there is none yet. */
+    public long frontier() {
+        return segment - geometry.segmentBytes();
+    }
+
+    /** False on a node that joined late or lost its catalog, until it has adopted a peer's imprint. */
+    public boolean isAnchored() {
+        return segment == 0 || last != null;
+    }
+
+    /** Null if the chain is empty or not anchored. */
+    public Imprint last() {
+        return last;
+    }
+
+    public Imprint get(long wanted) {
+        return last != null && last.segment() == wanted ? last : catalog.get(wanted);
+    }
+
+    /** Takes a step, and returns whether there was one. If it throws, it may be called again. */
+    public boolean advance(long durable) {
+        if (segment < segments.oldest()) {
+            resume(durable);
+        }
+        if (digest != null) {
+            record(new Imprint(segment, hashedEnd, last == null ? Hash.ORIGIN : last.head(), digest));
+            return true;
+        }
+        boolean ready = isAnchored() && hashedEnd + stride.capacity() <= Math.min(durable, reader.commit());
+        if (!ready || reader.read(hashedEnd, stride) != stride.capacity()) {
+            return false;
+        }
+        hasher.add(stride, stride.capacity());
+        hashedEnd += stride.capacity();
+        digest = hashedEnd == segment + geometry.segmentBytes() ? hasher.finish() : null;
+        return true;
+    }
+
+    /** Takes an imprint for true, in the place of any other for its segment. */
+    public void record(Imprint imprint) {
+        catalog.put(imprint);
+        if (imprint.end() >= segment) {
+            moveTo(imprint.end(), imprint);
+        }
+    }
+
+    /** The catalog may be ahead of a log that was cut short, and what it says is never computed anew. */
+    private void resume(long durable) {
+        long oldest = segments.oldest();
+        int segmentBytes = geometry.segmentBytes();
+        Imprint found = null;
+        for (long at = geometry.segmentStart(Math.max(durable, oldest));
+                found == null && at >= oldest - segmentBytes;
+                at -= segmentBytes) {
+            found = catalog.get(at);
+        }
+        moveTo(oldest, null);
+        for (; found != null; found = catalog.get(found.end())) {
+            moveTo(found.end(), found);
+        }
+    }
+
+    private void moveTo(long start, Imprint before) {
+        segment = start;
+        hashedEnd = start;
+        last = before;
+        digest = null;
+        hasher.reset();
+        if (before != null) {
+            sealedEnd = start;
+            counters.set(Counter.SEALED_END, start);
+        }
+    }
+}

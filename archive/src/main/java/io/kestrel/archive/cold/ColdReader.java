@@ -1,0 +1,68 @@
+package io.kestrel.archive.cold;
+
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Reads indexes and single strides from the store, and throws what the store does. It belongs to one thread. */
+public final class ColdReader {
+    private static final int FIRST_NAMES = 16;
+
+    private final Store store;
+    private final Geometry geometry;
+    private final int pieces;
+    private final Codec codec = new Codec();
+    private final UnsafeBuffer buffer;
+
+    private Index latest;
+
+    public ColdReader(Store store, Geometry geometry, Memory memory) {
+        this.store = store;
+        this.geometry = geometry;
+        this.pieces = geometry.segmentBytes() / geometry.strideBytes();
+        this.buffer = memory.allocate(Codec.bound(geometry.strideBytes()));
+    }
+
+    /** The oldest segment of which the store holds anything; {@link Long#MAX_VALUE} if there is none. */
+    public long first() {
+        return store.list(FIRST_NAMES).stream()
+                .mapToLong(Index::segmentOf)
+                .filter(segment -> segment >= 0)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Null if it is missing or damaged. */
+    public Index index(long segment) {
+        int length = store.get(Index.name(segment), 0, buffer, Index.bytes(pieces) + 1);
+        Index index = Index.read(buffer, length, pieces, codec);
+        latest = index != null && index.imprint().segment() == segment ? index : null;
+        return latest;
+    }
+
+    /** As {@link #index}, but only if the object is still there too, at its full length. */
+    public Index stored(long segment) {
+        Index index = index(segment);
+        return index != null && store.get(index.objectName(), index.objectBytes() - 1, buffer, 2) == 1 ? index : null;
+    }
+
+    /** Fills the buffer with a whole stride. False if it is missing, or is not what was uploaded. */
+    public boolean read(long stride, UnsafeBuffer into) {
+        long segment = geometry.segmentStart(stride);
+        Index index = latest != null && latest.imprint().segment() == segment ? latest : index(segment);
+        if (index == null) {
+            return false;
+        }
+        int piece = (int) (stride - segment) / geometry.strideBytes();
+        int start = index.start(piece);
+        int length = index.ends()[piece] - start;
+        boolean intact = start >= 0
+                && length > 0
+                && length <= buffer.capacity()
+                && store.get(index.objectName(), start, buffer, length) == length
+                && codec.checksum(buffer, 0, length) == index.checksums()[piece]
+                && codec.decompress(buffer, 0, length, into);
+        latest = intact ? index : null;
+        return intact;
+    }
+}

@@ -1,0 +1,130 @@
+package io.kestrel.archive.cold;
+
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.log.Geometry;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+import org.agrona.collections.LongHashSet;
+import org.agrona.concurrent.NanoClock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What one node knows of the cold tier, shared by its threads. Nothing here touches the store or waits for it. */
+public final class ColdTier {
+    /** Uploads finish out of order, but none starts this many segments past the first that is missing. */
+    public static final int WINDOW_SEGMENTS = 16;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ColdTier.class);
+    private static final long COMPLAINT_GAP_NS = TimeUnit.MINUTES.toNanos(1);
+
+    private final int segmentBytes;
+    private final Counters counters;
+    private final NanoClock clock;
+    private final LongHashSet taken = new LongHashSet();
+    private final LongHashSet stored = new LongHashSet();
+
+    private volatile long start;
+    private volatile boolean startIsInDoubt = true;
+    private volatile long storedEnd = -1;
+    private volatile long heldEnd;
+    private volatile long busyEnd;
+    private volatile long complaintDueNs = Long.MIN_VALUE;
+
+    public ColdTier(Geometry geometry, Counters counters, NanoClock clock) {
+        this.segmentBytes = geometry.segmentBytes();
+        this.counters = counters;
+        this.clock = clock;
+    }
+
+    /** Everything before this has expired. It is 0 until the store has answered, so that nothing is given up early. */
+    public long start() {
+        return start;
+    }
+
+    public void setStart(long position) {
+        start = position;
+        counters.set(Counter.COLD_START, position);
+    }
+
+    /** Something that should be in the store was not, perhaps because another node has expired it. */
+    public void doubtStart() {
+        startIsInDoubt = true;
+    }
+
+    /** Clears the doubt. */
+    public boolean takeDoubt() {
+        boolean was = startIsInDoubt;
+        startIsInDoubt = false;
+        return was;
+    }
+
+    /** The first segment that may still need uploading; negative until that has been looked for. */
+    public long storedEnd() {
+        return storedEnd;
+    }
+
+    /** This node has lately checked the store's copy of its segments before this, and may recycle them. */
+    public long heldEnd() {
+        return heldEnd;
+    }
+
+    public void setHeldEnd(long position) {
+        heldEnd = position;
+    }
+
+    /** The end of the last segment that is being uploaded, or 0. */
+    public long busyEnd() {
+        return busyEnd;
+    }
+
+    /** Goes forward past what needs no upload, or back to something that is missing after all. */
+    public synchronized void setStoredEnd(long position) {
+        stored.clear();
+        publish(position);
+    }
+
+    /** Hands one thread the first segment before {@code limit} that is open and wanted, or -1. */
+    public synchronized long take(long limit, LongPredicate wanted) {
+        long end = storedEnd < 0 ? -1 : Math.min(limit, storedEnd + (long) WINDOW_SEGMENTS * segmentBytes);
+        for (long segment = storedEnd; segment < end; segment += segmentBytes) {
+            if (!taken.contains(segment) && !stored.contains(segment) && wanted.test(segment)) {
+                taken.add(segment);
+                return segment;
+            }
+        }
+        return -1;
+    }
+
+    public synchronized void onUploading(long segment) {
+        busyEnd = Math.max(busyEnd, segment + segmentBytes);
+    }
+
+    public synchronized void giveBack(long segment, boolean isStored) {
+        taken.remove(segment);
+        busyEnd = taken.isEmpty() ? 0 : busyEnd;
+        if (isStored && segment >= storedEnd) {
+            stored.add(segment);
+        }
+        long end = storedEnd;
+        while (stored.remove(end)) {
+            end += segmentBytes;
+        }
+        publish(end);
+    }
+
+    /** An outage fails many calls, so most are only counted. */
+    public void onFailure(String message) {
+        counters.increment(Counter.COLD_FAILURES);
+        long nowNs = clock.nanoTime();
+        if (nowNs >= complaintDueNs) {
+            complaintDueNs = nowNs + COMPLAINT_GAP_NS;
+            LOG.warn("Trouble with the cold tier, which will be tried again: {}", message);
+        }
+    }
+
+    private void publish(long position) {
+        storedEnd = position;
+        counters.set(Counter.COLD_END, position);
+    }
+}

@@ -1,0 +1,94 @@
+package io.kestrel.archive.cold;
+
+import io.kestrel.archive.Imprint;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Says that a segment is in the store, and where each of its strides is.
+ *
+ * @param uploader the node whose object this describes. Each has a name of its own for it, so that one that is late
+ *     cannot replace a verified object with one that is not.
+ * @param endTimeNs the time of the segment's last batch
+ * @param ends where each stride's piece ends in the object
+ * @param checksums the CRC32C of each piece, as a zstd frame has bits that do not change what it decodes to
+ */
+public record Index(Imprint imprint, int uploader, long endTimeNs, int[] ends, int[] checksums) {
+    private static final String SUFFIX = ".index";
+    /** A store's folder holds this many leading digits' worth of the stream: 64 GiB. */
+    private static final int FOLDER_DIGITS = 7;
+
+    private static final int UPLOADER = Imprint.BYTES;
+    private static final int COUNT = UPLOADER + 4;
+    private static final int END_TIME = COUNT + 4;
+    private static final int PIECES = END_TIME + 8;
+    private static final int PIECE_BYTES = 8;
+
+    public static String name(long segment) {
+        return stem(segment) + SUFFIX;
+    }
+
+    /** Sorts before the index, so that deleting in order never leaves an object without its date. */
+    public static String objectName(long segment, int uploader) {
+        return stem(segment) + "." + uploader + ".zst";
+    }
+
+    /** The segment that anything of that name belongs to, or -1 if it is none of ours. */
+    public static long segmentOf(String name) {
+        boolean ours = name.matches("\\p{XDigit}{7}/[0-7]\\p{XDigit}{15}\\..*");
+        return ours ? HexFormat.fromHexDigitsToLong(name, FOLDER_DIGITS + 1, FOLDER_DIGITS + 17) : -1;
+    }
+
+    static int bytes(int pieces) {
+        return PIECES + pieces * PIECE_BYTES + Integer.BYTES;
+    }
+
+    /** Null unless those bytes are an intact index of that many pieces. */
+    static Index read(UnsafeBuffer buffer, int length, int pieces, Codec codec) {
+        int covered = length - Integer.BYTES;
+        if (length != bytes(pieces) || buffer.getInt(covered) != codec.checksum(buffer, 0, covered)) {
+            return null;
+        }
+        int[] ends = new int[pieces];
+        int[] checksums = new int[pieces];
+        Arrays.setAll(ends, i -> buffer.getInt(PIECES + i * PIECE_BYTES));
+        Arrays.setAll(checksums, i -> buffer.getInt(PIECES + i * PIECE_BYTES + 4));
+        Imprint imprint = Imprint.read(buffer, 0);
+        return imprint == null
+                ? null
+                : new Index(imprint, buffer.getInt(UPLOADER), buffer.getLong(END_TIME), ends, checksums);
+    }
+
+    public String objectName() {
+        return objectName(imprint.segment(), uploader);
+    }
+
+    public int objectBytes() {
+        return ends[ends.length - 1];
+    }
+
+    int start(int piece) {
+        return piece == 0 ? 0 : ends[piece - 1];
+    }
+
+    /** Returns its length. */
+    int write(UnsafeBuffer buffer, Codec codec) {
+        imprint.write(buffer, 0);
+        buffer.putInt(UPLOADER, uploader);
+        buffer.putInt(COUNT, ends.length);
+        buffer.putLong(END_TIME, endTimeNs);
+        for (int i = 0; i < ends.length; i++) {
+            buffer.putInt(PIECES + i * PIECE_BYTES, ends[i]);
+            buffer.putInt(PIECES + i * PIECE_BYTES + 4, checksums[i]);
+        }
+        int covered = bytes(ends.length) - Integer.BYTES;
+        buffer.putInt(covered, codec.checksum(buffer, 0, covered));
+        return bytes(ends.length);
+    }
+
+    private static String stem(long segment) {
+        String digits = HexFormat.of().toHexDigits(segment);
+        return digits.substring(0, FOLDER_DIGITS) + "/" + digits;
+    }
+}

@@ -1,0 +1,94 @@
+package io.kestrel.archive.cold;
+
+import io.kestrel.archive.Hasher;
+import io.kestrel.archive.Imprint;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.log.Batch;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Puts segments into the store. It belongs to one thread, and takes its large buffer only when first used. */
+public final class Packer {
+    private final Store store;
+    private final StreamReader reader;
+    private final Geometry geometry;
+    private final Memory memory;
+    private final int node;
+    private final int pieces;
+    private final Codec codec = new Codec();
+    private final Hasher hasher = new Hasher();
+    private final Batch batch = new Batch();
+    private final UnsafeBuffer stride;
+
+    private UnsafeBuffer object;
+
+    public Packer(Store store, StreamReader reader, Memory memory, int node) {
+        this.store = store;
+        this.reader = reader;
+        this.geometry = reader.geometry();
+        this.memory = memory;
+        this.node = node;
+        this.pieces = geometry.segmentBytes() / geometry.strideBytes();
+        this.stride = memory.allocate(geometry.strideBytes());
+    }
+
+    /**
+     * Uploads the segment, reads it back, and writes its index only if what came back has the imprint's digest.
+     *
+     * @throws UncheckedIOException if any of that failed; it is safe to try again
+     */
+    public Index offload(Imprint imprint) {
+        if (object == null) {
+            object = memory.allocate(pieces * Codec.bound(geometry.strideBytes()));
+        }
+        Index index = pack(imprint);
+        store.put(index.objectName(), object, index.objectBytes());
+        if (!readsBack(index)) {
+            throw failure(index.objectName() + " did not read back as the segment that was sealed");
+        }
+        store.put(Index.name(imprint.segment()), object, index.write(object, codec));
+        return index;
+    }
+
+    private Index pack(Imprint imprint) {
+        int[] ends = new int[pieces];
+        int[] checksums = new int[pieces];
+        for (int piece = 0, at = 0; piece < pieces; at = ends[piece++]) {
+            long position = imprint.segment() + (long) piece * stride.capacity();
+            if (reader.read(position, stride) != stride.capacity()) {
+                throw failure("position " + position + " cannot be read on this node");
+            }
+            int length = codec.compress(stride, object, at);
+            ends[piece] = at + length;
+            checksums[piece] = codec.checksum(object, at, length);
+        }
+        for (int offset = 0; offset < stride.capacity(); offset += batch.length()) {
+            batch.wrap(stride, offset);
+        }
+        return new Index(imprint, node, batch.timeNs(), ends, checksums);
+    }
+
+    private boolean readsBack(Index index) {
+        if (store.get(index.objectName(), 0, object, index.objectBytes() + 1) != index.objectBytes()) {
+            return false;
+        }
+        hasher.reset();
+        for (int piece = 0; piece < pieces; piece++) {
+            int at = index.start(piece);
+            int length = index.ends()[piece] - at;
+            if (codec.checksum(object, at, length) != index.checksums()[piece]
+                    || !codec.decompress(object, at, length, stride)) {
+                return false;
+            }
+            hasher.add(stride, stride.capacity());
+        }
+        return hasher.finish().equals(index.imprint().digest());
+    }
+
+    private static UncheckedIOException failure(String message) {
+        return new UncheckedIOException(message, new IOException(message));
+    }
+}

@@ -1,0 +1,30 @@
+package io.kestrel.archive.cold;
+
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * One cluster's objects in a folder or a bucket. Every call may block for long, may come from any thread, and fails with
+ * {@link java.io.UncheckedIOException}; one that failed may still take effect. Buffers come from {@link
+ * io.kestrel.log.Memory#allocate}.
+ */
+public interface Store extends AutoCloseable {
+    /** What {@link #get} returns for an object that is not there. */
+    int MISSING = -1;
+
+    /** Creates or replaces an object, whole or not at all. It is durable when this returns. */
+    void put(String name, UnsafeBuffer from, int length);
+
+    /** Reads into the start of the buffer. Returns how many bytes, which is fewer than asked only at the object's end. */
+    int get(String name, long offset, UnsafeBuffer into, int length);
+
+    /** The first names in their natural order. */
+    List<String> list(int limit);
+
+    /** Does nothing if there is no such object. */
+    void delete(String name);
+
+    /** Makes the calls that are waiting fail, if it can. */
+    @Override
+    default void close() {}
+}

@@ -1,0 +1,54 @@
+package io.kestrel.archive.cold;
+
+import io.kestrel.archive.Shelf;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import java.io.UncheckedIOException;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The local segments with the cold tier behind them, for one thread that may wait for the store. */
+public final class Tiers implements Shelf {
+    private final Shelf local;
+    private final ColdTier tier;
+    private final ColdReader cold;
+    private final Counters counters;
+
+    public Tiers(Shelf local, ColdTier tier, ColdReader cold, Counters counters) {
+        this.local = local;
+        this.tier = tier;
+        this.cold = cold;
+        this.counters = counters;
+    }
+
+    @Override
+    public long oldest() {
+        return Math.min(tier.start(), local.oldest());
+    }
+
+    @Override
+    public boolean read(long stride, UnsafeBuffer into) {
+        if (stride >= local.oldest()) {
+            return local.read(stride, into);
+        }
+        try {
+            counters.increment(Counter.COLD_READS);
+            if (cold.read(stride, into)) {
+                return true;
+            }
+            tier.doubtStart();
+            if (cold.first() <= stride) {
+                tier.onFailure("position " + stride + " is missing or damaged there; run `kestrel verify`");
+            }
+        } catch (UncheckedIOException e) {
+            tier.onFailure(e.getMessage());
+        }
+        return false;
+    }
+
+    @Override
+    public void onDamage(long stride) {
+        if (stride >= local.oldest()) {
+            local.onDamage(stride);
+        }
+    }
+}

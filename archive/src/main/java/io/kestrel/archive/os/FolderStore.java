@@ -1,0 +1,149 @@
+package io.kestrel.archive.os;
+
+import static io.kestrel.log.os.Descriptors.O_CREAT;
+import static io.kestrel.log.os.Descriptors.O_RDONLY;
+import static io.kestrel.log.os.Descriptors.O_RDWR;
+import static io.kestrel.log.os.LibcFunction.require;
+
+import io.kestrel.archive.cold.Store;
+import io.kestrel.log.os.Descriptors;
+import io.kestrel.log.os.LibcFunction;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ref.Reference;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A cold tier in a folder that every node sees, such as a network mount. The root is never created here: if it is
+ * missing the mount is, and that is an outage, not an empty store.
+ */
+public final class FolderStore implements Store {
+    private static final int DONT_NEED = 4;
+    private static final int CHUNK_BYTES = 1 << 20;
+    private static final LibcFunction PREAD = LibcFunction.named("pread");
+    private static final LibcFunction PWRITE = LibcFunction.named("pwrite");
+    private static final LibcFunction FSYNC = LibcFunction.named("fsync");
+    private static final LibcFunction FADVISE = LibcFunction.named("posix_fadvise");
+
+    private final Path root;
+    private final Path folder;
+    private final String draftSuffix;
+
+    /** @param writer tells this process's unfinished files from another node's */
+    public FolderStore(Path root, String prefix, int writer) {
+        this.root = root;
+        this.folder = root.resolve(prefix);
+        this.draftSuffix = "-" + writer + ".partial";
+    }
+
+    @Override
+    public void put(String name, UnsafeBuffer from, int length) {
+        Path path = folder.resolve(name);
+        // It sorts before the index, so what a crash leaves goes when its segment expires.
+        Path draft = folder.resolve(name.replaceFirst("\\.", ".-") + draftSuffix);
+        try {
+            requireRoot();
+            FolderDisk.makeDurably(path.getParent());
+            Files.deleteIfExists(draft);
+            write(draft, from, length);
+            Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+            FolderDisk.sync(path.getParent());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + path + ": " + e, e);
+        }
+    }
+
+    @Override
+    public int get(String name, long offset, UnsafeBuffer into, int length) {
+        Objects.checkFromIndexSize(0, length, into.capacity());
+        Path path = folder.resolve(name);
+        int descriptor = Descriptors.open(path, O_RDONLY);
+        if (descriptor == -Descriptors.ENOENT) {
+            requireRoot();
+            return MISSING;
+        }
+        require(descriptor, "open " + path);
+        try {
+            int done = 0;
+            for (int count = 1; count > 0 && done < length; done += count) {
+                count = require(
+                        PREAD.attempt(descriptor, into.addressOffset() + done, length - done, offset + done),
+                        "read " + path);
+            }
+            FADVISE.attempt(descriptor, offset, length, DONT_NEED);
+            return done;
+        } finally {
+            Reference.reachabilityFence(into);
+            Descriptors.close(descriptor);
+        }
+    }
+
+    @Override
+    public List<String> list(int limit) {
+        requireRoot();
+        List<String> names = new ArrayList<>();
+        for (Path shelf : entries(folder)) {
+            if (names.size() < limit && Files.isDirectory(shelf)) {
+                entries(shelf).stream()
+                        .limit(limit - names.size())
+                        .forEach(path -> names.add(folder.relativize(path).toString()));
+            }
+        }
+        return names;
+    }
+
+    @Override
+    public void delete(String name) {
+        Path path = folder.resolve(name);
+        try {
+            Files.deleteIfExists(path);
+            Files.deleteIfExists(path.getParent());
+        } catch (DirectoryNotEmptyException _) {
+            // It goes with its last object.
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot delete " + path + ": " + e, e);
+        }
+    }
+
+    /** The cached pages are dropped, so that reading back asks the device. */
+    private static void write(Path path, UnsafeBuffer from, int length) {
+        int descriptor = require(Descriptors.open(path, O_RDWR | O_CREAT), "create " + path);
+        try {
+            for (int done = 0; done < length; ) {
+                int part = Math.min(CHUNK_BYTES, length - done);
+                done += require(PWRITE.attempt(descriptor, from.addressOffset() + done, part, done), "write " + path);
+            }
+            require(FSYNC.attempt(descriptor), "sync " + path);
+            FADVISE.attempt(descriptor, 0, 0, DONT_NEED);
+        } finally {
+            Reference.reachabilityFence(from);
+            Descriptors.close(descriptor);
+        }
+    }
+
+    private static List<Path> entries(Path parent) {
+        try (Stream<Path> entries = Files.list(parent)) {
+            return entries.sorted().toList();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list " + parent + ": " + e, e);
+        }
+    }
+
+    private void requireRoot() {
+        if (!Files.isDirectory(root)) {
+            String message = "the cold store " + root + " is not there; mount or create it";
+            throw new UncheckedIOException(message, new IOException(message));
+        }
+    }
+}

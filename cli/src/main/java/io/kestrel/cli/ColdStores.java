@@ -1,0 +1,30 @@
+package io.kestrel.cli;
+
+import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.os.FolderStore;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Settings;
+import io.kestrel.s3.AgentStore;
+import io.kestrel.s3.S3Store;
+import java.nio.file.Path;
+import java.util.HexFormat;
+
+/** Opens the store that the cluster file names. Each cluster keeps to a folder or prefix named by its id. */
+final class ColdStores {
+    private ColdStores() {}
+
+    /**
+     * Null if there is no cold tier. Nothing is touched yet, so a store that is down keeps no node from starting.
+     *
+     * @param node -1 for a tool that only reads
+     */
+    static Store open(Cluster cluster, int node) {
+        Settings.Cold cold = cluster.settings().cold();
+        String prefix = HexFormat.of().toHexDigits(cluster.id());
+        if (cold.store().startsWith("s3://")) {
+            String location = cold.store() + "/" + prefix;
+            return node < 0 ? new S3Store(location, cold.endpoint()) : new AgentStore(location, cold.endpoint());
+        }
+        return cold.exists() ? new FolderStore(Path.of(cold.store()), prefix, node) : null;
+    }
+}

@@ -1,0 +1,67 @@
+package io.kestrel.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+
+/** One line on stderr that is redrawn as a long read goes on. It stays off unless stderr is a terminal. */
+final class ProgressLine implements AutoCloseable {
+    private static final long GAP_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int BAR = 20;
+    private static final String ERASE = "\r\033[K";
+
+    private final boolean visible;
+    private final long startNs = System.nanoTime();
+    private long dueNs = startNs + GAP_NS;
+    private boolean drawn;
+
+    /** With {@code sharesStdout}, it also stays off while the results themselves scroll by on a terminal. */
+    ProgressLine(boolean sharesStdout) {
+        visible = isTerminal(2) && !(sharesStdout && isTerminal(1));
+    }
+
+    boolean isDue() {
+        return visible && System.nanoTime() >= dueNs;
+    }
+
+    /** @param share how much is done, from 0 to 1; negative if that is not known */
+    void draw(double share, long bytes, String place) {
+        long nowNs = System.nanoTime();
+        dueNs = nowNs + GAP_NS;
+        drawn = true;
+        System.err.print(ERASE + describe(share, bytes, (nowNs - startNs) / 1e9) + ", at " + place);
+        System.err.flush();
+    }
+
+    static String describe(double share, long bytes, double seconds) {
+        String text = String.format(Locale.ROOT, "%.0f MB, %.0f MB/s", bytes / 1e6, bytes / 1e6 / seconds);
+        if (share <= 0) {
+            return text;
+        }
+        double done = Math.min(1, share);
+        int filled = (int) (done * BAR);
+        String bar = "#".repeat(filled) + "-".repeat(BAR - filled);
+        return String.format(
+                Locale.ROOT, "[%s] %d%% %s, %.0f s left", bar, (int) (done * 100), text, seconds / done - seconds);
+    }
+
+    @Override
+    public void close() {
+        if (drawn) {
+            System.err.print(ERASE);
+            System.err.flush();
+        }
+    }
+
+    private static boolean isTerminal(int descriptor) {
+        try {
+            return Files.readSymbolicLink(Path.of("/proc/self/fd/" + descriptor))
+                    .toString()
+                    .matches("/dev/(pts/|tty).*");
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

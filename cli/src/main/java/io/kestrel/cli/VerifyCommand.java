@@ -1,0 +1,119 @@
+package io.kestrel.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.os.FolderDisk;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.log.os.HostMemory;
+import io.kestrel.server.audit.Audit;
+import io.kestrel.server.audit.ClusterAudit;
+import io.kestrel.server.audit.Finding;
+import io.kestrel.server.audit.FolderCopy;
+import io.kestrel.server.audit.Head;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "verify",
+        description = "Check a stopped node's files, or that all nodes and the cold tier agree.",
+        footer = {
+            "",
+            "It reads and hashes every byte, and prints the head: one hash that stands for",
+            "the whole sealed stream. Keep that elsewhere, and pass it next time with --head.",
+            "Exit 1 names the first bad position.",
+            "",
+            "Examples:",
+            "  kestrel verify --data /data/kestrel",
+            "  kestrel verify --cluster venue/cluster.toml --head 134217728:9f2c...e1"
+        })
+final class VerifyCommand implements Runnable {
+    @Mixin
+    ClientOptions options;
+
+    @Option(names = "--data", paramLabel = "D", description = "A stopped node's data folder, instead of the cluster.")
+    Path data;
+
+    @Option(names = "--head", paramLabel = "POSITION:HASH", description = "A head that was printed earlier.")
+    Head kept;
+
+    @Option(names = "--from", paramLabel = "POSITION", description = "Read no segment that ends before that.")
+    long from;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        if (data != null && options.given != null) {
+            throw new UsageException("Give either --data or --cluster, not both.");
+        }
+        try {
+            print(verify());
+        } catch (Finding finding) {
+            if (output.json) {
+                output.print(
+                        "",
+                        Output.object()
+                                .put("ok", false)
+                                .put("position", finding.position())
+                                .put("reason", finding.getMessage()));
+            }
+            throw new KestrelException(
+                    "The first bad position is " + finding.position() + ": " + finding.getMessage()
+                            + "; see \"When verify fails\" in docs/archive.md.",
+                    finding);
+        }
+    }
+
+    private Audit.Result verify() {
+        try (ProgressLine line = new ProgressLine(false)) {
+            Audit.Progress progress = (start, position, end) -> {
+                if (line.isDue()) {
+                    line.draw(
+                            end < 0 ? -1 : (double) (position - start) / (end - start),
+                            position - start,
+                            "position " + position);
+                }
+            };
+            return data != null ? verifyFolder(progress) : verifyCluster(progress);
+        }
+    }
+
+    private Audit.Result verifyFolder(Audit.Progress progress) {
+        if (!Files.isDirectory(data)) {
+            throw new KestrelException("There is no folder " + data + "; pass the one that the node runs with.");
+        }
+        try (FolderDisk disk = new FolderDisk(data)) {
+            return FolderCopy.verify(disk, new HostMemory(data), from, kept, progress);
+        }
+    }
+
+    private Audit.Result verifyCluster(Audit.Progress progress) {
+        Cluster cluster = options.cluster();
+        try (ClusterAudit audit = new ClusterAudit(Hosts.of(cluster), cluster, options.key());
+                Store store = ColdStores.open(cluster, -1)) {
+            return audit.verify(store, from, kept, progress);
+        }
+    }
+
+    private void print(Audit.Result result) {
+        ObjectNode fields =
+                Output.object().put("ok", true).put("start", result.start()).put("end", result.end());
+        fields.put("head", result.head() == null ? null : result.head().toString());
+        result.copies().forEach(fields.putArray("copies")::add);
+        output.print(
+                "Positions %d to %d are intact in %s%s.%n%s"
+                        .formatted(
+                                result.start(),
+                                result.end(),
+                                String.join(", ", result.copies()),
+                                kept == null ? "" : ", and bear out the kept head",
+                                result.head() == null ? "No segment is sealed yet." : "head " + result.head()),
+                fields);
+    }
+}

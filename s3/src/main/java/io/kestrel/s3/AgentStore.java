@@ -1,0 +1,120 @@
+package io.kestrel.s3;
+
+import io.kestrel.archive.cold.Store;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * An {@link S3Store} in a child process. The client library allocates for every request, and in a node that would bring
+ * collections, each of which stops the threads that messages wait for. The child is started when first needed, and
+ * again if it dies.
+ */
+public final class AgentStore implements Store {
+    private final List<String> command;
+
+    @SuppressWarnings("ThreadLocalUsage") // a node has one store, for as long as its threads live
+    private final ThreadLocal<Call> calls = new ThreadLocal<>();
+
+    private Process agent;
+    private Path socket;
+    private boolean closed;
+
+    /** As for {@link S3Store}. */
+    public AgentStore(String location, String endpoint) {
+        this.command = List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC",
+                "-XX:-UsePerfData",
+                "-XX:+DisplayVMOutputToStderr",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-Xlog:disable",
+                "-Xmx256m",
+                "-XX:MaxDirectMemorySize=8g",
+                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "--class-path=" + System.getProperty("java.class.path"),
+                Agent.class.getName(),
+                location,
+                endpoint);
+    }
+
+    @Override
+    public void put(String name, UnsafeBuffer from, int length) {
+        ask(Call.Kind.PUT, name, 0, from, length);
+    }
+
+    @Override
+    public int get(String name, long offset, UnsafeBuffer into, int length) {
+        return ask(Call.Kind.GET, name, offset, into, length).length;
+    }
+
+    @Override
+    public List<String> list(int limit) {
+        return ask(Call.Kind.LIST, "", 0, null, limit).text.lines().toList();
+    }
+
+    @Override
+    public void delete(String name) {
+        ask(Call.Kind.DELETE, name, 0, null, 0);
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        if (agent != null) {
+            agent.destroy();
+        }
+    }
+
+    private Call ask(Call.Kind kind, String name, long offset, UnsafeBuffer buffer, int length) {
+        Call call = calls.get();
+        try {
+            if (call == null || !call.channel.isOpen()) {
+                call = new Call(SocketChannel.open(UnixDomainSocketAddress.of(socket())));
+                calls.set(call);
+            }
+            exchange(call, kind, name, offset, buffer, length);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot reach the process that runs the S3 client: " + e.getMessage(), e);
+        }
+        if (call.kind == Call.Kind.FAILED) {
+            throw new UncheckedIOException(call.text, new IOException(call.text));
+        }
+        return call;
+    }
+
+    private static void exchange(Call call, Call.Kind kind, String name, long offset, UnsafeBuffer buffer, int length)
+            throws IOException {
+        try {
+            call.send(kind, offset, length, name);
+            if (kind == Call.Kind.PUT) {
+                call.write(buffer.byteBuffer().slice(0, length));
+            }
+            call.receive();
+            if (call.length > 0) {
+                call.read(buffer.byteBuffer().slice(0, call.length));
+            }
+        } catch (IOException e) {
+            call.channel.close();
+            throw e;
+        }
+    }
+
+    private synchronized Path socket() throws IOException {
+        if (closed) {
+            throw new IOException("the node is stopping");
+        }
+        if (agent == null || !agent.isAlive()) {
+            agent = new ProcessBuilder(command)
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start();
+            socket = Path.of(new String(agent.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip());
+        }
+        return socket;
+    }
+}

@@ -1,0 +1,145 @@
+package io.kestrel.s3;
+
+import io.kestrel.archive.cold.Store;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.io.DirectBufferInputStream;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * Objects under one prefix of a bucket. Credentials and the region come from where the AWS SDK usually looks, so no
+ * secret is in the cluster file. The SDK's checksums are off: not every store takes them, and uploads are read back.
+ */
+public final class S3Store implements Store {
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+    private static final int CHUNK_BYTES = 64 << 10;
+    private static final Duration SILENCE = Duration.ofSeconds(20);
+    private static final Duration ATTEMPT = Duration.ofMinutes(5);
+
+    private final String location;
+    private final String bucket;
+    private final String prefix;
+    private final String endpoint;
+
+    private S3Client client;
+
+    /**
+     * @param location {@code s3://BUCKET/PREFIX}
+     * @param endpoint empty for Amazon's
+     */
+    public S3Store(String location, String endpoint) {
+        String[] parts = (location.substring("s3://".length()) + "/")
+                .replaceAll("/+", "/")
+                .split("/", 2);
+        this.location = location;
+        this.bucket = parts[0];
+        this.prefix = parts[1];
+        this.endpoint = endpoint;
+    }
+
+    @Override
+    public void put(String name, UnsafeBuffer from, int length) {
+        RequestBody body = RequestBody.fromContentProvider(
+                () -> new DirectBufferInputStream(from, 0, length), length, "application/octet-stream");
+        try {
+            client().putObject(request -> request.bucket(bucket).key(prefix + name), body);
+        } catch (SdkException e) {
+            throw failure("write " + name + " in", e);
+        }
+    }
+
+    @Override
+    public int get(String name, long offset, UnsafeBuffer into, int length) {
+        String range = "bytes=" + offset + "-" + (offset + length - 1);
+        try (InputStream body = client().getObject(
+                        request -> request.bucket(bucket).key(prefix + name).range(range))) {
+            byte[] chunk = new byte[Math.min(length, CHUNK_BYTES)];
+            int done = 0;
+            for (int count;
+                    done < length && (count = body.read(chunk, 0, Math.min(chunk.length, length - done))) > 0; ) {
+                into.putBytes(done, chunk, 0, count);
+                done += count;
+            }
+            return done;
+        } catch (NoSuchKeyException e) {
+            return MISSING;
+        } catch (SdkException | IOException e) {
+            if (e instanceof S3Exception refusal && refusal.statusCode() == RANGE_NOT_SATISFIABLE) {
+                return 0;
+            }
+            throw failure("read " + name + " in", e);
+        }
+    }
+
+    @Override
+    public List<String> list(int limit) {
+        try {
+            // A page may be short, or empty, and still not be the last.
+            return client()
+                    .listObjectsV2Paginator(
+                            request -> request.bucket(bucket).prefix(prefix).maxKeys(limit))
+                    .contents()
+                    .stream()
+                    .limit(limit)
+                    .map(object -> object.key().substring(prefix.length()))
+                    .toList();
+        } catch (SdkException e) {
+            throw failure("list", e);
+        }
+    }
+
+    @Override
+    public void delete(String name) {
+        try {
+            client().deleteObject(request -> request.bucket(bucket).key(prefix + name));
+        } catch (SdkException e) {
+            throw failure("delete " + name + " in", e);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        if (client != null) {
+            client.close();
+        }
+    }
+
+    private synchronized S3Client client() {
+        if (client == null) {
+            S3ClientBuilder builder = S3Client.builder()
+                    .httpClientBuilder(UrlConnectionHttpClient.builder().socketTimeout(SILENCE))
+                    .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                    .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                    .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
+                    .overrideConfiguration(limits -> limits.apiCallAttemptTimeout(ATTEMPT));
+            if (!endpoint.isEmpty()) {
+                String region = Objects.requireNonNullElse(System.getenv("AWS_REGION"), Region.US_EAST_1.id());
+                builder.endpointOverride(URI.create(endpoint))
+                        .forcePathStyle(true)
+                        .region(Region.of(region));
+            }
+            client = builder.build();
+        }
+        return client;
+    }
+
+    private UncheckedIOException failure(String action, Exception cause) {
+        return new UncheckedIOException(
+                "cannot " + action + " " + location + ": " + cause.getMessage(), new IOException(cause));
+    }
+}

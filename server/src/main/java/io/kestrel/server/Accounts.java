@@ -1,0 +1,95 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.Imprint;
+import io.kestrel.client.Cluster;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Seal;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.AccountDecoder;
+import io.kestrel.transport.wire.QueryEncoder;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
+/** Asks nodes for their {@link Account}s. An answer counts only if it is to a later query than that node's last. */
+public final class Accounts {
+    private final Cluster cluster;
+    private final Key key;
+    private final Seal seal;
+    private final Socket socket;
+    private final Wire wire;
+    private final Consumer<Account> listener;
+    private final Socket.Listener receiver = this::onDatagram;
+    private final QueryEncoder query = new QueryEncoder();
+    private final AccountDecoder account = new AccountDecoder();
+    private final long[] answered;
+
+    private long nonce;
+
+    public Accounts(Host host, Network network, Cluster cluster, Key key, Consumer<Account> listener) {
+        this.cluster = cluster;
+        this.key = key;
+        this.seal = new Seal(key.write());
+        this.socket = network.open(0);
+        this.wire = new Wire(cluster.settings().datagramBytes());
+        this.listener = listener;
+        this.nonce = host.random().nextLong() >>> 2;
+        this.answered = new long[cluster.size()];
+        Arrays.fill(answered, nonce);
+    }
+
+    /** Asks every node but one, which may be -1. Nothing is sent again. */
+    public void ask(long segment, int except) {
+        Grant grant = key.grant();
+        wire.begin(query)
+                .clusterId(key.clusterId())
+                .nonce(++nonce)
+                .keyId(grant.keyId())
+                .segment(segment)
+                .role(grant.role().ordinal())
+                .firstClient(grant.firstClient())
+                .lastClient(grant.lastClient());
+        for (int node = 0; node < cluster.size(); node++) {
+            if (node != except) {
+                wire.send(socket, cluster.notaryAddress(node), seal);
+            }
+        }
+        socket.flush();
+    }
+
+    public void poll() {
+        socket.receive(receiver);
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        if (wire.open(buffer, offset, length) != AccountDecoder.TEMPLATE_ID
+                || !wire.read(account)
+                || !wire.bears(seal)) {
+            return;
+        }
+        int node = account.node();
+        if (node < 0 || node >= answered.length || account.nonce() <= answered[node] || account.nonce() > nonce) {
+            return;
+        }
+        answered[node] = account.nonce();
+        listener.accept(new Account(
+                node,
+                account.leads() != 0,
+                account.troubled() != 0,
+                account.oldest(),
+                account.commit(),
+                account.sealedEnd(),
+                account.coldStart(),
+                account.storedEnd(),
+                account.busyEnd(),
+                account.wallTimeNs(),
+                account.damageCount(),
+                account.lastDamaged(),
+                account.asked(),
+                wire.restBytes() >= Imprint.BYTES ? Imprint.read(wire.in(), wire.restOffset()) : null));
+    }
+}

@@ -1,0 +1,77 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.Imprint;
+import io.kestrel.archive.Sealer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds this node's imprints against its peers'. A missing one is taken from any peer, and one that a majority
+ * contradicts gives way, after which the scrub holds the segment itself to the new one.
+ */
+final class Agreement {
+    private static final Logger LOG = LoggerFactory.getLogger(Agreement.class);
+    private static final int MAX_DISPUTES = 64;
+
+    private final Sealer sealer;
+    private final int id;
+    private final long[] agreedEnds;
+    private final Map<Long, Imprint[]> disputes = new HashMap<>();
+
+    private volatile long agreedEnd;
+
+    Agreement(Sealer sealer, int id, int nodes) {
+        this.sealer = sealer;
+        this.id = id;
+        this.agreedEnds = new long[nodes];
+    }
+
+    /** For any thread: a majority has this node's chain up to here. */
+    long agreedEnd() {
+        return agreedEnd;
+    }
+
+    void onAccount(Account account) {
+        Imprint theirs = account.imprint();
+        if (theirs == null) {
+            return;
+        }
+        Imprint ours = sealer.get(theirs.segment());
+        if (ours == null) {
+            boolean anchors = !sealer.isAnchored() && theirs.segment() >= sealer.frontier();
+            if (anchors || (theirs.segment() == account.asked() && theirs.end() <= sealer.sealedEnd())) {
+                sealer.record(theirs);
+            }
+        } else if (ours.equals(theirs)) {
+            onAgreed(account.node(), theirs.end());
+        } else {
+            onDisputed(account.node(), theirs);
+        }
+    }
+
+    private void onAgreed(int peer, long end) {
+        if (end > agreedEnds[peer]) {
+            agreedEnds[peer] = end;
+            agreedEnds[id] = Long.MAX_VALUE;
+            long[] sorted = agreedEnds.clone();
+            Arrays.sort(sorted);
+            agreedEnd = sorted[sorted.length / 2];
+        }
+    }
+
+    private void onDisputed(int peer, Imprint theirs) {
+        if (disputes.size() >= MAX_DISPUTES) {
+            disputes.clear();
+        }
+        Imprint[] claims = disputes.computeIfAbsent(theirs.segment(), _ -> new Imprint[agreedEnds.length]);
+        claims[peer] = theirs;
+        if (Arrays.stream(claims).filter(theirs::equals).count() > claims.length / 2) {
+            LOG.warn("A majority has another hash for the segment at position {}; taking theirs", theirs.segment());
+            disputes.remove(theirs.segment());
+            sealer.record(theirs);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.DiskWriter;
+import io.kestrel.archive.Retention;
+import io.kestrel.archive.Sealer;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.ColdTier;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.transport.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Puts together what looks after full segments: the seals on every node, and the cold tier if there is one. */
+final class Keeping implements Retention.Custody {
+    final Sealer sealer;
+    /** Null without a cold tier. */
+    final Annex annex;
+
+    private final Context node;
+    private final Resources resources;
+    private final Storage storage;
+    private final Disk disk;
+    private final Store store;
+    private final ColdTier tier;
+
+    Keeping(Context node, Resources resources, Storage storage, Disk disk, Store store) {
+        this.node = node;
+        this.resources = resources;
+        this.storage = storage;
+        this.disk = disk;
+        this.store = store;
+        StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry());
+        this.sealer = new Sealer(storage.segments, reader, node.host().memory(), node.counters());
+        this.tier = store == null
+                ? null
+                : new ColdTier(node.geometry(), node.counters(), node.host().clock());
+        this.annex = store == null ? null : new Annex(node, resources, storage, tier, store);
+    }
+
+    List<Worker> workers(DiskWriter writer, BooleanSupplier leads) {
+        Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size());
+        Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, new Roster(node, leads), tier);
+        List<Worker> workers = new ArrayList<>(List.of(new Notary(node, resources.network(), parts)));
+        if (store != null) {
+            workers.addAll(annex.librarians());
+            workers.add(new Steward(node, resources.network(), parts, store, disk));
+            for (int i = 0; i < node.settings().cold().streams(); i++) {
+                workers.add(new Porter(node, i, resources.network(), parts, store, disk));
+            }
+        }
+        return workers;
+    }
+
+    @Override
+    public long sealedEnd() {
+        return sealer.sealedEnd();
+    }
+
+    @Override
+    public long heldEnd() {
+        return tier == null ? -1 : tier.heldEnd();
+    }
+
+    @Override
+    public long storedEnd() {
+        return tier == null ? -1 : tier.storedEnd();
+    }
+}

@@ -1,0 +1,179 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.DiskWriter;
+import io.kestrel.archive.Imprint;
+import io.kestrel.archive.Sealer;
+import io.kestrel.archive.cold.ColdTier;
+import io.kestrel.log.Counter;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Seal;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.Worker;
+import io.kestrel.transport.wire.AccountEncoder;
+import io.kestrel.transport.wire.QueryDecoder;
+import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that seals segments, compares the result with the peers, and gives an {@link Account} to whoever has a key.
+ * It has a port of its own, so none of this ever passes through a thread that messages wait for.
+ */
+final class Notary implements Worker {
+    private static final Logger LOG = LoggerFactory.getLogger(Notary.class);
+    private static final int TIMEOUTS_BETWEEN_QUERIES = 3;
+    private static final int DOUBTS_PER_ROUND = 8;
+    private static final long LOOK_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** What it reads, and whom it wakes when more can be off-loaded. {@code tier} is null without a cold tier. */
+    record Parts(
+            Storage storage, DiskWriter writer, Sealer sealer, Agreement agreement, Roster roster, ColdTier tier) {}
+
+    private final Context node;
+    private final Network network;
+    private final Parts parts;
+    private final Sealer sealer;
+    private final Socket socket;
+    private final Wire wire;
+    private final Seal peerSeal;
+    private final Accounts accounts;
+    private final Socket.Listener receiver = this::onDatagram;
+    private final QueryDecoder query = new QueryDecoder();
+    private final AccountEncoder account = new AccountEncoder();
+
+    private long queryDueNs = Long.MIN_VALUE;
+    private long sealDueNs = Long.MIN_VALUE;
+    private long askedFrontier;
+    private boolean failing;
+
+    Notary(Context node, Network network, Parts parts) {
+        this.node = node;
+        this.network = network;
+        this.parts = parts;
+        this.sealer = parts.sealer;
+        this.socket = network.open(node.cluster().notaryAddress(node.id()));
+        this.wire = new Wire(node.settings().datagramBytes());
+        this.peerSeal = new Seal(node.key().write());
+        this.accounts = new Accounts(node.host(), network, node.cluster(), node.key(), this::onAccount);
+    }
+
+    @Override
+    public String name() {
+        return "disk-notary";
+    }
+
+    @Override
+    public int doWork() {
+        long nowNs = node.nowNs();
+        boolean advanced = false;
+        try {
+            advanced = nowNs >= sealDueNs && sealer.advance(parts.writer.durable());
+            failing &= sealer.frontier() == askedFrontier;
+        } catch (UncheckedIOException e) {
+            sealDueNs = nowNs + RETRY_NS;
+            complain(e);
+        }
+        socket.receive(receiver);
+        socket.flush();
+        accounts.poll();
+        if (nowNs >= queryDueNs || sealer.frontier() != askedFrontier) {
+            ask(nowNs);
+        }
+        return advanced ? 1 : 0;
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public long patienceNs() {
+        return LOOK_NS;
+    }
+
+    @Override
+    public boolean latencyMatters() {
+        return false;
+    }
+
+    private void ask(long nowNs) {
+        queryDueNs = nowNs + TIMEOUTS_BETWEEN_QUERIES * node.settings().electionTimeoutNs();
+        askedFrontier = sealer.frontier();
+        accounts.ask(askedFrontier, node.id());
+        Long doubted;
+        for (int i = 0; i < DOUBTS_PER_ROUND && (doubted = sealer.nextDoubt()) != null; i++) {
+            accounts.ask(doubted, node.id());
+        }
+    }
+
+    private void onAccount(Account heard) {
+        parts.roster.onAccount(heard);
+        try {
+            parts.agreement.onAccount(heard);
+        } catch (UncheckedIOException e) {
+            complain(e);
+        }
+    }
+
+    private void complain(UncheckedIOException e) {
+        if (!failing) {
+            LOG.warn("Cannot record a segment's hash, so nothing more can expire for now: {}", e.getMessage());
+        }
+        failing = true;
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        boolean wellFormed = wire.open(buffer, offset, length) == QueryDecoder.TEMPLATE_ID
+                && wire.read(query)
+                && query.clusterId() == node.cluster().id();
+        Grant grant =
+                wellFormed ? Grant.decode(query.keyId(), query.role(), query.firstClient(), query.lastClient()) : null;
+        Seal seal = grant == null ? null : sealOf(grant);
+        if (seal == null || !wire.bears(seal)) {
+            node.counters().increment(Counter.MALFORMED_DATAGRAMS);
+        } else if (parts.storage.terms.commit() > 0) { // nothing is published while the node recovers
+            answer(from, seal);
+        }
+    }
+
+    private Seal sealOf(Grant grant) {
+        if (grant.equals(node.key().grant())) {
+            return peerSeal;
+        }
+        boolean allowed =
+                grant.maySubscribe() && !parts.storage.ledger.revokedKeys().contains(grant.keyId());
+        return allowed ? new Seal(Key.proof(node.key().root(), grant)) : null;
+    }
+
+    private void answer(long to, Seal seal) {
+        ColdTier tier = parts.tier;
+        Imprint imprint = query.segment() > sealer.frontier() ? null : sealer.get(query.segment());
+        imprint = imprint == null ? sealer.last() : imprint;
+        wire.begin(account)
+                .nonce(query.nonce())
+                .asked(query.segment())
+                .oldest(parts.storage.segments.oldest())
+                .commit(parts.storage.terms.commit())
+                .sealedEnd(sealer.sealedEnd())
+                .coldStart(tier == null ? 0 : tier.start())
+                .storedEnd(tier == null ? -1 : tier.storedEnd())
+                .busyEnd(tier == null ? 0 : tier.busyEnd())
+                .wallTimeNs(node.host().wallClock().nanoTime())
+                .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
+                .lastDamaged(parts.storage.segments.lastDamaged())
+                .node(node.id())
+                .leads(Wire.flag(parts.roster.leads()))
+                .troubled(Wire.flag(parts.roster.isTroubled()));
+        if (imprint != null) {
+            imprint.write(wire.out(), wire.extend(Imprint.BYTES));
+        }
+        wire.send(socket, to, seal);
+    }
+}

@@ -1,0 +1,106 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.Catalog;
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.Imprint;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.ColdTier;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.Packer;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Memory;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.io.UncheckedIOException;
+import java.util.function.LongPredicate;
+
+/** One of the threads that see to it that sealed segments are in the cold tier, each taking one segment at a time. */
+final class Porter implements Worker {
+    private static final int TIMEOUTS_BEFORE_RETRY = 10;
+
+    private final Context node;
+    private final Network network;
+    private final Notary.Parts parts;
+    private final ColdTier tier;
+    private final ColdReader cold;
+    private final Packer packer;
+    private final Catalog catalog;
+    private final LongPredicate isOurs;
+    private final String name;
+
+    private long dueNs = Long.MIN_VALUE;
+
+    Porter(Context node, int index, Network network, Notary.Parts parts, Store store, Disk disk) {
+        Memory memory = node.host().memory();
+        this.node = node;
+        this.name = "disk-porter-" + index;
+        this.network = network;
+        this.parts = parts;
+        this.tier = parts.tier();
+        this.cold = new ColdReader(store, node.geometry(), memory);
+        StreamReader reader = new StreamReader(parts.storage().terms, parts.storage().segments, node.geometry());
+        this.packer = new Packer(store, reader, memory, node.id());
+        this.catalog = new Catalog(disk, memory, node.geometry());
+        this.isOurs = segment -> !parts.roster().isLeftToPeer(segment);
+    }
+
+    @Override
+    public String name() {
+        return name;
+    }
+
+    /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */
+    @Override
+    public int doWork() {
+        long here = node.geometry()
+                .segmentStart(
+                        Math.min(parts.writer().durable(), parts.storage().terms.commit()));
+        long segment = node.nowNs() < dueNs
+                ? -1
+                : tier.take(Math.min(here, parts.agreement().agreedEnd()), isOurs);
+        if (segment < 0) {
+            return 0;
+        }
+        boolean stored = false;
+        try {
+            stored = segment < parts.storage().segments.oldest() || cold.stored(segment) != null || upload(segment);
+        } catch (UncheckedIOException e) {
+            tier.onFailure(e.getMessage());
+            parts.roster().onUpload(false);
+        }
+        tier.giveBack(segment, stored);
+        dueNs = stored ? Long.MIN_VALUE : node.nowNs() + TIMEOUTS_BEFORE_RETRY * patienceNs();
+        return stored ? 1 : 0;
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public long patienceNs() {
+        return node.settings().electionTimeoutNs();
+    }
+
+    @Override
+    public boolean latencyMatters() {
+        return false;
+    }
+
+    private boolean upload(long segment) {
+        Imprint imprint = catalog.get(segment);
+        if (imprint == null) {
+            parts.sealer().doubt(segment);
+            return false;
+        }
+        tier.onUploading(segment);
+        Index index = packer.offload(imprint);
+        parts.roster().onUpload(true);
+        node.counters().increment(Counter.SEGMENTS_OFFLOADED);
+        node.counters().add(Counter.COLD_BYTES_WRITTEN, index.objectBytes());
+        return true;
+    }
+}

@@ -1,0 +1,118 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.cold.ColdTier;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Shares out the cold tier's work, from what the peers last said: the first follower that can do it does, and the
+ * leader only if none can. It is a courtesy and no lock, as work that is done twice is harmless. For any thread.
+ */
+final class Roster {
+    private static final int TIMEOUTS_UNTIL_SILENT = 20;
+    private static final int TIMEOUTS_IN_TROUBLE = 300;
+
+    private record Heard(Account account, long atNs) {}
+
+    private final Context node;
+    private final BooleanSupplier leads;
+    private final long silenceNs;
+    private final long troubleNs;
+    private final long windowBytes;
+    private final AtomicReferenceArray<Heard> peers;
+
+    private volatile long troubledUntilNs = Long.MIN_VALUE;
+
+    Roster(Context node, BooleanSupplier leads) {
+        this.node = node;
+        this.leads = leads;
+        this.silenceNs = TIMEOUTS_UNTIL_SILENT * node.settings().electionTimeoutNs();
+        this.troubleNs = TIMEOUTS_IN_TROUBLE * node.settings().electionTimeoutNs();
+        this.windowBytes = (long) ColdTier.WINDOW_SEGMENTS * node.geometry().segmentBytes();
+        this.peers = new AtomicReferenceArray<>(node.cluster().size());
+    }
+
+    void onAccount(Account account) {
+        peers.set(account.node(), new Heard(account, node.nowNs()));
+    }
+
+    void onUpload(boolean succeeded) {
+        troubledUntilNs = succeeded ? Long.MIN_VALUE : node.nowNs() + troubleNs;
+    }
+
+    boolean leads() {
+        return leads.getAsBoolean();
+    }
+
+    boolean isTroubled() {
+        return node.nowNs() < troubledUntilNs;
+    }
+
+    /** Whether a peer will see to it. One that has gone past it, or is far from it, will not. */
+    boolean isLeftToPeer(long segment) {
+        for (int id = 0; id < peers.length(); id++) {
+            Account peer = live(id);
+            if (peer != null && peer.storedEnd() >= 0 && peer.storedEnd() <= segment) {
+                boolean near = segment < peer.storedEnd() + windowBytes;
+                if (segment < peer.busyEnd() || (near && goesFirst(peer))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** The latest start of the cold tier that a peer knows of. */
+    long coldStart() {
+        long start = 0;
+        for (int id = 0; id < peers.length(); id++) {
+            Account peer = live(id);
+            start = peer == null ? start : Math.max(start, peer.coldStart());
+        }
+        return start;
+    }
+
+    /**
+     * A time that a majority's clocks have passed, so that one wrong clock cannot expire the cluster's only copy; or
+     * the least time, if expiry is a peer's work or too few answer.
+     */
+    long timeForExpiryNs() {
+        long[] times = new long[peers.length()];
+        Arrays.fill(times, Long.MIN_VALUE);
+        times[node.id()] = node.host().wallClock().nanoTime();
+        for (Account peer : livePeers()) {
+            if (peer.storedEnd() >= 0 && goesFirst(peer)) {
+                return Long.MIN_VALUE;
+            }
+            times[peer.node()] = peer.wallTimeNs();
+        }
+        Arrays.sort(times);
+        return times[times.length / 2];
+    }
+
+    /** No peer that answers has anything before this on its disk. */
+    long oldestOnPeers() {
+        return livePeers().stream().mapToLong(Account::oldest).min().orElse(Long.MAX_VALUE);
+    }
+
+    private boolean goesFirst(Account peer) {
+        boolean before = peer.leads() == leads() ? peer.node() < node.id() : leads();
+        return !peer.troubled() && (before || isTroubled());
+    }
+
+    private List<Account> livePeers() {
+        return IntStream.range(0, peers.length())
+                .mapToObj(this::live)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private Account live(int id) {
+        Heard heard = peers.get(id);
+        return heard != null && node.nowNs() - heard.atNs < silenceNs ? heard.account : null;
+    }
+}

@@ -1,0 +1,210 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.Catalog;
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.Imprint;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.ColdTier;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.log.Memory;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The thread for the cold tier's small errands: finding where it starts and ends, vouching for each segment shortly
+ * before its local copy goes, expiry, and repairing the local disk from it.
+ */
+final class Steward implements Worker {
+    private static final long MAX_REVIEW_GAP_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final int TIMEOUTS_BEFORE_RETRY = 10;
+    private static final int NAMES_PER_SWEEP = 128;
+
+    private final Context node;
+    private final Network network;
+    private final Notary.Parts parts;
+    private final Store store;
+    private final ColdTier tier;
+    private final Segments segments;
+    private final ColdReader cold;
+    private final Catalog catalog;
+    private final StreamReader reader;
+    private final UnsafeBuffer stride;
+    private final int segmentBytes;
+
+    private long dueNs = Long.MIN_VALUE;
+    private long reviewDueNs = Long.MIN_VALUE;
+    private long repairDueNs = Long.MIN_VALUE;
+    private long startOnPeers;
+    private long repaired = -1;
+
+    Steward(Context node, Network network, Notary.Parts parts, Store store, Disk disk) {
+        Memory memory = node.host().memory();
+        this.node = node;
+        this.network = network;
+        this.parts = parts;
+        this.store = store;
+        this.tier = parts.tier();
+        this.segments = parts.storage().segments;
+        this.cold = new ColdReader(store, node.geometry(), memory);
+        this.catalog = new Catalog(disk, memory, node.geometry());
+        this.reader = new StreamReader(parts.storage().terms, segments, node.geometry());
+        this.stride = memory.allocate(node.geometry().strideBytes());
+        this.segmentBytes = node.geometry().segmentBytes();
+    }
+
+    @Override
+    public String name() {
+        return "disk-steward";
+    }
+
+    @Override
+    public int doWork() {
+        if (node.nowNs() < dueNs) {
+            return 0;
+        }
+        try {
+            boolean reviewed = review();
+            boolean vouched = reader.commit() > 0 && locateEnd() && vouch();
+            return repair() || reviewed || vouched ? 1 : 0;
+        } catch (UncheckedIOException e) {
+            tier.onFailure(e.getMessage());
+            tier.doubtStart();
+            dueNs = retryNs();
+            return 0;
+        }
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public long patienceNs() {
+        return node.settings().electionTimeoutNs();
+    }
+
+    @Override
+    public boolean latencyMatters() {
+        return false;
+    }
+
+    /** Returns whether it deleted anything. The disk's start is read first: all before it was in the store by then. */
+    private boolean review() {
+        long onPeers = parts.roster().coldStart();
+        if (!tier.takeDoubt() && onPeers <= startOnPeers && node.nowNs() < reviewDueNs) {
+            return false;
+        }
+        startOnPeers = onPeers;
+        long oldest = segments.oldest();
+        tier.setStart(Math.min(oldest, cold.first()));
+        boolean deleted = expire(Math.min(oldest, parts.roster().oldestOnPeers()));
+        long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
+        reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
+        return deleted;
+    }
+
+    /** Oldest first. What has no index goes once a later index shows that it is too old. */
+    private boolean expire(long limit) {
+        long timeNs = parts.roster().timeForExpiryNs();
+        if (timeNs < 0 || tier.start() >= limit) {
+            return false;
+        }
+        List<String> names = store.list(NAMES_PER_SWEEP).stream()
+                .filter(name -> Index.segmentOf(name) >= 0)
+                .toList();
+        int deleted = 0;
+        for (int i = 0; i < names.size() && Index.segmentOf(names.get(i)) < limit; i++) {
+            long segment = Index.segmentOf(names.get(i));
+            Index index = names.get(i).equals(Index.name(segment)) ? cold.index(segment) : null;
+            if (index != null && timeNs - index.endTimeNs() <= node.settings().retentionNs()) {
+                break;
+            }
+            for (; index != null && deleted <= i; deleted++) {
+                store.delete(names.get(deleted));
+            }
+        }
+        return deleted > 0;
+    }
+
+    /** Bisects once after a start, and steps back for the holes that parallel uploads may have left. */
+    private boolean locateEnd() {
+        long oldest = segments.oldest();
+        if (tier.storedEnd() >= oldest) {
+            return true;
+        }
+        long low = oldest;
+        long high = node.geometry().segmentStart(reader.commit());
+        while (low < high) {
+            long middle = node.geometry().segmentStart(low + (high - low) / 2);
+            boolean stored = cold.index(middle) != null;
+            low = stored ? middle + segmentBytes : low;
+            high = stored ? high : middle;
+        }
+        tier.setStoredEnd(Math.max(oldest, low - windowBytes()));
+        return true;
+    }
+
+    /** A local copy goes only if this node has itself found the store's copy, lately, under its own imprint. */
+    private boolean vouch() {
+        long oldest = segments.oldest();
+        long segment = Math.max(tier.heldEnd(), oldest);
+        if (segment >= Math.min(tier.storedEnd(), oldest + windowBytes())) {
+            return false;
+        }
+        Index index = cold.stored(segment);
+        if (index == null) {
+            tier.setStoredEnd(segment);
+            return false;
+        }
+        Imprint ours = catalog.get(segment);
+        if (!index.imprint().equals(ours)) {
+            parts.sealer().doubt(segment);
+            if (ours != null) {
+                tier.onFailure(
+                        Index.name(segment) + " has another hash than this node's segment; run `kestrel verify`");
+            }
+            dueNs = retryNs();
+            return false;
+        }
+        tier.setHeldEnd(segment + segmentBytes);
+        return true;
+    }
+
+    /** It races the repair from peers, and whichever comes first will do. */
+    private boolean repair() {
+        if (segments.damaged().isEmpty() || node.nowNs() < repairDueNs) {
+            return false;
+        }
+        int resets = segments.resets();
+        Long next = segments.damaged().higher(repaired);
+        if (next == null || next + stride.capacity() > reader.commit()) {
+            repaired = -1;
+            repairDueNs = retryNs();
+            return false;
+        }
+        repaired = next;
+        long segment = node.geometry().segmentStart(next);
+        Index index = cold.index(segment);
+        boolean trusted = index != null && index.imprint().equals(catalog.get(segment));
+        if (trusted && cold.read(next, stride) && reader.verifies(next, stride, stride.capacity())) {
+            segments.repair(next, stride, resets);
+        }
+        return true;
+    }
+
+    private long windowBytes() {
+        return (long) ColdTier.WINDOW_SEGMENTS * segmentBytes;
+    }
+
+    private long retryNs() {
+        return node.nowNs() + TIMEOUTS_BEFORE_RETRY * patienceNs();
+    }
+}

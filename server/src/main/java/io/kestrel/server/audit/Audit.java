@@ -1,0 +1,183 @@
+package io.kestrel.server.audit;
+
+import io.kestrel.archive.Hash;
+import io.kestrel.archive.Hasher;
+import io.kestrel.archive.Imprint;
+import io.kestrel.log.Chain;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Walks the stream a segment at a time, through every copy that holds it, so that the first finding is also the lowest.
+ * It believes no recorded hash: each is computed again from the bytes, and chained again.
+ */
+public final class Audit {
+    /**
+     * @param start where the bytes that were checked start
+     * @param head of the sealed part; null if nothing is sealed yet
+     * @param copies the names of those that were checked
+     */
+    public record Result(long start, long end, Head head, List<String> copies) {}
+
+    /** Told how far the audit has come. The end is negative if it is not known. */
+    @FunctionalInterface
+    public interface Progress {
+        void at(long start, long position, long end);
+    }
+
+    private final Geometry geometry;
+    private final List<Copy> copies;
+    private final Head kept;
+    private final UnsafeBuffer stride;
+    private final Hasher hasher = new Hasher();
+    private final Map<Copy, Chain> chains = new HashMap<>();
+    private final Map<Copy, Long> ends = new HashMap<>();
+
+    /** The chain's value at the segment in hand; null if nothing so far has told it. */
+    private Hash previous;
+
+    private Head sealed;
+    private boolean keptWasMet;
+    private int lastCrc;
+    private int lastEpoch;
+
+    /** {@code kept} may be null. */
+    Audit(Geometry geometry, Memory memory, List<Copy> copies, Head kept) {
+        this.geometry = geometry;
+        this.copies = copies;
+        this.kept = kept;
+        this.stride = memory.allocate(geometry.strideBytes());
+        copies.forEach(copy -> ends.put(copy, copy.end()));
+    }
+
+    /**
+     * Checks the bytes from that position's segment on. Before that, only imprints are followed, from the kept head.
+     *
+     * @throws Finding if anything is wrong
+     */
+    Result run(long from, Progress progress) {
+        long oldest = copies.stream().mapToLong(Copy::start).min().orElseThrow();
+        long start = Math.max(oldest, geometry.segmentStart(from));
+        long segment = kept == null ? start : Math.min(start, geometry.segmentStart(Math.max(0, kept.position() - 1)));
+        previous = segment == 0 ? Hash.ORIGIN : null;
+        for (; segment < end(); segment += geometry.segmentBytes()) {
+            progress.at(start, Math.max(start, segment), end() == Long.MAX_VALUE ? -1 : end());
+            check(segment, segment >= start);
+        }
+        if (kept != null && !keptWasMet) {
+            throw new Finding(
+                    kept.position(), "the kept head cannot be confirmed, as no hash is known for its position");
+        }
+        return new Result(
+                Math.min(start, end()),
+                end(),
+                sealed,
+                copies.stream().map(Copy::name).toList());
+    }
+
+    private long end() {
+        return Collections.max(ends.values());
+    }
+
+    private void check(long segment, boolean withBytes) {
+        long end = segment + geometry.segmentBytes();
+        Imprint imprint = agreedImprint(segment);
+        if (imprint != null) {
+            if (previous != null && !previous.equals(imprint.previous())) {
+                throw new Finding(segment, "the segment's seal is not chained to the segment before it");
+            }
+            previous = imprint.previous();
+            meetKept(segment, previous);
+        }
+        Hash digest = imprint == null ? null : imprint.digest();
+        for (Copy copy : copies) {
+            Hash found =
+                    withBytes && copy.start() <= segment && segment < ends.get(copy) ? digest(copy, segment) : null;
+            if (found != null && digest != null && !found.equals(digest)) {
+                String other = imprint == null ? "differs from another node's" : "is not the one that was sealed";
+                throw new Finding(segment, "the segment in " + copy.name() + " passes its checksums but " + other);
+            }
+            digest = digest == null ? found : digest;
+        }
+        if (keptWasMet && digest == null && !withBytes) {
+            throw new Finding(segment, "no seal is left here to lead from the kept head to the present");
+        }
+        previous = previous == null || digest == null ? null : new Imprint(segment, end, previous, digest).head();
+        if (previous != null) {
+            meetKept(end, previous);
+            sealed = imprint == null ? sealed : new Head(end, previous);
+        }
+    }
+
+    private void meetKept(long position, Hash hash) {
+        if (kept != null && kept.position() == position) {
+            if (!kept.hash().equals(hash)) {
+                throw new Finding(position, "the stream before this position is not what the kept head stands for");
+            }
+            keptWasMet = true;
+        }
+    }
+
+    private Imprint agreedImprint(long segment) {
+        Map<Imprint, List<String>> claims = new LinkedHashMap<>();
+        for (Copy copy : copies) {
+            Imprint imprint = copy.imprint(segment);
+            if (imprint != null) {
+                claims.computeIfAbsent(imprint, _ -> new ArrayList<>()).add(copy.name());
+            }
+        }
+        if (claims.size() > 1) {
+            List<String> sides = claims.values().stream()
+                    .map(names -> String.join(" and ", names))
+                    .toList();
+            throw new Finding(segment, "the segment's seals differ: " + String.join(" against ", sides));
+        }
+        return claims.keySet().stream().findFirst().orElse(null);
+    }
+
+    /** Null if the copy ends in this segment, or has let go of it. */
+    private Hash digest(Copy copy, long segment) {
+        Chain chain = chains.computeIfAbsent(copy, _ -> new Chain(geometry));
+        if (chain.position() != segment) {
+            chain.startAt(segment);
+        }
+        hasher.reset();
+        for (long at = segment; at < segment + geometry.segmentBytes(); at += stride.capacity()) {
+            if (at >= ends.get(copy) || !readsWhole(copy, chain, at)) {
+                return null;
+            }
+            hasher.add(stride, stride.capacity());
+        }
+        copy.requireUnmended(segment);
+        return hasher.finish();
+    }
+
+    private boolean readsWhole(Copy copy, Chain chain, long start) {
+        int bytes = copy.read(start, stride);
+        for (int offset = 0; chain.extend(stride, offset, bytes - offset) == Chain.Link.JOINED; ) {
+            offset += chain.batch().length();
+            lastCrc = chain.batch().crc();
+            lastEpoch = chain.batch().epoch();
+        }
+        long reached = chain.position();
+        if (reached == start + stride.capacity()) {
+            return true;
+        }
+        if (reached >= ends.get(copy) || copy.endsAt(chain, lastCrc, lastEpoch, stride)) {
+            ends.put(copy, reached);
+        } else if (!copy.hasLetGo(geometry.segmentStart(start))) {
+            String what = reached - start < bytes
+                    ? "the batch in %s is damaged"
+                    : "%s cannot supply it: it is damaged or missing";
+            throw new Finding(reached, what.formatted(copy.name()));
+        }
+        return false;
+    }
+}

@@ -1,0 +1,117 @@
+package io.kestrel.server.audit;
+
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Upstream;
+import io.kestrel.log.Geometry;
+import io.kestrel.server.Account;
+import io.kestrel.server.Accounts;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Checks that every node of a running cluster and its cold tier hold the same, sealed stream. */
+public final class ClusterAudit implements AutoCloseable {
+    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final long ASK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final Host host;
+    private final Cluster cluster;
+    private final Key key;
+    private final Network network;
+    private final Accounts asker;
+    private final Map<Integer, Account> answers = new TreeMap<>();
+    private final List<Upstream> upstreams = new ArrayList<>();
+    private final List<Network> networks = new ArrayList<>();
+
+    private long asked;
+
+    public ClusterAudit(Host host, Cluster cluster, Key key) {
+        if (!key.grant().maySubscribe()) {
+            throw new KestrelException("This key may not read the stream; make one that may with `kestrel key add`.");
+        }
+        this.host = host;
+        this.cluster = cluster;
+        this.key = key;
+        this.network = newNetwork();
+        this.asker = new Accounts(host, network, cluster, key, account -> {
+            if (account.asked() == asked) {
+                answers.put(account.node(), account);
+            }
+        });
+    }
+
+    /**
+     * @param store null if there is no cold tier
+     * @param kept may be null
+     * @throws Finding if anything is wrong
+     */
+    public Audit.Result verify(Store store, long from, Head kept, Audit.Progress progress) {
+        Geometry geometry = cluster.settings().geometry();
+        List<Account> nodes = accounts(-1);
+        List<Copy> copies = new ArrayList<>();
+        if (store != null) {
+            long onDisks = nodes.stream().mapToLong(Account::oldest).max().orElseThrow();
+            long end = nodes.stream().mapToLong(Account::storedEnd).max().orElseThrow();
+            ColdReader reader = new ColdReader(store, geometry, host.memory());
+            copies.add(new ColdCopy(reader, onDisks, Math.max(end, onDisks)));
+        }
+        for (Account node : nodes) {
+            Network own = newNetwork();
+            List<Long> feed = List.of(cluster.feedAddress(node.node()));
+            upstreams.add(new Upstream(host, own, cluster.settings(), key, feed, false));
+            copies.add(new NodeCopy(this, node, host, own, upstreams.getLast(), geometry.strideBytes()));
+        }
+        return new Audit(geometry, host.memory(), copies, kept).run(from, progress);
+    }
+
+    @Override
+    public void close() {
+        upstreams.forEach(Upstream::close);
+        networks.forEach(Network::close);
+    }
+
+    List<Account> freshAccounts(long segment) {
+        answers.clear();
+        return accounts(segment);
+    }
+
+    /** Every node's, by id. They are asked anew unless the last question was the same. */
+    List<Account> accounts(long segment) {
+        if (segment != asked) {
+            asked = segment;
+            answers.clear();
+        }
+        long startNs = host.clock().nanoTime();
+        for (long askDueNs = startNs; answers.size() < cluster.size(); asker.poll()) {
+            long nowNs = host.clock().nanoTime();
+            if (nowNs - startNs > PATIENCE_NS) {
+                int silent = IntStream.range(0, cluster.size())
+                        .filter(id -> !answers.containsKey(id))
+                        .min()
+                        .orElseThrow();
+                throw new KestrelException("Node " + silent + " does not answer, so it cannot be verified; see `kestrel"
+                        + " status`, or check its folder with `kestrel verify --data`.");
+            }
+            if (nowNs >= askDueNs) {
+                askDueNs = nowNs + ASK_GAP_NS;
+                asker.ask(segment, -1);
+            }
+            network.await(askDueNs - nowNs);
+        }
+        return List.copyOf(answers.values());
+    }
+
+    private Network newNetwork() {
+        networks.add(host.networks().get());
+        return networks.getLast();
+    }
+}

@@ -1,0 +1,136 @@
+package io.kestrel.server.audit;
+
+import io.kestrel.archive.Catalog;
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.Imprint;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.Slots;
+import io.kestrel.client.KestrelException;
+import io.kestrel.log.Batch;
+import io.kestrel.log.Chain;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import io.kestrel.server.Identity;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A stopped node's data folder. */
+public final class FolderCopy implements Copy {
+    private final Disk disk;
+    private final Geometry geometry;
+    private final Catalog catalog;
+    private final UnsafeBuffer later;
+    private final long start;
+
+    private FolderCopy(Disk disk, Memory memory, Geometry geometry, long start) {
+        this.disk = disk;
+        this.geometry = geometry;
+        this.catalog = new Catalog(disk, memory, geometry);
+        this.later = memory.allocate(geometry.strideBytes());
+        this.start = start;
+    }
+
+    /**
+     * Checks every file that holds anything, and changes none.
+     *
+     * @param kept may be null
+     * @throws Finding if anything is wrong
+     */
+    public static Audit.Result verify(Disk disk, Memory memory, long from, Head kept, Audit.Progress progress) {
+        if (!exists(disk, Identity.FILE)) {
+            throw new KestrelException("That folder holds no node's data; pass the one that the node runs with.");
+        }
+        Slots startFile = Segments.startFile(disk, memory);
+        long[] recorded = startFile.read();
+        long start = recorded == null ? 0 : recorded[0];
+        if (!Identity.slots(disk, memory).isUndamaged()) {
+            throw new Finding(start, "the file named ballot is damaged");
+        }
+        if (exists(disk, "start") && !startFile.isUndamaged()) {
+            throw new Finding(start, "the file named start is damaged");
+        }
+        Geometry geometry = Geometry.of(Identity.segmentBytes(disk, memory));
+        FolderCopy copy = new FolderCopy(disk, memory, geometry, start);
+        Audit.Result result = new Audit(geometry, memory, List.of(copy), kept).run(from, progress);
+        copy.catalog.firstDamaged().ifPresent(segment -> {
+            throw new Finding(segment, "the record of the segment's seal is damaged");
+        });
+        return result;
+    }
+
+    @Override
+    public String name() {
+        return "this folder";
+    }
+
+    @Override
+    public long start() {
+        return start;
+    }
+
+    @Override
+    public long end() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public Imprint imprint(long segment) {
+        return catalog.get(segment);
+    }
+
+    @Override
+    public int read(long stride, UnsafeBuffer into) {
+        long segment = geometry.segmentStart(stride);
+        into.setMemory(0, into.capacity(), (byte) 0);
+        try (Disk.File file = disk.open(Segments.name(segment))) {
+            return file == null ? 0 : file.read(stride - segment, into, 0, into.capacity());
+        }
+    }
+
+    /**
+     * Past its end a log has zeros, an expired segment's batches, or those of a tail that was cut off. It does not end
+     * in a sealed segment, at a header that names this place or the batch before but fails, or ahead of newer batches.
+     */
+    @Override
+    public boolean endsAt(Chain chain, int lastCrc, int lastEpoch, UnsafeBuffer stride) {
+        long end = chain.position();
+        int offset = (int) (end - geometry.strideStart(end));
+        Batch next = new Batch().wrap(stride, offset);
+        boolean claimsPlace = next.length() != 0 && next.position() == end;
+        boolean claimsChain = lastCrc != 0 && next.previousCrc() == lastCrc;
+        boolean cutOff = claimsPlace && batchAt(end, stride, offset) != null && next.epoch() < lastEpoch;
+        return catalog.get(geometry.segmentStart(end)) == null
+                && (cutOff || !(claimsPlace || claimsChain))
+                && !goesOnAfter(end, lastEpoch);
+    }
+
+    /** Looks at each stride of this segment and the next, and at the start of any later file. */
+    private boolean goesOnAfter(long end, int lastEpoch) {
+        long nearEnd = geometry.segmentStart(end) + 2L * geometry.segmentBytes();
+        List<Long> places = new ArrayList<>();
+        for (long at = geometry.strideEnd(end); at < nearEnd; at += geometry.strideBytes()) {
+            places.add(at);
+        }
+        disk.list().stream()
+                .map(Segments::positionOf)
+                .filter(at -> at >= nearEnd)
+                .forEach(places::add);
+        return places.stream()
+                .map(at -> read(at, later) == 0 ? null : batchAt(at, later, 0))
+                .anyMatch(batch -> batch != null && batch.epoch() >= lastEpoch);
+    }
+
+    private Batch batchAt(long position, DirectBuffer buffer, int offset) {
+        Chain chain = new Chain(geometry);
+        chain.startAt(position);
+        return chain.extend(buffer, offset, buffer.capacity() - offset) == Chain.Link.JOINED ? chain.batch() : null;
+    }
+
+    private static boolean exists(Disk disk, String name) {
+        try (Disk.File file = disk.open(name)) {
+            return file != null;
+        }
+    }
+}

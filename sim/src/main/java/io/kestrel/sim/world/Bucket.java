@@ -1,0 +1,122 @@
+package io.kestrel.sim.world;
+
+import io.kestrel.archive.cold.Store;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The cold tier's store. It can be down or slow, a failed write may still land, and an upload may arrive damaged. */
+public final class Bucket {
+    private static final long MAX_INTERLEAVE_NS = 600 * World.US;
+
+    private final World world;
+    private final TreeMap<String, byte[]> objects = new TreeMap<>();
+    private final double interleaving;
+
+    private Predicate<Machine> affected = machine -> false;
+    private double failures;
+    private long slownessNs;
+
+    public Bucket(World world, double interleaving) {
+        this.world = world;
+        this.interleaving = interleaving;
+    }
+
+    /** What those hosts meet from now on. */
+    public void trouble(Predicate<Machine> hosts, double failureShare, long extraNs) {
+        affected = hosts;
+        failures = failureShare;
+        slownessNs = extraNs;
+    }
+
+    public void heal() {
+        affected = machine -> false;
+    }
+
+    /** The objects by name. The caller must not change their bytes. */
+    public java.util.NavigableMap<String, byte[]> objects() {
+        return objects;
+    }
+
+    public Store connect(Program program) {
+        return new Link(program);
+    }
+
+    private final class Link implements Store {
+        private final Program program;
+
+        Link(Program program) {
+            this.program = program;
+        }
+
+        @Override
+        public void put(String name, UnsafeBuffer from, int length) {
+            step();
+            byte[] bytes = new byte[length];
+            from.getBytes(0, bytes);
+            if (name.endsWith(".zst") && isUnlucky()) {
+                world.mark(Mark.UPLOAD_DAMAGED);
+                bytes[world.random().nextInt(length)] ^= 1;
+            }
+            objects.put(name, bytes);
+            world.note("uploads %s", name);
+            step();
+        }
+
+        @Override
+        public int get(String name, long offset, UnsafeBuffer into, int length) {
+            step();
+            byte[] bytes = objects.get(name);
+            int count = bytes == null ? MISSING : Math.clamp(bytes.length - offset, 0, length);
+            if (count > 0) {
+                into.putBytes(0, bytes, (int) offset, count);
+            }
+            step();
+            return count;
+        }
+
+        @Override
+        public List<String> list(int limit) {
+            step();
+            List<String> names = objects.keySet().stream().limit(limit).toList();
+            step();
+            return names;
+        }
+
+        @Override
+        public void delete(String name) {
+            step();
+            objects.remove(name);
+            world.note("expires %s", name);
+            world.mark(Mark.EXPIRED_IN_STORE);
+            step();
+        }
+
+        /** A slow call returns at once, and its thread pays before its next cycle. */
+        private void step() {
+            Task caller = world.running;
+            if (caller != null && program.isAlive() && world.chance(interleaving)) {
+                world.running = null;
+                world.runFor(world.random().nextLong(MAX_INTERLEAVE_NS));
+                world.running = caller;
+            }
+            if (!program.isAlive()) {
+                throw new Killed();
+            }
+            if (caller != null) {
+                caller.hold(world.random().nextLong(World.MS + (affected.test(program.machine) ? slownessNs : 0)));
+            }
+            if (isUnlucky()) {
+                world.mark(Mark.STORE_CALL_FAILED);
+                throw new UncheckedIOException("the store is down", new IOException());
+            }
+        }
+
+        private boolean isUnlucky() {
+            return affected.test(program.machine) && world.chance(failures);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
+import io.kestrel.log.From;
+import io.kestrel.sim.check.Entry;
+import io.kestrel.sim.world.Mark;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A disk of 16 segments with a cold tier behind it, and 30 days of retention. All times are virtual. */
+class ArchiveScenarioTest {
+    private static final long DAY_NS = TimeUnit.DAYS.toNanos(1);
+    private static final int SEGMENTS_A_DAY = 3;
+
+    private Stage stage;
+
+    @Test
+    void afterThirtyFiveDaysOfRestartsAndFailOversTheLastThirtyReplayAndOlderOnesAreGone() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
+        for (int day = 1; day <= 35; day++) {
+            stage.awaitSegments(SEGMENTS_A_DAY);
+            stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(DAY_NS));
+            upset(day);
+        }
+        List<Entry> entries = stage.venue.chronicle.entries();
+        long nowNs = entries.getLast().timeNs();
+        Entry firstKept = entries.stream()
+                .filter(entry -> entry.timeNs() >= nowNs - 30 * DAY_NS)
+                .findFirst()
+                .orElseThrow();
+        // Expiry goes by whole segments, so the newest that must be gone is in the segment before.
+        long segmentBytes = stage.venue.plan.settings().segmentBytes();
+        long goneEnd = entries.get(entries.indexOf(firstKept) - 1).position() / segmentBytes * segmentBytes;
+        Entry lastGone = entries.stream()
+                .filter(entry -> entry.position() < goneEnd)
+                .toList()
+                .getLast();
+        assertThat(goneEnd).isGreaterThan(4L * SEGMENTS_A_DAY * segmentBytes);
+        stage.venue.await("the store has expired them", 15 * SECOND, () -> firstInStore() == goneEnd);
+
+        for (Member member : stage.venue.members) {
+            assertThat(member.state().oldest()).isGreaterThan(firstKept.position());
+            Reader reader = read(member, From.position(firstKept.position()));
+            Reader byTime = read(member, From.time(Instant.EPOCH.plusNanos(firstKept.timeNs())));
+            stage.await("both replays are at the end", () -> reader.isFinished() && byTime.isFinished());
+            assertThat(reader.isAlive() && byTime.isAlive()).isTrue();
+
+            Reader tooLate = read(member, From.position(lastGone.position()));
+            stage.await("it is told that this has expired", () -> !tooLate.isAlive());
+        }
+        assertThat(stage.venue.count(Counter.ELECTIONS_WON)).isGreaterThan(10);
+        stage.finish();
+    }
+
+    @Test
+    void oneFollowerUploadsEachSegmentOnceAndAnotherTakesOverWhenItDies() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        Member leader = stage.leader();
+        stage.awaitSegments(20);
+        assertThat(stage.followers().getFirst().count(Counter.SEGMENTS_OFFLOADED))
+                .isGreaterThan(10);
+
+        stage.followers().getFirst().kill();
+        stage.awaitSegments(30);
+
+        assertThat(stage.followers().getLast().count(Counter.SEGMENTS_OFFLOADED))
+                .isGreaterThan(10);
+        assertThat(leader.count(Counter.SEGMENTS_OFFLOADED)).isZero();
+        assertThat(names(".zst").size())
+                .isBetween(names(".index").size(), names(".index").size() + 2);
+        stage.finish();
+    }
+
+    @Test
+    void whileTheStoreIsDownNothingIsRecycledAndAFullDiskRefusesUntilItIsBack() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 60 * SECOND);
+
+        stage.venue.await("a publish is refused", 10 * SECOND, () -> stage.world.count(Mark.REFUSED_AS_FULL) > 0);
+        assertThat(stage.venue.members).allMatch(member -> member.state().oldest() == 0);
+
+        stage.faults.heal();
+        stage.awaitSegments(20);
+        stage.finish();
+    }
+
+    @Test
+    void uploadsThatArriveDamagedAreNeverTheOnlyCopy() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 0.03, 0, 60 * SECOND);
+
+        stage.venue.await("several were damaged", 60 * SECOND, () -> stage.world.count(Mark.UPLOAD_DAMAGED) >= 5);
+
+        stage.finish();
+    }
+
+    @Test
+    void readersThatWaitForAStuckStoreHoldUpNoReplayFromDiskAndNoCommit() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(40);
+        stage.gateway.finish();
+        stage.world.runFor(500 * MS);
+        Member leader = stage.leader();
+        List<Entry> entries = stage.venue.chronicle.entries();
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 0, 3600 * SECOND, 3600 * SECOND);
+        List<Reader> stuck = IntStream.range(0, 40)
+                .mapToObj(i -> read(leader, From.number(1L + (long) i * entries.size() / 100)))
+                .toList();
+        stage.world.runFor(200 * MS);
+
+        long onDisk = leader.state().oldest() + 3L * stage.venue.plan.settings().segmentBytes();
+        Reader local = read(leader, From.position(onDisk));
+        Gateway gateway = Gateway.start(stage.venue, stage.venue.anyHost(), Gateway.Load.steady(2), Via.UDP);
+
+        stage.await("both get on", () -> local.isFinished() && gateway.acknowledged() > 20);
+        assertThat(local.isAlive()).isTrue();
+        assertThat(stuck).noneMatch(Reader::isFinished);
+    }
+
+    @Test
+    void wipedNodeJoinsWithoutCopyingTheColdTierAndServesItAndSealsAlike() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(40);
+        Member wiped = stage.followers().getFirst();
+        stage.damage.wipe(wiped, true);
+        wiped.start();
+        stage.await("it is back", wiped::hasStanding);
+
+        assertThat(wiped.state().oldest()).isPositive();
+        assertThat(stage.venue.count(Counter.COLD_READS)).isZero();
+        Reader reader = read(wiped, From.START);
+        stage.await("it has served the whole stream", reader::isFinished);
+        assertThat(wiped.count(Counter.COLD_READS)).isPositive();
+        stage.finish();
+    }
+
+    @Test
+    void rotIsRepairedFromTheColdTierWhenNoPeerCanBeReached() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(8);
+        Member member = stage.followers().getFirst();
+        stage.await("the first segment is in the store", () -> !names(".index").isEmpty());
+        stage.faults.isolate(member, 60 * SECOND);
+
+        stage.damage.flipBit(member, 5000);
+
+        stage.await("it is repaired", () -> member.count(Counter.REPAIRED_STRIDES) > 0);
+        assertThat(member.firstLacking(10_000)).isNegative();
+        stage.finish();
+    }
+
+    @Test
+    void oneWrongClockExpiresNothingInTheStore() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(30);
+
+        stage.followers().getFirst().machine.jumpWallClock(365 * DAY_NS);
+        stage.gateway.finish();
+        stage.world.runFor(12 * SECOND);
+
+        assertThat(firstInStore()).isZero();
+    }
+
+    /** Each day ends with a fail-over, a restart, a wiped disk or a black-out. */
+    private void upset(int day) {
+        Member follower = stage.followers().get(day % 2);
+        switch (day % 5) {
+            case 0, 2 -> stage.leader().kill();
+            case 1 -> follower.losePower();
+            case 3 -> stage.damage.wipe(follower, true);
+            default -> stage.venue.members.forEach(Member::losePower);
+        }
+        stage.world.runFor(200 * MS);
+        stage.venue.members.forEach(Member::start);
+        stage.await("all are back", () -> stage.venue.members.stream().allMatch(Member::hasStanding));
+        stage.awaitService();
+    }
+
+    private Reader read(Member member, From from) {
+        Subscriber.Options only = new Subscriber.Options(Via.UDP, List.of(stage.venue.cluster.feedAddress(member.id)));
+        return Reader.start(stage.venue, stage.venue.clientHosts.getFirst(), from, only);
+    }
+
+    private List<String> names(String suffix) {
+        return stage.venue.bucket.objects().keySet().stream()
+                .filter(name -> name.endsWith(suffix))
+                .toList();
+    }
+
+    private long firstInStore() {
+        return HexFormat.fromHexDigitsToLong(stage.venue.bucket.objects().firstKey(), 8, 24);
+    }
+}
