@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,7 @@ public final class SoupServer implements AutoCloseable {
     private final ServerSocket listener;
     private final Lobby lobby = new Lobby();
     private final Semaphore places = new Semaphore(MAX_SESSIONS);
+    private final AtomicLong ended = new AtomicLong();
     private final Set<Link> links = ConcurrentHashMap.newKeySet();
 
     /** Sessions read from the cluster's relays if they can, and otherwise from its nodes. */
@@ -126,6 +128,7 @@ public final class SoupServer implements AutoCloseable {
                 converse(link, login, key.get());
             } finally {
                 places.release();
+                reclaim();
             }
         }
     }
@@ -152,6 +155,13 @@ public final class SoupServer implements AutoCloseable {
                 boolean revoked = e.getMessage().contains(Rejection.REVOKED.advice());
                 reject(link, revoked ? NOT_AUTHORIZED : SESSION_NOT_AVAILABLE, e.getMessage());
             }
+        }
+    }
+
+    /** A session's native buffers, megabytes of them, are freed only by a collection that the heap may never need. */
+    private void reclaim() {
+        if (ended.incrementAndGet() % MAX_SESSIONS == 0) {
+            System.gc();
         }
     }
 
