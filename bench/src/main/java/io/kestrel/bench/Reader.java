@@ -14,8 +14,8 @@ import org.agrona.DirectBuffer;
 
 /** One thread's subscribers, polled in turn. Each has its own cursor, copy and {@link Audit}. */
 final class Reader implements Worker {
-    /** With more subscribers than this, each times only a share of its deliveries: the clock would cost more than the rest. */
-    private static final int TIMINGS_PER_MESSAGE = 4;
+    /** With more deliveries than this, only a share is timed: the clock would cost more than the rest. */
+    private static final double TIMINGS_PER_SECOND = 500_000;
 
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long STALL_NAP_NS = TimeUnit.MICROSECONDS.toNanos(200);
@@ -42,7 +42,8 @@ final class Reader implements Worker {
         this.network = network;
         this.firstPosition = firstPosition;
         this.latencies = new Latencies(rig.plan());
-        this.timingMask = Integer.highestOneBit(Math.max(1, audience.subscribers() / TIMINGS_PER_MESSAGE)) - 1;
+        double deliveriesPerSecond = audience.subscribers() * rig.traffic().rate();
+        this.timingMask = Integer.highestOneBit(Math.max(1, (int) (deliveriesPerSecond / TIMINGS_PER_SECOND))) - 1;
         this.selects = audience.via() == Via.UDP;
     }
 

@@ -13,12 +13,14 @@ import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Reads the stream, with no gap, repeat or reordering: from shared memory when a node or relay on this host has what
@@ -34,7 +36,9 @@ import org.agrona.concurrent.NanoClock;
  * }</pre>
  */
 public final class Subscriber implements AutoCloseable {
-    private static final int COPY_BYTES = 32 << 10;
+    /** Small enough to stay in the nearest cache while it is verified and handled. */
+    private static final int COPY_BYTES = 16 << 10;
+
     private static final int POLL_BYTES = 256 << 10;
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -72,6 +76,9 @@ public final class Subscriber implements AutoCloseable {
     private final Ring ring;
     private final Chain chain;
     private final Message message;
+
+    /** What was last taken from shared memory. An array, because the JDK checksums one in place. */
+    private final UnsafeBuffer copy = new UnsafeBuffer(new byte[COPY_BYTES]);
 
     private Upstream upstream;
     private boolean located;
@@ -254,31 +261,42 @@ public final class Subscriber implements AutoCloseable {
             }
             return 0;
         }
+        while (!closed && chain.position() < commit && chain.position() - start < POLL_BYTES) {
+            if (!copyAndDeliver(handler, terms, commit)) {
+                boolean lapped = chain.position() < terms.floor();
+                leaveMemory(nowNs);
+                if (lapped) {
+                    fallBehind(handler);
+                }
+                return 1;
+            }
+        }
+        noteProgress(handler, commit);
+        return 1;
+    }
+
+    /** Returns false if the next batch could not be copied whole and sound. */
+    private boolean copyAndDeliver(Handler handler, TermBuffers terms, long commit) {
+        long start = chain.position();
         long available = Math.min(commit, geometry.strideEnd(start)) - start;
         int copied = 0;
         Chain.Link link = Chain.Link.INCOMPLETE;
         while (link == Chain.Link.INCOMPLETE && copied < available) {
             int bytes = (int) Math.min(available - copied, Math.max(COPY_BYTES, copied));
-            boolean intact = terms.copy(start + copied, ring.buffer(), copied, bytes);
-            copied += bytes;
-            link = intact ? chain.extend(ring.buffer(), 0, copied) : Chain.Link.BROKEN;
-        }
-        if (link != Chain.Link.JOINED) {
-            boolean lapped = start < terms.floor();
-            leaveMemory(nowNs);
-            if (lapped) {
-                fallBehind(handler);
+            if (copied + bytes > copy.capacity()) {
+                copy.wrap(Arrays.copyOf(copy.byteArray(), 2 * copied));
             }
-            return 1;
+            boolean intact = terms.copy(start + copied, copy, copied, bytes);
+            copied += bytes;
+            link = intact ? chain.extend(copy, 0, copied) : Chain.Link.BROKEN;
         }
-        int batches = 0;
-        for (; link == Chain.Link.JOINED && !closed; batches++) {
+        boolean joined = link == Chain.Link.JOINED;
+        while (link == Chain.Link.JOINED && !closed) {
             beginBatch(handler);
             int offset = (int) (chain.position() - start);
-            link = closed ? link : chain.extend(ring.buffer(), offset, copied - offset);
+            link = closed ? link : chain.extend(copy, offset, copied - offset);
         }
-        noteProgress(handler, commit);
-        return batches;
+        return joined;
     }
 
     private void leaveMemory(long nowNs) {

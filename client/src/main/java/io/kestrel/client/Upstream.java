@@ -68,6 +68,7 @@ public final class Upstream implements AutoCloseable {
     private long toldLimit;
     private long toldNs;
     private long archiveEnd;
+    private long suppliedNs;
     private From seeking;
     private Place place;
 
@@ -253,7 +254,9 @@ public final class Upstream implements AutoCloseable {
         boolean patient = fitness == Source.Fitness.SILENT && nowNs - startedNs < ASK_GAP_NS;
         for (Source source : sources) {
             if (source == active) {
-                ask(source, gapNs);
+                // While bytes keep coming, they show that the source lives and reveal any loss; a busy one is asked
+                // less.
+                ask(source, ring != null && nowNs - suppliedNs < gapNs ? gapNs + 4 * spreadNs : gapNs);
             } else if (fitness.compareTo(ideal) < 0 && !patient) {
                 ask(source, urgent ? gapNs : SCOUT_GAP_NS);
             }
@@ -285,7 +288,7 @@ public final class Upstream implements AutoCloseable {
     /** Tells the source of progress and gaps when it is time, and returns when that is next. */
     private long report() {
         long news = Math.max(inflow.received() - toldReceived, limit - toldLimit);
-        long statusDueNs = news > 0 ? toldNs + MIN_STATUS_GAP_NS + spreadNs : NEVER;
+        long statusDueNs = news > 0 ? toldNs + MIN_STATUS_GAP_NS + 2 * spreadNs : NEVER;
         if (news >= STATUS_BYTES || toldLimit < 0 || nowNs >= Math.min(statusDueNs, inflow.nakDueNs())) {
             sendDemand(active, false);
             statusDueNs = NEVER;
@@ -355,6 +358,7 @@ public final class Upstream implements AutoCloseable {
             int bytes = wire.restBytes();
             if (inflow.accept(supply.position(), wire.in(), wire.restOffset(), bytes, ring, limit, nowNs)) {
                 source.askedSinceNs = NEVER;
+                suppliedNs = nowNs;
                 archiveEnd = supply.fromArchive() != 0 ? Math.max(archiveEnd, supply.position() + bytes) : archiveEnd;
             }
         }

@@ -120,6 +120,12 @@ public final class Chain {
 
     private int checksum(DirectBuffer buffer, int offset, int length) {
         crc32c.reset();
+        byte[] array = buffer.byteArray();
+        if (array != null) {
+            buffer.boundsCheck(offset, length);
+            crc32c.update(array, buffer.wrapAdjustment() + offset + Batch.LENGTH, length - Batch.LENGTH);
+            return (int) crc32c.getValue();
+        }
         for (int at = Batch.LENGTH; at < length; at += SCRATCH_BYTES) {
             int bytes = Math.min(SCRATCH_BYTES, length - at);
             buffer.getBytes(offset + at, scratch, 0, bytes);

@@ -44,9 +44,17 @@ import org.agrona.concurrent.NanoClock;
  */
 final class Feed implements Worker, Gate.Sessions {
     private static final int TURNS_PER_CYCLE = 32;
+    /** A turn may draw several answers, so a feed that listened no more than it spoke would drop NAKs when busiest. */
+    private static final int RECEIVES_PER_CYCLE = 8;
+
     private static final long REPAIR_BYTES_PER_SECOND = 128 << 20;
     private static final int BURST_BYTES = 1 << 20;
+    /** About twice what a short turn costs, so that gathering leaves the thread half free. */
     private static final int SPREAD_US_PER_READER = 8;
+
+    /** So few readers are sent whatever there is, at once. */
+    private static final int PROMPT_READERS = 16;
+
     private static final int PLACES_FOR_PEERS = 64;
     private static final int MAX_SEARCHES = 16;
     private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -81,11 +89,15 @@ final class Feed implements Worker, Gate.Sessions {
     private final DemandDecoder demand = new DemandDecoder();
     private final OfferEncoder offer = new OfferEncoder();
 
-    private volatile boolean hasReaders;
+    /** Whether each commit should wake this thread. One that gathers wakes by the clock. */
+    private volatile boolean isPrompt;
+
     private long nowNs;
     private long sweepDueNs;
     private long serial;
     private int nextTurn;
+    private int readers;
+    private long gatherNs;
 
     /** The socket comes bound, so that a port in use is found before anything else is touched. */
     Feed(
@@ -119,7 +131,7 @@ final class Feed implements Worker, Gate.Sessions {
 
     /** For the thread that publishes the commit position. */
     void onPublished() {
-        if (hasReaders) {
+        if (isPrompt) {
             network.wake();
         }
     }
@@ -137,7 +149,10 @@ final class Feed implements Worker, Gate.Sessions {
     @Override
     public int doWork() {
         nowNs = clock.nanoTime();
-        socket.receive(receiver);
+        int receives = 1;
+        while (socket.receive(receiver) > 0 && receives < RECEIVES_PER_CYCLE) {
+            receives++;
+        }
         if (!searching.isEmpty()) {
             searching.removeIf(this::answerSearch);
         }
@@ -146,7 +161,7 @@ final class Feed implements Worker, Gate.Sessions {
         int turns = 0;
         for (int seen = 0; seen < outlets.size() && turns < TURNS_PER_CYCLE; seen++) {
             nextTurn = nextTurn + 1 >= outlets.size() ? 0 : nextTurn + 1;
-            int sent = outlets.get(nextTurn).takeTurn(commit, nowNs);
+            int sent = outlets.get(nextTurn).takeTurn(commit, gatherNs, nowNs);
             bytes += sent;
             turns += sent > 0 ? 1 : 0;
         }
@@ -161,7 +176,15 @@ final class Feed implements Worker, Gate.Sessions {
     }
 
     @Override
+    public boolean latencyMatters() {
+        return gatherNs == 0;
+    }
+
+    @Override
     public long patienceNs() {
+        if (gatherNs > 0) {
+            return Math.min(gatherNs, BUDGET_WAIT_NS);
+        }
         long commit = terms.commit();
         for (int i = 0; i < outlets.size(); i++) {
             if (outlets.get(i).isWaiting(commit)) {
@@ -202,7 +225,7 @@ final class Feed implements Worker, Gate.Sessions {
         Outlet outlet = new Outlet(session, this, atNs);
         byId.put(session.id(), outlet);
         outlets.add(outlet);
-        hasReaders = true;
+        isPrompt = gatherNs == 0;
         return true;
     }
 
@@ -227,7 +250,7 @@ final class Feed implements Worker, Gate.Sessions {
         }
         outlet.heardNs = nowNs;
         if (type == DemandDecoder.TEMPLATE_ID && wire.read(demand)) {
-            outlet.onDemand(demand);
+            outlet.onDemand(demand, nowNs);
             if (demand.wantsOffer() != 0) {
                 sendOffer(outlet);
             }
@@ -257,7 +280,7 @@ final class Feed implements Worker, Gate.Sessions {
                 .sent(outlet.sent())
                 .serial(++serial)
                 .flow(outlet.flow)
-                .spreadUs(outlets.size() * SPREAD_US_PER_READER)
+                .spreadUs(readers * SPREAD_US_PER_READER)
                 .flags((byte) flags);
         outlet.session.send(wire, socket);
     }
@@ -311,21 +334,25 @@ final class Feed implements Worker, Gate.Sessions {
         sweepDueNs = nowNs + SWEEP_NS;
         boolean anyRevoked = !station.ledger.revokedKeys().isEmpty();
         int behind = 0;
+        readers = 0;
         for (int i = outlets.size() - 1; i >= 0; i--) {
             Outlet outlet = outlets.get(i);
             behind += outlet.isBehind() ? 1 : 0;
+            readers += outlet.isFlowing() ? 1 : 0;
             if (nowNs - outlet.heardNs > Feeds.SESSION_TIMEOUT_NS
                     || (anyRevoked && screen(outlet.session.grant()) != null)) {
                 close(outlet);
             }
         }
-        counters.set(Counter.SUBSCRIBERS, outlets.size());
+        gatherNs = readers > PROMPT_READERS ? TimeUnit.MICROSECONDS.toNanos((long) readers * SPREAD_US_PER_READER) : 0;
+        isPrompt = gatherNs == 0 && !outlets.isEmpty();
+        counters.set(Counter.SUBSCRIBERS, readers);
         counters.set(Counter.SUBSCRIBERS_BEHIND, behind);
     }
 
     private void close(Outlet outlet) {
         byId.remove(outlet.session.id());
         outlets.remove(outlet);
-        hasReaders = !outlets.isEmpty();
+        isPrompt = gatherNs == 0 && !outlets.isEmpty();
     }
 }

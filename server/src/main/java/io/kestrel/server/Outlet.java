@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class Outlet implements Outflow.Source {
     private static final Logger LOG = LoggerFactory.getLogger(Outlet.class);
     private static final int TURN_BYTES = 62_000;
+    private static final int GATHER_BYTES = TURN_BYTES / 2;
     private static final int REPAIR_TURN_BYTES = 16 << 10;
     private static final long FREE_REPAIR_BYTES_PER_SECOND = 256 << 10;
     private static final long REPAIR_BURST_BYTES = 2 << 20;
@@ -39,6 +40,7 @@ final class Outlet implements Outflow.Source {
     private boolean stuck;
     private boolean named;
     private long nowNs;
+    private long turnDueNs = Long.MIN_VALUE;
 
     Outlet(Session session, Feed feed, long nowNs) {
         this.session = session;
@@ -49,6 +51,10 @@ final class Outlet implements Outflow.Source {
 
     long sent() {
         return outflow.sent();
+    }
+
+    boolean isFlowing() {
+        return flowing;
     }
 
     boolean isStuck() {
@@ -65,7 +71,8 @@ final class Outlet implements Outflow.Source {
     }
 
     /** The demand's gaps are next in the wire. */
-    void onDemand(DemandDecoder demand) {
+    void onDemand(DemandDecoder demand, long atNs) {
+        nowNs = atNs;
         if (demand.received() > MAX_POSITION) {
             return;
         }
@@ -80,18 +87,24 @@ final class Outlet implements Outflow.Source {
             if (feed.wire.restBytes() > 0) {
                 feed.counters.increment(Counter.NAKS_RECEIVED);
                 outflow.onGaps(feed.wire, Integer.MAX_VALUE);
+                // At once: with thousands of readers, its turn may be a long way off.
+                repair();
             }
         }
     }
 
-    /** Returns how many bytes went. */
-    int takeTurn(long commit, long atNs) {
+    /** Returns how many bytes went. A little that is new waits for more, until {@code gatherNs} after the last. */
+    int takeTurn(long commit, long gatherNs, long atNs) {
         if (!flowing) {
             return 0;
         }
         nowNs = atNs;
         int repaired = outflow.needsRepair() ? repair() : 0;
+        if (atNs < turnDueNs && commit - outflow.sent() < GATHER_BYTES) {
+            return repaired;
+        }
         int fresh = outflow.advance(commit, TURN_BYTES, this);
+        turnDueNs = fresh > 0 ? atNs + gatherNs : turnDueNs;
         repairs.spend(-fresh / 4);
         return repaired + fresh;
     }

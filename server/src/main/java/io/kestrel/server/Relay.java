@@ -52,11 +52,12 @@ public final class Relay implements AutoCloseable {
             Feed.Station station = new Feed.Station(key, listenAddress, terms, Shelf.NONE, ledger, () -> false);
             Feed feed = new Feed(host, settings, feedNetwork, socket, station, librarian, counters);
             List<Long> feeds = new ArrayList<>(upstreams);
-            cluster.feeds(0, host.random()).stream()
-                    .filter(node -> !upstreams.contains(node))
-                    .forEach(feeds::add);
+            List<Long> ofTheNodes = cluster.feeds(0, host.random());
+            ofTheNodes.stream().filter(node -> !upstreams.contains(node)).forEach(feeds::add);
             Network network = resources.network();
-            Upstream upstream = new Upstream(host, network, settings, key, feeds, false);
+            // Or a relay that started before its parent would stay on a node, and the tree would flatten.
+            boolean wantsRelay = !ofTheNodes.containsAll(upstreams);
+            Upstream upstream = new Upstream(host, network, settings, key, feeds, wantsRelay);
             this.workers =
                     List.of(librarian, feed, new Mirror(clock, settings, network, upstream, terms, ledger, feed));
         } catch (RuntimeException e) {
