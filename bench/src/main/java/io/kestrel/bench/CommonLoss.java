@@ -1,5 +1,6 @@
 package io.kestrel.bench;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -23,6 +24,11 @@ final class CommonLoss {
         Hole(long start, long end) {
             this.start = start;
             this.end = end;
+        }
+
+        void writeTo(ObjectNode json) {
+            json.put("subscribers_hit", socketsHit.get()).put("subscribers_repaired", socketsRepaired.get());
+            json.put("slowest_repair_ms", Result.rounded(slowestRepairNs.get() / 1e6, 2));
         }
     }
 

@@ -22,11 +22,14 @@ public record Fault(long atNs, Kind kind, long forNs) {
         KILL_FOLLOWER,
         PAUSE_FOLLOWER,
         WIPE_FOLLOWER,
+        KILL_RELAY,
         STALL_SUBSCRIBER,
-        DROP_FOR_ALL_SUBSCRIBERS;
+        SLOW_SUBSCRIBER,
+        DROP_FOR_ALL_SUBSCRIBERS,
+        NAK_WITHOUT_END;
 
         boolean strikesNode() {
-            return this != STALL_SUBSCRIBER && this != DROP_FOR_ALL_SUBSCRIBERS;
+            return strikesLeader() || this == KILL_FOLLOWER || this == PAUSE_FOLLOWER || this == WIPE_FOLLOWER;
         }
 
         boolean strikesLeader() {

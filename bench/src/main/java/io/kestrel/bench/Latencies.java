@@ -79,6 +79,15 @@ final class Latencies {
         return slots[warmupSlots + slot];
     }
 
+    /** Of the measured slots that this time touches. */
+    AbstractHistogram between(long fromNs, long toNs) {
+        IntCountsHistogram all = coarse();
+        for (int slot = (int) Math.max(0, fromNs / SLOT_NS); slot < measuredSlots() && slot * SLOT_NS < toNs; slot++) {
+            all.add(slot(slot));
+        }
+        return all;
+    }
+
     /**
      * How long after a fault the p99 of a slot was again within twice that of the second before the first fault. Empty
      * if it never was, or if there is nothing to compare with.

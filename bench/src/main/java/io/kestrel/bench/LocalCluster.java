@@ -45,6 +45,7 @@ final class LocalCluster implements AutoCloseable {
     private final List<Program> relays = new ArrayList<>();
     private final Program[] nodes;
 
+    private final Map<Integer, Path> freshFolders = new HashMap<>();
     private Path createdParent;
     private Path folder;
     private Cluster cluster;
@@ -80,9 +81,7 @@ final class LocalCluster implements AutoCloseable {
             }
         }
         Arrays.setAll(nodes, id -> launchOnData("node", id));
-        for (long address : cluster.relays()) {
-            relays.add(launch("relay", relays.size(), "--listen", Address.toString(address)));
-        }
+        IntStream.range(0, wanted.relays()).forEach(relay -> relays.add(launchRelay(relay)));
         return operatorKey;
     }
 
@@ -111,9 +110,16 @@ final class LocalCluster implements AutoCloseable {
         nodes[node] = launchOnData("node", node);
     }
 
+    synchronized void restartRelay(int relay) {
+        relays.set(relay, launchRelay(relay));
+    }
+
     /** The node must be down. */
     void wipe(int node) {
         deleteTree(data(node));
+        if (wanted.freshParent() != null) {
+            moveToFreshFolder(node);
+        }
     }
 
     /** Describes each node or relay that has stopped without being killed. */
@@ -155,6 +161,31 @@ final class LocalCluster implements AutoCloseable {
         cluster = ClusterFile.read(clusterFile());
     }
 
+    private synchronized void moveToFreshFolder(int node) {
+        try {
+            if (!freshFolders.containsKey(node)) {
+                freshFolders.put(node, Files.createTempDirectory(wanted.freshParent(), "kestrel-bench-"));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot make a folder in " + wanted.freshParent(), e);
+        }
+    }
+
+    /** The tree is filled row by row. */
+    private Program launchRelay(int relay) {
+        String listen = Address.toString(cluster.relays().get(relay));
+        int parent = relay / wanted.relayFanOut() - 1;
+        return parent < 0
+                ? launch("relay", relay, "--listen", listen)
+                : launch(
+                        "relay",
+                        relay,
+                        "--listen",
+                        listen,
+                        "--upstream",
+                        Address.toString(cluster.relays().get(parent)));
+    }
+
     private Program launchOnData(String verb, int node) {
         return launch(
                 verb, node, "--id", String.valueOf(node), "--data", data(node).toString());
@@ -172,7 +203,7 @@ final class LocalCluster implements AutoCloseable {
     }
 
     private synchronized Path data(int node) {
-        return folder.resolve("node-" + node);
+        return freshFolders.getOrDefault(node, folder).resolve("node-" + node);
     }
 
     private Path logs() {
@@ -188,6 +219,7 @@ final class LocalCluster implements AutoCloseable {
         if (folder != null) {
             deleteTree(folder);
         }
+        freshFolders.values().forEach(LocalCluster::deleteTree);
         if (createdParent != null) {
             // Fails, rightly, if someone else has put something there.
             boolean _ = createdParent.toFile().delete();

@@ -3,6 +3,7 @@ package io.kestrel.bench;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.NodeState;
+import io.kestrel.log.Counter;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -65,17 +66,29 @@ final class Meters {
         json.put("leader_cores", Result.rounded(leading == null ? Double.NaN : leading.cores(), 2));
         json.put("leader_rss_mb", Result.rounded(leading == null ? Double.NaN : leading.peakResidentMb(), 0));
         json.put("follower_cores", Result.rounded(busiest(followers), 2));
+        json.put(
+                "follower_rss_mb",
+                Result.rounded(
+                        followers.stream()
+                                .mapToDouble(Usage::peakResidentMb)
+                                .max()
+                                .orElse(Double.NaN),
+                        0));
         json.put("relay_cores", Result.rounded(busiest(relays), 2));
         json.put("bench_cores", Result.rounded(own.cores(), 2));
+        json.put("bench_rss_mb", Result.rounded(own.peakResidentMb(), 0));
         json.put("bench_collections", collections);
         json.put("first_leader", leader);
         ArrayNode list = json.putArray("nodes");
         after.nodes().forEach(node -> describe(node, list.addObject()));
+        ArrayNode relayList = json.putArray("relays");
+        rig.cluster().relays().forEach(relay -> RelayCounters.writeTo(relayList.addObject(), relay));
     }
 
     private void describe(NodeState node, ObjectNode json) {
         boolean restarted = local != null && local.nodes().get(node.node()) != firstProcesses.get(node.node());
         json.put("id", node.node()).put("role", node.role().name().toLowerCase(Locale.ROOT));
+        json.put("readers_at_start", before.count(node.node(), Counter.SUBSCRIBERS));
         ObjectNode counters = json.putObject("counters");
         node.counters().forEach((counter, value) -> {
             long change = value - (restarted ? 0 : before.count(node.node(), counter));

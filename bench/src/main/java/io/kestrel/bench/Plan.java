@@ -22,9 +22,19 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
      * A cluster that is started on this host and removed afterwards.
      *
      * @param parent where its folder goes; null for a temporary folder on disk
+     * @param relayFanOut how many relays read from the nodes, and from each relay: they form a tree
+     * @param freshParent where a wiped node's new folder goes; null for where its old one was
      * @param logs where to keep the processes' logs; null to remove them too
      */
-    public record Own(int nodes, int relays, Path parent, Map<String, String> settings, Path logs) implements Target {}
+    public record Own(
+            int nodes,
+            int relays,
+            int relayFanOut,
+            Path parent,
+            Path freshParent,
+            Map<String, String> settings,
+            Path logs)
+            implements Target {}
 
     /** A cluster that is running already. */
     public record Existing(Cluster cluster, Key key) implements Target {}
@@ -58,6 +68,10 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
             require(fault.atNs() < load.traffic().durationNs(), fault + " comes after the end; raise --seconds.");
             if (fault.kind().strikesNode()) {
                 require(target instanceof Own, fault + " needs nodes that bench has started; leave out --cluster.");
+            } else if (fault.kind() == Fault.Kind.KILL_RELAY) {
+                require(
+                        target instanceof Own own && own.relays() > 0,
+                        fault + " needs a relay that bench has started; add --relays 1.");
             } else {
                 require(audience.subscribers() > 0, fault + " needs a subscriber; raise --subscribers.");
             }

@@ -29,10 +29,11 @@ final class Reader implements Worker {
     private final boolean selects;
     private final AtomicLong slowestPosition = new AtomicLong(-1);
 
+    private final AtomicLong deliveries = new AtomicLong();
     private Seat[] seats = {};
     private long fellBehind;
     private long caughtUp;
-    private volatile boolean stalled;
+    private volatile long dawdleNs;
 
     /** Messages before {@code firstPosition} are not of this run. */
     Reader(String name, Rig rig, Network network, long firstPosition) {
@@ -69,14 +70,17 @@ final class Reader implements Worker {
             network.select();
         }
         int work = 0;
+        long delivered = 0;
         long slowest = Long.MAX_VALUE;
         for (Seat seat : seats) {
+            delivered += seat.audit.count();
             if (!seat.ended) {
                 work += seat.poll();
                 slowest = Math.min(slowest, seat.subscriber.isLocated() ? seat.subscriber.position() : -1);
             }
         }
         slowestPosition.setRelease(slowest);
+        deliveries.setRelease(delivered);
         return work;
     }
 
@@ -94,9 +98,14 @@ final class Reader implements Worker {
         return slowestPosition.getAcquire();
     }
 
-    /** Any thread: while this is set, the next handler to be called does not return. */
-    void stall(boolean on) {
-        stalled = on;
+    /** Any thread: how many of the run's messages its subscribers have been given, in all. */
+    long deliveries() {
+        return deliveries.getAcquire();
+    }
+
+    /** Any thread: from now on a handler takes that long, even one that has been called already. */
+    void dawdle(long durationNs) {
+        dawdleNs = durationNs;
     }
 
     long fellBehind() {
@@ -113,6 +122,15 @@ final class Reader implements Worker {
             seat.subscriber.close();
         }
         network.close();
+    }
+
+    private void waitInHandler() {
+        long startNs = System.nanoTime();
+        while (System.nanoTime() - startNs < dawdleNs) {
+            if (dawdleNs > STALL_NAP_NS) {
+                LockSupport.parkNanos(STALL_NAP_NS);
+            }
+        }
     }
 
     private final class Seat implements Subscriber.Handler {
@@ -139,8 +157,8 @@ final class Reader implements Worker {
         @Override
         public void onMessage(Message message) {
             // Before the bytes are read, so that a message torn during the stall would show.
-            while (stalled) {
-                LockSupport.parkNanos(STALL_NAP_NS);
+            if (dawdleNs > 0) {
+                waitInHandler();
             }
             int client = message.client();
             if (!audit.covers(client) || message.position() < firstPosition) {

@@ -7,12 +7,15 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.AbstractHistogram;
 import org.HdrHistogram.Histogram;
 
 /** What a run found. A figure that it could not take is null. */
 public final class Result {
+    private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
+
     final Tally tally;
     final Latencies deliveries;
     final List<Saboteur.Strike> strikes;
@@ -40,8 +43,7 @@ public final class Result {
         putPercentiles(json.putObject("delivery_us"), deliveries.measured());
         json.put("longest_gap_ms", rounded(tally.silences.longestNs() / 1e6, 2));
         putFaults();
-        json.put("fell_behind", subscribers.total(Reader::fellBehind));
-        json.put("caught_up", subscribers.total(Reader::caughtUp));
+        subscribers.writeTo(json);
         json.put("subscribers_complete", complete);
         json.put("offered", acks.getTotalCount()).put("sequenced", tally.sequenced);
         putPercentiles(json.putObject("offer_us"), tally.offerDelays());
@@ -92,7 +94,7 @@ public final class Result {
         to.put("p999", microseconds(histogram, 99.9)).put("max", microseconds(histogram, 100));
     }
 
-    private static BigDecimal microseconds(Histogram histogram, double percentile) {
+    static BigDecimal microseconds(AbstractHistogram histogram, double percentile) {
         return histogram.getTotalCount() == 0 ? null : rounded(histogram.getValueAtPercentile(percentile) / 1e3, 1);
     }
 
@@ -110,13 +112,11 @@ public final class Result {
             if (strike.node() >= 0) {
                 entry.put("node", strike.node());
             }
-            if (strike.hole() != null) {
-                entry.put("subscribers_hit", strike.hole().socketsHit.get());
-                entry.put("subscribers_repaired", strike.hole().socketsRepaired.get());
-                entry.put(
-                        "slowest_repair_ms",
-                        rounded(strike.hole().slowestRepairNs.get() / 1e6, 2));
-            }
+            long atNs = strike.fault().atNs();
+            entry.putObject("p99_us")
+                    .put("before", microseconds(tally.latencies.between(atNs - SECOND_NS, atNs), 99))
+                    .put("after", microseconds(tally.latencies.between(atNs, atNs + SECOND_NS), 99));
+            strike.sequel().accept(entry, tally.latencies);
         }
     }
 
@@ -131,8 +131,6 @@ public final class Result {
         json.put("warmup_seconds", rounded(traffic.warmupNs() / 1e9, 3));
         json.put("bytes", traffic.meanBytes()).put("gateways", traffic.gateways());
         json.put("sockets", Math.min(traffic.gateways(), plan.load().sockets()));
-        json.put("subscribers", plan.audience().subscribers());
-        json.put("via", plan.audience().via().name().toLowerCase(Locale.ROOT));
     }
 
     private void gatherComplaints(Rig rig, int complete) {

@@ -1,5 +1,6 @@
 package io.kestrel.bench;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.Frame;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -19,15 +21,16 @@ final class Saboteur implements AutoCloseable {
     private static final long AIM_NS = TimeUnit.MILLISECONDS.toNanos(80);
 
     private static final long VICTIM_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
     private static final long LOSS_LEAD_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /**
      * A fault as it happened.
      *
      * @param node the victim, or -1
-     * @param hole what the subscribers lost, or null
+     * @param sequel adds what came of it to its entry in the result, given the publishers' latencies
      */
-    record Strike(Fault fault, long atNs, int node, CommonLoss.Hole hole) {}
+    record Strike(Fault fault, long atNs, int node, BiConsumer<ObjectNode, Latencies> sequel) {}
 
     private final Rig rig;
     private final LocalCluster local;
@@ -66,8 +69,11 @@ final class Saboteur implements AutoCloseable {
             rig.clock().sleepUntil(fault.atNs() - AIM_NS);
             int node = fault.kind().strikesNode() ? pickVictim(fault) : -1;
             rig.clock().sleepUntil(fault.atNs());
-            strike(fault, node);
-            victims.remove(node);
+            long atNs = rig.clock().nowNs();
+            progress.accept("fault " + fault + (node < 0 ? "" : " on node " + node));
+            BiConsumer<ObjectNode, Latencies> sequel =
+                    node < 0 ? strikeReaders(fault, atNs) : strikeNode(fault, node, atNs);
+            strikes.add(new Strike(fault, atNs, node, sequel));
         } catch (InterruptedException _) {
             // The run is over.
         } catch (RuntimeException e) {
@@ -75,40 +81,67 @@ final class Saboteur implements AutoCloseable {
         }
     }
 
-    private void strike(Fault fault, int node) throws InterruptedException {
-        long atNs = rig.clock().nowNs();
-        Program victim = node < 0 ? null : local.nodes().get(node);
-        CommonLoss.Hole hole = null;
-        Runnable undo = () -> {};
-        switch (fault.kind()) {
-            case KILL_LEADER, KILL_FOLLOWER -> {
-                victim.kill();
-                undo = fault.forNs() == Fault.UNSAID ? undo : () -> local.restart(node);
+    private BiConsumer<ObjectNode, Latencies> strikeNode(Fault fault, int node, long atNs) throws InterruptedException {
+        Program victim = local.nodes().get(node);
+        Runnable undo = switch (fault.kind()) {
+            case PAUSE_LEADER, PAUSE_FOLLOWER -> {
+                victim.pause();
+                yield victim::resume;
+            }
+            case ISOLATE_LEADER -> {
+                local.isolation().isolate(victim.pid());
+                yield () -> local.isolation().heal(victim.pid());
             }
             case WIPE_FOLLOWER -> {
                 victim.kill();
                 local.wipe(node);
-                undo = () -> local.restart(node);
+                yield () -> local.restart(node);
             }
-            case PAUSE_LEADER, PAUSE_FOLLOWER -> {
-                victim.pause();
-                undo = victim::resume;
+            default -> {
+                victim.kill();
+                yield fault.forNs() == Fault.UNSAID ? null : () -> local.restart(node);
             }
-            case ISOLATE_LEADER -> {
-                local.isolation().isolate(victim.pid());
-                undo = () -> local.isolation().heal(victim.pid());
-            }
-            case STALL_SUBSCRIBER -> {
-                subscribers.stallOne(true);
-                undo = () -> subscribers.stallOne(false);
-            }
-            case DROP_FOR_ALL_SUBSCRIBERS ->
-                hole = subscribers.commonLoss.open(streamBytes(LOSS_LEAD_NS), Math.max(1, streamBytes(fault.forNs())));
+        };
+        if (undo == null) {
+            return Saboteur::noSequel;
         }
-        strikes.add(new Strike(fault, atNs, node, hole));
-        progress.accept("fault " + fault + (node < 0 ? "" : " on node " + node));
         rig.clock().sleepUntil(undoneNs(fault, atNs));
         undo.run();
+        victims.remove(node);
+        return fault.kind().strikesLeader() ? Saboteur::noSequel : Comeback.ofNode(rig, node)::writeTo;
+    }
+
+    private BiConsumer<ObjectNode, Latencies> strikeReaders(Fault fault, long atNs) throws InterruptedException {
+        long undoneNs = undoneNs(fault, atNs);
+        switch (fault.kind()) {
+            case KILL_RELAY -> {
+                local.relays().getFirst().kill();
+                if (fault.forNs() != Fault.UNSAID) {
+                    rig.clock().sleepUntil(undoneNs);
+                    local.restartRelay(0);
+                }
+                return Saboteur::noSequel;
+            }
+            case DROP_FOR_ALL_SUBSCRIBERS -> {
+                CommonLoss.Hole hole =
+                        subscribers.commonLoss.open(streamBytes(LOSS_LEAD_NS), Math.max(1, streamBytes(fault.forNs())));
+                return (json, _) -> hole.writeTo(json);
+            }
+            case NAK_WITHOUT_END -> {
+                try (Nagger nagger = new Nagger(rig, subscribers.busiestFeed())) {
+                    nagger.nagUntil(undoneNs);
+                    return (json, _) -> nagger.writeTo(json);
+                }
+            }
+            default -> {
+                boolean slow = fault.kind() == Fault.Kind.SLOW_SUBSCRIBER;
+                Reader laggard = subscribers.laggard();
+                laggard.dawdle(slow ? (long) (2e9 / rig.traffic().rate()) : Long.MAX_VALUE);
+                rig.clock().sleepUntil(undoneNs);
+                laggard.dawdle(0);
+                return Comeback.ofSubscriber(rig, laggard::slowestPosition)::writeTo;
+            }
+        }
     }
 
     /** No fault outlasts the measured time, so that the run can finish its checks. */
@@ -117,6 +150,8 @@ final class Saboteur implements AutoCloseable {
         long usualNs = fault.kind() == Fault.Kind.WIPE_FOLLOWER ? 0 : leftNs;
         return atNs + Math.min(leftNs, fault.forNs() == Fault.UNSAID ? usualNs : fault.forNs());
     }
+
+    private static void noSequel(ObjectNode json, Latencies acks) {}
 
     private long streamBytes(long durationNs) {
         return (long) (rig.traffic().rate() * Frame.bytes(rig.traffic().meanBytes()) * durationNs / 1e9);

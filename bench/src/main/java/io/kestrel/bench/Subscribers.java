@@ -1,5 +1,6 @@
 package io.kestrel.bench;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.Subscriber;
@@ -9,12 +10,15 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.os.WorkerThread;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.Locale;
+import java.util.Optional;
 
-/** All the subscribers, on a bounded number of threads. If one is to stall, it has a thread to itself. */
+/** All the subscribers, on a bounded number of threads. If one is to lag, it has a thread to itself. */
 final class Subscribers implements AutoCloseable {
-    private static final double SHM_DELIVERIES_PER_READER = 4_000_000;
+    private static final double SHM_DELIVERIES_PER_READER = 8_000_000;
     private static final double UDP_DELIVERIES_PER_READER = 200_000;
 
     final CommonLoss commonLoss;
@@ -22,14 +26,16 @@ final class Subscribers implements AutoCloseable {
     private final List<Reader> readers = new ArrayList<>();
     private final List<Audit> audits = new ArrayList<>();
     private final List<WorkerThread> threads;
+    private final int leader;
     private boolean closed;
 
     Subscribers(Rig rig, NodeState leader) {
         this.rig = rig;
+        this.leader = leader.node();
         this.commonLoss = new CommonLoss(rig.cluster().settings().datagramBytes());
         Plan plan = rig.plan();
         int count = plan.audience().subscribers();
-        int alone = plan.has(Fault.Kind.STALL_SUBSCRIBER) ? 1 : 0;
+        int alone = plan.has(Fault.Kind.STALL_SUBSCRIBER) || plan.has(Fault.Kind.SLOW_SUBSCRIBER) ? 1 : 0;
         int shared = sharedThreads(count - alone);
         for (int i = 0; i < alone + shared; i++) {
             Network plain = rig.host().networks().get();
@@ -43,7 +49,8 @@ final class Subscribers implements AutoCloseable {
                 real.random(),
                 new SharedMappings(real.memory(), real.clock()),
                 real.networks());
-        Subscriber.Options options = new Subscriber.Options(plan.audience().via(), feeds(leader.node()));
+        Subscriber.Options options = new Subscriber.Options(
+                plan.audience().via(), feeds(plan.audience().sources()));
         for (int i = 0; i < count; i++) {
             Reader reader = readers.get(i < alone ? 0 : alone + i % shared);
             audits.add(new Audit(i, plan.load().firstClient(), plan.load().clients(), rig.violations()));
@@ -63,8 +70,20 @@ final class Subscribers implements AutoCloseable {
         return readers.stream().mapToLong(Reader::slowestPosition).min().orElse(Long.MAX_VALUE);
     }
 
-    void stallOne(boolean on) {
-        readers.getFirst().stall(on);
+    long deliveries() {
+        return readers.stream().mapToLong(Reader::deliveries).sum();
+    }
+
+    /** The thread of the subscriber that is to lag. */
+    Reader laggard() {
+        return readers.getFirst();
+    }
+
+    /** The feed that all use, or else one that its share of them do. */
+    long busiestFeed() {
+        Plan.Sources sources = rig.plan().audience().sources();
+        Plan.Sources usual = rig.cluster().relays().isEmpty() ? Plan.Sources.FOLLOWER : Plan.Sources.RELAY;
+        return feeds(sources == Plan.Sources.ANY ? usual : sources).getFirst();
     }
 
     /** Once closed. */
@@ -80,15 +99,26 @@ final class Subscribers implements AutoCloseable {
     }
 
     /** Once closed. */
-    long total(ToLongFunction<Reader> count) {
-        return readers.stream().mapToLong(count).sum();
+    Optional<Audit> furthest() {
+        return audits.stream().max(Comparator.comparingLong(Audit::lastPosition));
+    }
+
+    /** Once closed. */
+    void writeTo(ObjectNode json) {
+        json.put("subscribers", audits.size());
+        json.put("via", rig.plan().audience().via().name().toLowerCase(Locale.ROOT));
+        json.put("fell_behind", readers.stream().mapToLong(Reader::fellBehind).sum());
+        json.put("caught_up", readers.stream().mapToLong(Reader::caughtUp).sum());
+        furthest()
+                .ifPresent(audit -> json.put("stream_messages", audit.count())
+                        .put("stream_hash", HexFormat.of().toHexDigits(audit.runningHash())));
     }
 
     @Override
     public void close() {
         if (!closed) {
             closed = true;
-            readers.forEach(reader -> reader.stall(false));
+            readers.forEach(reader -> reader.dawdle(0));
             threads.forEach(WorkerThread::close);
             readers.forEach(Reader::close);
         }
@@ -103,9 +133,9 @@ final class Subscribers implements AutoCloseable {
                 Math.clamp((long) Math.ceil(wanted), 1, Math.max(1, udp ? Rig.CORES * 3 / 8 : Rig.CORES * 2 / 3)));
     }
 
-    private List<Long> feeds(int leader) {
+    private List<Long> feeds(Plan.Sources sources) {
         Cluster cluster = rig.cluster();
-        return switch (rig.plan().audience().sources()) {
+        return switch (sources) {
             case ANY -> List.of();
             case LEADER -> List.of(cluster.feedAddress(leader));
             case FOLLOWER -> List.of(cluster.feedAddress((leader + 1) % cluster.size()));

@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import io.kestrel.bench.Bench;
 import io.kestrel.bench.Fault;
+import io.kestrel.bench.Gallery;
 import io.kestrel.bench.Plan;
 import io.kestrel.bench.PoissonTraffic;
 import io.kestrel.bench.Result;
@@ -53,6 +54,12 @@ final class BenchCommand implements Callable<Integer> {
             paramLabel = "D",
             description = "Where their data goes meanwhile. Default: a temporary folder on disk.")
     Path dir;
+
+    @Option(
+            names = "--fresh-dir",
+            paramLabel = "D",
+            description = "Where a wiped follower starts over, such as on another disk.")
+    Path freshDir;
 
     @Option(
             names = "--cluster",
@@ -145,6 +152,18 @@ final class BenchCommand implements Callable<Integer> {
     int relays;
 
     @Option(
+            names = "--relay-fan-out",
+            paramLabel = "N",
+            description = "Make them a tree, in which N read from the nodes and from each relay.")
+    int relayFanOut = Integer.MAX_VALUE;
+
+    @Option(
+            names = "--subscribers-only",
+            description =
+                    "With --cluster: publish nothing, and read for a run that is then started elsewhere, with the same --gateways. Compare the hashes that both print.")
+    boolean subscribersOnly;
+
+    @Option(
             names = "--subscriber-sources",
             paramLabel = "WHICH",
             defaultValue = "any",
@@ -163,8 +182,9 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--fault",
             paramLabel = "AT:WHAT[:FOR]",
-            description = "kill-leader, pause-leader, isolate-leader, kill-follower, pause-follower, wipe-follower,"
-                    + " stall-subscriber or drop-for-all-subscribers. Repeatable.")
+            description =
+                    "kill-leader, pause-leader, isolate-leader, kill-follower, pause-follower, wipe-follower,"
+                            + " kill-relay, stall-subscriber, slow-subscriber, drop-for-all-subscribers or nak-without-end. Repeatable.")
     List<String> faults = new ArrayList<>();
 
     @Option(names = "--report", paramLabel = "FILE.html", description = "Write charts of latency and rate.")
@@ -179,6 +199,9 @@ final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Plan.Target target = clusterFile == null ? null : existingCluster();
+        if (subscribersOnly) {
+            return watch(target);
+        }
         Result result = Bench.run(plan(target), System.err::println);
         output.print(result.summary(), result.json());
         result.complaints().forEach(Errors::say);
@@ -186,6 +209,17 @@ final class BenchCommand implements Callable<Integer> {
             Files.writeString(report, result.html());
         }
         return result.passed() ? 0 : Errors.FAILURE;
+    }
+
+    private int watch(Plan.Target target) throws InterruptedException {
+        if (!(target instanceof Plan.Existing existing) || subscribers < 1 || !faults.isEmpty() || report != null) {
+            throw new UsageException(
+                    "--subscribers-only needs --cluster and a subscriber, and takes no --fault or --report.");
+        }
+        Gallery gallery = new Gallery(plan(existing), existing, System.err::println);
+        output.print(gallery.summary(), gallery.json());
+        gallery.complaints().forEach(Errors::say);
+        return gallery.complaints().isEmpty() ? 0 : Errors.FAILURE;
     }
 
     /** Whatever is wrong here is bad usage. */
@@ -231,6 +265,8 @@ final class BenchCommand implements Callable<Integer> {
         int count = Objects.requireNonNullElse(nodes, 3);
         require(count == 3 || count == 5, "Give --nodes 3 or 5.");
         require(relays >= 0 && relays <= 100, "Give --relays from 0 to 100.");
+        require(relayFanOut >= 1, "Give --relay-fan-out 1 or more.");
+        require(freshDir == null || Files.isDirectory(freshDir), "The folder for --fresh-dir is missing; create it.");
         Map<String, String> all = new HashMap<>(settings);
         if (loss != null) {
             all.put("loss", BigDecimal.valueOf(Quantities.share(loss)).toPlainString());
@@ -238,7 +274,7 @@ final class BenchCommand implements Callable<Integer> {
         if (delay != null) {
             all.put("delay", Quantities.formatDuration(delay.toNanos()));
         }
-        return new Plan.Own(count, relays, dir, all, logs);
+        return new Plan.Own(count, relays, relayFanOut, dir, freshDir, all, logs);
     }
 
     private Plan.Target existingCluster() {

@@ -72,7 +72,7 @@ public final class Upstream implements AutoCloseable {
     private From seeking;
     private Place place;
 
-    /** Tries the addresses in order of preference. With {@code wantsRelay}, it keeps looking for one. */
+    /** Tries the addresses in order of preference. With {@code wantsRelay}, it keeps looking for one, and goes back to the first. */
     public Upstream(Host host, Network network, Settings settings, Key key, List<Long> addresses, boolean wantsRelay) {
         this.random = new SplittableRandom(host.random().nextLong());
         this.socket = network.open(0);
@@ -237,6 +237,11 @@ public final class Upstream implements AutoCloseable {
             boolean recent = nowNs - source.heardNs < 2 * SCOUT_GAP_NS;
             best = recent && fitness(source).compareTo(fitness(best)) > 0 ? source : best;
         }
+        // Otherwise all would stay with whichever relay answered first, and a restarted one would get no readers back.
+        Source first = sources[0];
+        if (ideal == Source.Fitness.RELAY && nowNs - first.heardNs < 2 * SCOUT_GAP_NS && fitness(first) == ideal) {
+            best = first;
+        }
         if (best != active) {
             Source left = active;
             active = best;
@@ -259,6 +264,10 @@ public final class Upstream implements AutoCloseable {
                 ask(source, ring != null && nowNs - suppliedNs < gapNs ? gapNs + 4 * spreadNs : gapNs);
             } else if (fitness.compareTo(ideal) < 0 && !patient) {
                 ask(source, urgent ? gapNs : SCOUT_GAP_NS);
+            } else if (source == first
+                    && ideal == Source.Fitness.RELAY
+                    && (first.flags == 0 || first.has(Feeds.RELAY))) {
+                ask(source, SCOUT_GAP_NS);
             }
         }
         reviewDueNs = nowNs + gapNs / 2;
