@@ -1,0 +1,83 @@
+package io.kestrel.checks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Message;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Network;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a subscriber may do about a stall. All times are virtual. */
+class FanOutTest {
+    private final Rig rig = new Rig();
+    private final Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+    private final List<Long> delivered = new ArrayList<>();
+    private final List<Long> notices = new ArrayList<>();
+
+    @Test
+    void shortStallGoesUnnoticed() {
+        Program program = stopsAtTheNotice(From.LIVE);
+        program.pause();
+        sender.publish(Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
+        rig.world.runFor(200 * World.MS);
+        program.resume();
+
+        rig.await("all are delivered", () -> delivered.size() == sender.positions.size());
+        assertThat(notices).isEmpty();
+    }
+
+    @Test
+    void applicationThatStopsAtTheNoticeGetsNothingMoreAndCanResumeAtItsPosition() {
+        Program program = stopsAtTheNotice(From.LIVE);
+        sender.publish(3);
+        rig.await("the first are delivered", () -> delivered.size() == 3);
+        program.pause();
+        sender.publish(8 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
+        program.resume();
+        rig.await("it is told", () -> !notices.isEmpty());
+        rig.world.runFor(World.SECOND);
+        assertThat(delivered).hasSize(3);
+
+        stopsAtTheNotice(From.position(notices.getFirst()));
+
+        rig.await("all are delivered", () -> delivered.size() >= sender.positions.size());
+        assertThat(delivered).containsExactlyElementsOf(sender.positions.values());
+        assertThat(notices).hasSize(1);
+    }
+
+    private Program stopsAtTheNotice(From from) {
+        Program program = rig.hosts.get(rig.follower()).start("subscriber");
+        Network network = program.host().networks().get();
+        Subscriber subscriber = new Subscriber(
+                program.host(),
+                network,
+                rig.cluster,
+                rig.key(Grant.Role.SUBSCRIBE, 0),
+                from,
+                Subscriber.Options.DEFAULTS);
+        Subscriber.Handler handler = new Subscriber.Handler() {
+            @Override
+            public void onMessage(Message message) {
+                delivered.add(message.position());
+            }
+
+            @Override
+            public void onFellBehind(long position) {
+                notices.add(position);
+                subscriber.close();
+            }
+        };
+        Rig.run(program, network, () -> subscriber.poll(handler));
+        rig.await(
+                "it has found its place",
+                () -> subscriber.isLocated() && (from.kind() != From.Kind.LIVE || subscriber.via() == Via.SHM));
+        return program;
+    }
+}
