@@ -142,6 +142,9 @@ final class Intake {
         pipe.write(Answer.BYTES);
         unanswered -= Answer.count(replies, Handoff.answer(reply));
         unansweredBytes -= Handoff.requestBytes(replies, reply);
+        if (Answer.kind(replies, Handoff.answer(reply)) == Answer.AGAIN) {
+            forgetAttempt();
+        }
         return true;
     }
 

@@ -8,13 +8,16 @@ import java.util.Map;
 
 /** Looks up retries that are too old for memory, off the core's thread, and remembers the latest answers. */
 final class Recalls {
-    private static final int MAX_KEPT = 32;
+    private static final int MAX_KEPT = 256;
+    private static final int MAX_KEPT_BYTES = 8 << 20;
     private static final int MAX_PENDING = 8;
 
     private final Librarian librarian;
     private final Counters counters;
     private final ArrayDeque<Recall> kept = new ArrayDeque<>();
     private final Map<Integer, Errand<Recall>> pending = new LinkedHashMap<>();
+
+    private int keptBytes;
 
     Recalls(Librarian librarian, Counters counters) {
         this.librarian = librarian;
@@ -38,10 +41,11 @@ final class Recalls {
     }
 
     private boolean keep(Recall recall) {
-        if (kept.size() == MAX_KEPT) {
-            kept.removeLast();
-        }
         kept.addFirst(recall);
+        keptBytes += recall.frames().capacity();
+        while (kept.size() > MAX_KEPT || keptBytes > MAX_KEPT_BYTES) {
+            keptBytes -= kept.removeLast().frames().capacity();
+        }
         return true;
     }
 }

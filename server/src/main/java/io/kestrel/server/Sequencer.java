@@ -11,7 +11,9 @@ import io.kestrel.log.Ring;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -51,6 +53,8 @@ final class Sequencer {
     private final UnsafeBuffer terms;
     /** For each lane, the highest gate among the replies that it has been given. */
     private final long[] gates;
+    /** For each lane and slot, the last ticket that was told to begin again. What else it has sent is ignored. */
+    private final Int2IntHashMap[] voided;
 
     private long restUntilNs = Long.MIN_VALUE;
     private int firstLane;
@@ -83,6 +87,8 @@ final class Sequencer {
         this.slackBytes = 3 * node.geometry().strideBytes();
         this.fenceReserveBytes = node.geometry().segmentBytes() / 4;
         this.gates = new long[handoffs.length];
+        this.voided = new Int2IntHashMap[handoffs.length];
+        Arrays.setAll(voided, lane -> new Int2IntHashMap(0));
     }
 
     /** Returns false if the disk or the followers must first make room. */
@@ -149,8 +155,11 @@ final class Sequencer {
             if (pipe.written() + (long) (bytes / Request.HEADER_BYTES) * Handoff.REPLY_BYTES > repliesEnd) {
                 break;
             }
-            if (Handoff.epoch(pipe.in(), pipe.consumed()) == epoch) {
-                answerEnvelope(pipe, bytes);
+            int slot = Handoff.slot(pipe.in(), pipe.consumed());
+            int ticket = Handoff.ticket(pipe.in(), pipe.consumed());
+            boolean current = Handoff.epoch(pipe.in(), pipe.consumed()) == epoch && voided[lane].get(slot) != ticket;
+            if (current && answerEnvelope(pipe, bytes) == Answer.AGAIN) {
+                voided[lane].put(slot, ticket);
             }
             pipe.consume(Handoff.ENVELOPE_BYTES + bytes);
         }
@@ -164,8 +173,11 @@ final class Sequencer {
         return envelopes;
     }
 
-    /** Adjacent frames share one reply. */
-    private void answerEnvelope(Pipe pipe, int bytes) {
+    /**
+     * Adjacent frames share one reply. Returns the last answer. It stops at {@link Answer#AGAIN}, because whatever it
+     * sequenced after that would come back as a duplicate, which under load might need the archive in its turn.
+     */
+    private Answer answerEnvelope(Pipe pipe, int bytes) {
         Ring in = pipe.in();
         long start = pipe.consumed() + Handoff.ENVELOPE_BYTES;
         Answer run = null;
@@ -174,7 +186,7 @@ final class Sequencer {
         long runStart = start;
         int count = 0;
         long at = start;
-        while (at < start + bytes) {
+        while (at < start + bytes && run != Answer.AGAIN) {
             int payloadBytes = Request.payloadBytes(in, at);
             Answer answer = answer(in, at, payloadBytes);
             boolean positioned = answer == Answer.SEQUENCED || answer == Answer.DUPLICATE;
@@ -190,6 +202,7 @@ final class Sequencer {
             at += Request.bytes(payloadBytes);
         }
         reply(pipe, run, count, runValue, (int) (at - runStart));
+        return run;
     }
 
     private void reply(Pipe pipe, Answer answer, int count, long answerValue, int requestBytes) {
