@@ -10,7 +10,6 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.transport.Worker;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /** Puts together what looks after full segments: the seals on every node, and the cold tier if there is one. */
 final class Keeping implements Retention.Custody {
@@ -39,9 +38,9 @@ final class Keeping implements Retention.Custody {
         this.annex = store == null ? null : new Annex(node, resources, storage, tier, store);
     }
 
-    List<Worker> workers(DiskWriter writer, BooleanSupplier leads) {
+    List<Worker> workers(DiskWriter writer, Roster roster) {
         Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size());
-        Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, new Roster(node, leads), tier);
+        Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, roster, tier);
         List<Worker> workers = new ArrayList<>(List.of(new Notary(node, resources.network(), parts)));
         if (store != null) {
             workers.addAll(annex.librarians());

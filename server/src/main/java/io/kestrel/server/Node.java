@@ -123,8 +123,9 @@ public final class Node implements AutoCloseable {
                 coreNetwork::wake);
         resources.add(writer::close);
         Replica replica = new Replica(storage, writer, counters, writerNetwork::wake, feed::onPublished);
-        Retention retention = addHousekeeping(node, storage, writer, keeping);
-        workers.addAll(keeping.workers(writer, vitals::leads));
+        Roster roster = new Roster(node, vitals::leads);
+        Retention retention = addHousekeeping(node, storage, writer, keeping, roster);
+        workers.addAll(keeping.workers(writer, roster));
         Handoff[] handoffs = addLanes(node, coreNetwork, storage.ledger);
         Core.Parts parts = new Core.Parts(
                 replica, handoffs, addReplicators(node, terms), new Recalls(librarian, counters), retention, vitals);
@@ -132,7 +133,8 @@ public final class Node implements AutoCloseable {
         workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), librarian, feed, core));
     }
 
-    private Retention addHousekeeping(Context node, Storage storage, DiskWriter writer, Keeping keeping) {
+    private Retention addHousekeeping(
+            Context node, Storage storage, DiskWriter writer, Keeping keeping, Roster roster) {
         Host host = node.host();
         Settings settings = node.settings();
         Retention.Policy policy = new Retention.Policy(
@@ -141,8 +143,8 @@ public final class Node implements AutoCloseable {
                 settings.expireBySize() && keeping.annex == null,
                 settings.spareSegments());
         StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry());
-        Retention retention =
-                new Retention(storage.segments, policy, keeping, reader, host.memory(), host.wallClock(), counters);
+        Retention retention = new Retention(
+                storage.segments, policy, keeping, reader, host.memory(), roster::majorityTimeNs, counters);
         retention.review(writer.durable(), node.nowNs());
         Spares spares = new Spares(storage.segments, policy, host.memory(), writer.durable(), node.nowNs());
         resources.add(spares::close);

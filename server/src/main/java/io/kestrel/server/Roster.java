@@ -24,12 +24,14 @@ final class Roster {
     private final long troubleNs;
     private final long windowBytes;
     private final AtomicReferenceArray<Heard> peers;
+    private final long[] times;
 
     private volatile long troubledUntilNs = Long.MIN_VALUE;
 
     Roster(Context node, BooleanSupplier leads) {
         this.node = node;
         this.leads = leads;
+        this.times = new long[node.cluster().size()];
         this.silenceNs = TIMEOUTS_UNTIL_SILENT * node.settings().electionTimeoutNs();
         this.troubleNs = TIMEOUTS_IN_TROUBLE * node.settings().electionTimeoutNs();
         this.windowBytes = (long) ColdTier.WINDOW_SEGMENTS * node.geometry().segmentBytes();
@@ -76,22 +78,22 @@ final class Roster {
         return start;
     }
 
-    /**
-     * A time that a majority's clocks have passed, so that one wrong clock cannot expire the cluster's only copy; or
-     * the least time, if expiry is a peer's work or too few answer.
-     */
-    long timeForExpiryNs() {
-        long[] times = new long[peers.length()];
-        Arrays.fill(times, Long.MIN_VALUE);
-        times[node.id()] = node.host().wallClock().nanoTime();
-        for (Account peer : livePeers()) {
-            if (peer.storedEnd() >= 0 && goesFirst(peer)) {
-                return Long.MIN_VALUE;
-            }
-            times[peer.node()] = peer.wallTimeNs();
+    /** A time that a majority's clocks have passed, so that one wrong clock expires nothing; 0 if too few answer. */
+    synchronized long majorityTimeNs() {
+        for (int id = 0; id < times.length; id++) {
+            Account peer = live(id);
+            times[id] = peer == null ? 0 : peer.wallTimeNs();
         }
+        times[node.id()] = node.host().wallClock().nanoTime();
         Arrays.sort(times);
         return times[times.length / 2];
+    }
+
+    /** The majority's time; or the least time, if expiry in the cold tier is a peer's work. */
+    long timeForExpiryNs() {
+        boolean leftToPeer = livePeers().stream().anyMatch(peer -> peer.storedEnd() >= 0 && goesFirst(peer));
+        long timeNs = majorityTimeNs();
+        return leftToPeer || timeNs == 0 ? Long.MIN_VALUE : timeNs;
     }
 
     /** No peer that answers has anything before this on its disk. */

@@ -171,6 +171,19 @@ class ArchiveScenarioTest {
         assertThat(firstInStore()).isZero();
     }
 
+    @Test
+    void oneWrongClockExpiresNothingOnItsOwnDisk() {
+        stage = new Stage(3);
+        stage.awaitSegments(12);
+        Member wrong = stage.followers().getFirst();
+
+        wrong.machine.jumpWallClock(365 * DAY_NS);
+        stage.awaitSegments(4);
+        stage.world.runFor(SECOND);
+
+        assertThat(wrong.state().oldest()).isZero();
+    }
+
     /** Each day ends with a fail-over, a restart, a wiped disk or a black-out. */
     private void upset(int day) {
         Member follower = stage.followers().get(day % 2);
