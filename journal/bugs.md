@@ -1,0 +1,50 @@
+# Every bug found so far
+
+The first version ran at once, and passed its process tests and its benchmark's checks. All of these were in it or came
+soon after. The process tests and the benchmark found none of them.
+
+## Could have lost data or given a wrong answer
+
+| bug | found by | fix |
+|---|---|---|
+| A follower with epochs 6 and 9 met a leader with 6 and 8, and cut its log at the end of the leader's 8: in the middle of one of its own batches | simulator, 1 seed in 40,000; 15 in 3,000 once leaders were silenced in a row | 970f156 |
+| An epoch's marker could spill past a checkpoint that did not know the epoch, so two diverged logs could be taken to match | a property of `Ledger` | 9b9fb14 |
+| A listener that threw, or polled, in the middle of a run of answers gave later messages the wrong positions | reading | a9ef252 |
+| A retry could be called *refused* while an earlier copy might still arrive | reading | a905912 |
+| A position near 2⁶³ in a reader's demand overflowed a check, and uncommitted bytes were sent | reading | 6699997 |
+| A follower of a deposed leader could catch up into a later epoch and go on reporting to the old one | reading | 80c458f |
+| Read-ahead could evict the stride about to be sent; restarted term buffers stayed "current" at position 0 | reading | bb6553e |
+| With the start record and the oldest segment both lost, the next file was taken for the start | simulator | 8993cc8 |
+| A repair cut short before its sync read as intact, and was never synced | simulator | c6ba6fe |
+| A committed position was called "past the end" by a relay whose lease had not yet run out | simulator, 1 seed in 43,000 | 73a881e |
+| One node's wall clock jumping forward expired its whole archive | reading | f8fc4ae |
+| A relay's key could pose as a node's feed, and supply a false history to a node that was catching up | reading | e8f9475 |
+| A new leader served a session whose key had been revoked while it trailed the log | simulator | f5ebdbc |
+| A forged rejection could end a subscription | a test of forgeries | 8f2a09b |
+
+## Could have stopped or starved something
+
+| bug | found by | fix |
+|---|---|---|
+| After an outage, retries that needed the archive made whole backlogs be resent, which then needed the archive too: the cluster never caught up | independent check, at 30,000 msg/s | a42a0cc |
+| A full disk on the leader alone refused all publishing | independent check, on separate machines | 18882d7 |
+| A subscriber of one relay hung silently once its position had left that relay's memory | independent check | 8778a2c |
+| Deadlock when only a recovering node had a whole copy of a stride (standing.md) | simulator | 1849ab4 |
+| A follower that could hear the leader but not reach it stayed "current", and its subscribers stalled | simulator | 0dabf30 |
+| Nodes that lacked, or could not read, the same expired bytes each waited for the other | simulator | 51951c4, 7d79f6a |
+| A subscriber asking a relay for an expired position was never told | simulator | bbeb231 |
+| Damage stayed: in the unfinished last stride, near the edge of memory, or long expired | simulator | b6771ce, 6f4e88d, 0994198 |
+| Gateways in a crash loop filled a lane with their own dead sessions | simulator | 6eea57c |
+| One publisher could fill every disk with fences | reading | ebfe139 |
+| A folder under a pipe's name stopped the node | reading | 2fc597a |
+| Strangers' inquiries could keep the core busy checking keys | reading | e8f9475 |
+| A role or result out of range threw in a client | Jazzer | 577b7c2 |
+
+## Left as limits
+
+docs/promises.md and docs/security.md state these: both twins may be told "duplicate"; after a forward jump of the
+leader's clock, timestamps stand still until real time catches up; keys have no quotas; a local publisher can stop a
+node by truncating its shared memory.
+
+**What to learn from it.** Reading found more wrong answers than running did, and most were in the client and at the
+edges, not in the election. The one consensus bug that the simulator found took 40,000 seeds, until a fault was aimed at it.
