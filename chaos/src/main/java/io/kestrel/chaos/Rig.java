@@ -29,12 +29,16 @@ final class Rig implements AutoCloseable {
     private static final int LOWEST_PORT = 17_000;
 
     private static final int HIGHEST_PORT = 32_000;
+    /** Room for five nodes and a relay. */
+    private static final int SLOT_PORTS = 6 * Cluster.PORTS;
+
     private static final int LAST_PORT = 65_535;
 
     final Path folder;
     final Cluster cluster;
     final Key key;
     private final IsolationSwitch links;
+    private final DatagramSocket claim;
     private final Thread shutdownHook = new Thread(this::stop, "chaos-cleanup");
     private final List<Child> everStarted = new ArrayList<>();
     private final List<Link> dead = new ArrayList<>();
@@ -55,7 +59,8 @@ final class Rig implements AutoCloseable {
         links = IsolationSwitch.create(folder.resolve("links"));
         Map<String, String> all = new HashMap<>(settings);
         all.put("isolation_switch", folder.resolve("links").toString());
-        int port = freePorts((size + 1) * Cluster.PORTS, random);
+        claim = claimPorts(random);
+        int port = claim.getLocalPort() + 1 - SLOT_PORTS;
         List<String> endpoints = IntStream.rangeClosed(0, size)
                 .mapToObj(i -> "127.0.0.1:" + (port + i * Cluster.PORTS))
                 .toList();
@@ -188,6 +193,7 @@ final class Rig implements AutoCloseable {
         stopped = true;
         everStarted.forEach(Child::kill);
         everStarted.forEach(Child::awaitEnd);
+        claim.close();
         Damage.deleteTree(Hosts.sharedMemoryFolder(cluster));
     }
 
@@ -203,13 +209,19 @@ final class Rig implements AutoCloseable {
         links.sever(nodes[link.to].pid(), IsolationSwitch.Direction.FROM, from, from + Cluster.PORTS - 1);
     }
 
-    /** Runs that start together must not share a port, so each range starts at a multiple of its size. */
-    private static int freePorts(int count, RandomGenerator random) {
-        return random.ints(100, LOWEST_PORT / count + 1, HIGHEST_PORT / count)
-                .map(slot -> slot * count)
-                .filter(first -> IntStream.range(first, first + count).allMatch(Rig::isFree))
-                .findFirst()
-                .orElseThrow(() -> new KestrelException("There are not " + count + " free ports in a row; free some."));
+    /** Holds the last port of a free slot, so that another run cannot take the rest before or between the nodes' lives. */
+    private static DatagramSocket claimPorts(RandomGenerator random) {
+        for (int tries = 0; tries < 100; tries++) {
+            int first = SLOT_PORTS * random.nextInt(LOWEST_PORT / SLOT_PORTS + 1, HIGHEST_PORT / SLOT_PORTS);
+            try {
+                if (IntStream.range(first, first + SLOT_PORTS).allMatch(Rig::isFree)) {
+                    return new DatagramSocket(first + SLOT_PORTS - 1, InetAddress.getLoopbackAddress());
+                }
+            } catch (IOException _) {
+                // Another run was quicker.
+            }
+        }
+        throw new KestrelException("There are not " + SLOT_PORTS + " free ports in a row; free some.");
     }
 
     private static boolean isFree(int port) {
