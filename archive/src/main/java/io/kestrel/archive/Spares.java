@@ -15,9 +15,9 @@ import org.slf4j.LoggerFactory;
 public final class Spares implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Spares.class);
     private static final String FILLING = "spare.partial";
-    private static final int CHUNK_BYTES = 256 << 10;
+    private static final int CHUNK_BYTES = 64 << 10;
     private static final long BUSY_BYTES_PER_SECOND = 40 << 20;
-    private static final long MIN_CHUNK_GAP_NS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long MIN_CHUNK_GAP_NS = TimeUnit.MICROSECONDS.toNanos(100);
     private static final long MAX_CHUNK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
@@ -45,7 +45,18 @@ public final class Spares implements AutoCloseable {
         this.sampledNs = nowNs;
     }
 
-    /** Takes one step if it is due, and returns when to come back at the latest. */
+    /** Before the writer starts: fills the file that it will need at once, unless there is one. */
+public void prepareFirst(long durable) {
+long current = segments.geometry().segmentStart(durable);
+try {
+while (!segments.has(current) && !segments.recycleAs(current) && isAffordable()) { fill(current); }
+} catch (UncheckedIOException e) {
+LOG.warn("Cannot prepare the first segment: {}", e.getMessage());
+close();
+}
+}
+
+/** Takes one step if it is due, and returns when to come back at the latest. */
     public long prepare(long durable, long nowNs) {
         if (nowNs - sampledNs >= SAMPLE_NS) {
             bytesPerSecond = (long) ((durable - sampledDurable) * 1e9 / (nowNs - sampledNs));
@@ -86,18 +97,22 @@ public final class Spares implements AutoCloseable {
             return 0;
         }
         boolean urgent = wanted > current && wanted - durable < segmentBytes / 2;
-        boolean affordable = segments.fileBytes() + segmentBytes <= policy.budgetBytes()
-                && (filling != null || disk.freeBytes() >= 2L * segmentBytes);
+        boolean affordable = isAffordable();
         if (urgent && affordable) {
             segments.openOrCreate(wanted).close();
         } else if (affordable && bytesPerSecond < BUSY_BYTES_PER_SECOND) {
             fill(wanted);
-            return bytesPerSecond == 0 ? MIN_CHUNK_GAP_NS : MAX_CHUNK_GAP_NS;
+            // Half as fast again as the log, in small pieces, so that few of its writes queue behind one.
+return bytesPerSecond <= 0 ? MIN_CHUNK_GAP_NS : Math.min(MAX_CHUNK_GAP_NS, (long) (zeros.capacity() * 1e9 / (1.5 * bytesPerSecond)));
         }
         return 2 * MAX_CHUNK_GAP_NS;
     }
 
-    private void fill(long segment) {
+    private boolean isAffordable() {
+return segments.fileBytes() + segmentBytes <= policy.budgetBytes() && (filling != null || disk.freeBytes() >= 2L * segmentBytes);
+}
+
+private void fill(long segment) {
         if (filling == null) {
             filling = disk.create(FILLING, segmentBytes);
             filledBytes = 0;
