@@ -48,6 +48,7 @@ public final class Retention {
     private final Forecast forecast = new Forecast();
 
     private volatile long roomEnd = Long.MAX_VALUE;
+    private volatile long measuredNs;
     private long datedSegment = -1;
     private long datedTimeNs;
     private volatile boolean makingRoom;
@@ -75,6 +76,11 @@ public final class Retention {
     /** For any thread: messages are refused beyond this position. The node's own records still fit after it. */
     public long roomEnd() {
         return roomEnd;
+    }
+
+    /** For any thread: a {@link #roomEnd} read after this was measured no earlier than the time returned. */
+    public long measuredNs() {
+        return measuredNs;
     }
 
     /** For any thread: the cold tier has freed room lately, so what does not fit should wait rather than be refused. */
@@ -122,6 +128,7 @@ public final class Retention {
         hadRoomNs = durable < end || end != roomEnd ? nowNs : hadRoomNs;
         makingRoom = custody.heldEnd() >= 0 && nowNs - hadRoomNs < COLD_PATIENCE_NS;
         roomEnd = end;
+        measuredNs = nowNs;
         long roomBytes = Math.max(0, roomEnd + Math.max(0, custody.storedEnd() - needed) - durable);
         boolean knowsColdTier = custody.heldEnd() < 0 || custody.storedEnd() >= 0 || !makingRoom;
         if (knowsColdTier && forecast.update(roomBytes, usableBytes, nowNs)) {

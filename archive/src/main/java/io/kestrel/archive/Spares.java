@@ -46,17 +46,19 @@ public final class Spares implements AutoCloseable {
     }
 
     /** Before the writer starts: fills the file that it will need at once, unless there is one. */
-public void prepareFirst(long durable) {
-long current = segments.geometry().segmentStart(durable);
-try {
-while (!segments.has(current) && !segments.recycleAs(current) && isAffordable()) { fill(current); }
-} catch (UncheckedIOException e) {
-LOG.warn("Cannot prepare the first segment: {}", e.getMessage());
-close();
-}
-}
+    public void prepareFirst(long durable) {
+        long current = segments.geometry().segmentStart(durable);
+        try {
+            while (!segments.has(current) && !segments.recycleAs(current) && isAffordable()) {
+                fill(current);
+            }
+        } catch (UncheckedIOException e) {
+            LOG.warn("Cannot prepare the first segment: {}", e.getMessage());
+            close();
+        }
+    }
 
-/** Takes one step if it is due, and returns when to come back at the latest. */
+    /** Takes one step if it is due, and returns when to come back at the latest. */
     public long prepare(long durable, long nowNs) {
         if (nowNs - sampledNs >= SAMPLE_NS) {
             bytesPerSecond = (long) ((durable - sampledDurable) * 1e9 / (nowNs - sampledNs));
@@ -103,16 +105,19 @@ close();
         } else if (affordable && bytesPerSecond < BUSY_BYTES_PER_SECOND) {
             fill(wanted);
             // Half as fast again as the log, in small pieces, so that few of its writes queue behind one.
-return bytesPerSecond <= 0 ? MIN_CHUNK_GAP_NS : Math.min(MAX_CHUNK_GAP_NS, (long) (zeros.capacity() * 1e9 / (1.5 * bytesPerSecond)));
+            return bytesPerSecond <= 0
+                    ? MIN_CHUNK_GAP_NS
+                    : Math.min(MAX_CHUNK_GAP_NS, (long) (zeros.capacity() * 1e9 / (1.5 * bytesPerSecond)));
         }
         return 2 * MAX_CHUNK_GAP_NS;
     }
 
     private boolean isAffordable() {
-return segments.fileBytes() + segmentBytes <= policy.budgetBytes() && (filling != null || disk.freeBytes() >= 2L * segmentBytes);
-}
+        return segments.fileBytes() + segmentBytes <= policy.budgetBytes()
+                && (filling != null || disk.freeBytes() >= 2L * segmentBytes);
+    }
 
-private void fill(long segment) {
+    private void fill(long segment) {
         if (filling == null) {
             filling = disk.create(FILLING, segmentBytes);
             filledBytes = 0;

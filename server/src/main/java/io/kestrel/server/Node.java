@@ -148,7 +148,7 @@ public final class Node implements AutoCloseable {
         retention.review(writer.durable(), node.nowNs());
         Spares spares = new Spares(storage.segments, policy, host.memory(), writer.durable(), node.nowNs());
         resources.add(spares::close);
-spares.prepareFirst(writer.durable());
+        spares.prepareFirst(writer.durable());
         Network network = resources.network();
         Inspector inspector = new Inspector(storage.segments, keeping.sealer, host.memory());
         Mender mender = new Mender(node, network, storage.segments, storage.terms, inspector, writer::rewriteTail);

@@ -14,6 +14,7 @@ import io.kestrel.transport.Request;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -29,6 +30,7 @@ final class Sequencer {
     private static final long REST_PER_MESSAGE_NS = 1000;
 
     private static final long MAX_REST_NS = 16_000;
+    private static final int MAX_TURNED_AWAY = 4096;
 
     /** Told of an operator's request to hand over. */
     @FunctionalInterface
@@ -53,11 +55,15 @@ final class Sequencer {
     private final UnsafeBuffer terms;
     /** For each lane, the highest gate among the replies that it has been given. */
     private final long[] gates;
+    /** For each token that has met a full archive, when it first did. */
+    private final Long2LongHashMap turnedAwayNs = new Long2LongHashMap(Long.MIN_VALUE);
     /** For each lane and slot, the last ticket that was told to begin again. What else it has sent is ignored. */
     private final Int2IntHashMap[] voided;
 
     private long restUntilNs = Long.MIN_VALUE;
     private int firstLane;
+    private long nowNs;
+    private long roomMeasuredNs;
     private long roomEnd;
     private int sequenced;
 
@@ -102,12 +108,14 @@ final class Sequencer {
     }
 
     /** Takes what the lanes have, as one batch. Returns 0 if there is no reason to call again at once. */
-    int sequence(long nowNs) {
+    int sequence(long atNs) {
+        nowNs = atNs;
         if (nowNs < restUntilNs) {
             return 1;
         }
         long before = replica.end();
         long limit = Math.min(bufferLimit(), replica.commit() + maxUncommittedBytes);
+        roomMeasuredNs = retention.measuredNs();
         roomEnd = retention.roomEnd();
         if (retention.isMakingRoom()) {
             limit = Math.min(limit, roomEnd);
@@ -279,6 +287,9 @@ final class Sequencer {
         int generation = client == null ? 0 : client.generation();
         long previous = client == null ? 0 : client.token();
         boolean archiveIsFull = appender.position() - fenceReserveBytes >= roomEnd;
+        if (archiveIsFull && !roomWasMeasuredFor(token)) {
+            return Answer.AGAIN;
+        }
         if (archiveIsFull || generation == Integer.MAX_VALUE || (client == null && !ledger.hasRoomForClient())) {
             return Answer.FULL;
         }
@@ -292,6 +303,19 @@ final class Sequencer {
         counters.increment(Counter.FENCES);
         value = ledger.onFence(id, token).lastSeq();
         return Answer.OPENED;
+    }
+
+    /** A refusal ends a publisher, so it must not rest on a measurement from before that publisher asked. */
+    private boolean roomWasMeasuredFor(long token) {
+        if (turnedAwayNs.size() == MAX_TURNED_AWAY) {
+            turnedAwayNs.clear();
+        }
+        turnedAwayNs.putIfAbsent(token, nowNs);
+        boolean measured = roomMeasuredNs > turnedAwayNs.get(token);
+        if (measured) {
+            turnedAwayNs.remove(token);
+        }
+        return measured;
     }
 
     private Answer command(int type, int successor, long argument) {
