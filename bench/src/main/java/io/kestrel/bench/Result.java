@@ -108,7 +108,10 @@ public final class Result {
         ArrayNode list = json.putArray("faults");
         for (Saboteur.Strike strike : strikes) {
             ObjectNode entry = list.addObject().put("fault", strike.fault().toString());
-            entry.put("at_ms", rounded(strike.atNs() / 1e6, 1)).put("recovered_ms", rounded(recoveredMs(strike), 0));
+            long gapNs = tally.silences.longestNs(strike.atNs(), strike.atNs() + TimeUnit.SECONDS.toNanos(1));
+            entry.put("at_ms", rounded(strike.atNs() / 1e6, 1))
+                    .put("gap_ms", rounded(gapNs / 1e6, 2))
+                    .put("recovered_ms", rounded(recoveredMs(strike), 0));
             if (strike.node() >= 0) {
                 entry.put("node", strike.node());
             }

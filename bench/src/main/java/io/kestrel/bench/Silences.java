@@ -32,10 +32,15 @@ final class Silences {
 
     /** The longest time after the warm-up in which messages waited and none was answered, to within two ticks. */
     long longestNs() {
+        return longestNs(0, (long) waited.length() * TICK_NS + startNs);
+    }
+
+    /** The same, of the silences that begin in that period. */
+    long longestNs(long fromNs, long toNs) {
         BitSet silent = (BitSet) waited.clone();
         silent.andNot(answered);
         int longest = 0;
-        for (int from = silent.nextSetBit(tick(0)); from >= 0; ) {
+        for (int from = silent.nextSetBit(tick(fromNs)); from >= 0 && from <= tick(toNs); ) {
             int to = silent.nextClearBit(from);
             longest = Math.max(longest, to - from);
             from = silent.nextSetBit(to);
