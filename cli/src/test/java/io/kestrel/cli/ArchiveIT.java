@@ -39,7 +39,8 @@ class ArchiveIT {
             List<JsonNode> acks = new ArrayList<>(publish(cluster, 1, 14));
             String earlyHead = verify(cluster).get("head").asText();
 
-            s3.kill();
+            cluster.ids().forEach(id -> cluster.node(id).process.children().forEach(ProcessHandle::destroyForcibly));
+s3.kill();
             Run refused = cluster.pub(lines(2, 14), "--client=2", "--timeout=30s");
             assertThat(refused.exitCode()).isEqualTo(1);
             assertThat(refused.stdout()).contains("no room");
@@ -135,6 +136,22 @@ class ArchiveIT {
     }
 
     @Test
+    void damageOnARunningNodeIsFoundThroughTheCluster() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "scrub_per_second=0")) {
+            long position = publish(cluster, 1, 10).get(LINES_PER_SEGMENT * 3 / 2).get("position").asLong();
+            awaitSealed(cluster, 10);
+
+            Tampering.flipBit(Tampering.segment(cluster.data(1), 2L * SEGMENT), SEGMENT / 2 + 99, 3);
+            assertThat(firstBad(cluster)).isEqualTo(2L * SEGMENT + SEGMENT / 2);
+
+            Tampering.rewrite(cluster.data(2), position);
+            cluster.run("verify").failsWith(1, "position is " + SEGMENT, "node 2", "not the one that was sealed");
+            Tampering.reseal(cluster.data(2), position);
+            cluster.run("verify").failsWith(1, "position is " + SEGMENT, "node 0 and node 1 against node 2");
+        }
+    }
+
+    @Test
     void segmentRewrittenWithCorrectChecksumsIsFoundAndThenReplacedByTheScrub() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3, "scrub_per_second=256MiB")) {
             long position = publish(cluster, 1, 8)
@@ -162,7 +179,7 @@ class ArchiveIT {
     }
 
     @Test
-    void segmentSwappedForAnOlderCopyWithATailThatWasNeverCommittedIsReplacedByTheScrub() throws IOException {
+    void segmentSwappedForAnOlderCopyWithAnotherTailIsReplacedByTheScrub() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3, "scrub_per_second=256MiB")) {
             int id = cluster.leader();
             Path file = Tampering.segment(cluster.data(id), 0);
