@@ -33,7 +33,8 @@ final class Forecast {
         timeLeftNs =
                 roomBytes == 0 ? 0 : shrinks ? (long) ((double) roomBytes / lostBytes * (nowNs - older.atNs)) : NEVER;
         if (roomBytes >= usableBytes / 2) {
-            warned = null;
+            // Room that hovers about the half is not news each time.
+            warned = roomBytes >= usableBytes / 4 * 3 ? null : warned;
             return false;
         }
         boolean low = timeLeftNs < NOTICE_NS || roomBytes < usableBytes / 10;

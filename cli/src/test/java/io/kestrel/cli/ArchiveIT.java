@@ -40,7 +40,7 @@ class ArchiveIT {
             String earlyHead = verify(cluster).get("head").asText();
 
             cluster.ids().forEach(id -> cluster.node(id).process.children().forEach(ProcessHandle::destroyForcibly));
-s3.kill();
+            s3.kill();
             Run refused = cluster.pub(lines(2, 14), "--client=2", "--timeout=30s");
             assertThat(refused.exitCode()).isEqualTo(1);
             assertThat(refused.stdout()).contains("no room");
@@ -138,7 +138,10 @@ s3.kill();
     @Test
     void damageOnARunningNodeIsFoundThroughTheCluster() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3, "scrub_per_second=0")) {
-            long position = publish(cluster, 1, 10).get(LINES_PER_SEGMENT * 3 / 2).get("position").asLong();
+            long position = publish(cluster, 1, 10)
+                    .get(LINES_PER_SEGMENT * 3 / 2)
+                    .get("position")
+                    .asLong();
             awaitSealed(cluster, 10);
 
             Tampering.flipBit(Tampering.segment(cluster.data(1), 2L * SEGMENT), SEGMENT / 2 + 99, 3);

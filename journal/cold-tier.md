@@ -1,0 +1,67 @@
+# The cold tier
+
+**Problem.** Thirty days are 16 to 622 TB. They must be stored once, by a cluster whose members crash and change roles,
+in a store that may be slow or down, and a five-second replay must not cost a segment of 64 MiB.
+
+All figures are from a shared machine, at a load of 20 to 55 on 32 cores. Alternatives without figures were only argued.
+
+## Decisions
+
+**The store is the only record.** A catalog in the log would need the leader for each upload, and one on each node can
+disagree with the store. Instead an index, written after the object has been read back, says that a segment is there. A
+crash leaves at worst an object without an index. Each node uploads under its own name, because with one name a late
+upload could replace a verified object, and not every store can put only if absent.
+
+**Who uploads is a courtesy, not a lock.** Waiting one's turn by a timeout would make all three nodes upload whenever the
+store is slow. So nodes tell each other what they are doing, and the first follower without a recent failure does it. In
+all six runs at 2M msg/s, one follower uploaded every segment.
+
+**A zstd frame for each stride, at level 1.** Any stride is one ranged read, and the object is still a plain `.zst`.
+Synthetic orders of 120 bytes (2,000 symbols, a few busy; padded to length; 16 publishers, where a venue has 400, which
+flatters the frame headers), four segments each, whole segment against object:
+
+| messages | ratio | CPU to compress, read back and hash 268 MB, JIT warm-up included |
+|---|---|---|
+| FIX-like text | 5.88 to 5.97 | 2.1 s |
+| binary, with a random 8-byte token and about half padding | 5.23 to 5.26 | 1.4 s |
+
+Peak therefore needs about two cores, so one thread would not do; `cold_streams` is 4.
+
+**A slow store pushes back; only a stuck one refuses.** The first version refused as soon as the room was gone. In 5 of
+500 simulated runs that turned a client away when the store was healthy and a few segments behind, as just after a start.
+Now the sequencer stops taking messages, and refuses only when no room has come for 3 s.
+
+**Cold reads have their own threads, queue and cache,** and peers are never offered them, so no catch-up waits for the
+store. Until the store has answered, a node claims everything from position 0: calling a position expired is worse than
+making its reader wait.
+
+**The S3 client runs in a child process,** behind a Unix socket, so that its garbage and its classes stay out of the node.
+We did not measure it inside one. What is left is not zero. Over about 24 segments, by `jcmd Thread.print -e`, each cost
+11 KB to seal, and on the uploader 55 KB more; housekeeping allocates 60 KB/s besides. At peak that works out to a young
+collection every 3 to 8 minutes. The one that we saw took 7 ms.
+
+## Off-loading at peak
+
+    mkdir /dev/shm/cold
+    ./kestrel bench --rate 2000000 --set scrub_per_second=0
+    ./kestrel bench --rate 2000000 --set cold_store=/dev/shm/cold
+
+Runs of 8 to 20 s, with incompressible payloads, in the order made; they sequenced 1.69M to 2.00M msg/s. With a folder, every run off-loaded as fast as it
+sealed, the scrub kept its 16 MiB/s, and the followers' average rose from 1.1–1.4 cores to 2.3–2.9.
+
+| the nodes' data | p99 without | p99 with the cold tier and the scrub |
+|---|---|---|
+| on one disk | 11 ms, 1,055 ms | 5,130 ms, 3,731 ms |
+| in memory | 2,678 ms, 5,675 ms, 1,240 ms | 7,768 ms, 121 ms, 2,791 ms |
+| in memory, with S3Proxy on loopback | | 17,968 ms, at 1.43M msg/s and a load of 55 |
+
+These say only that the machine was saturated. **What off-loading costs the p99 is still unknown,** and needs a quiet one.
+At its default pace the scrub reads a sixteenth of what peak writes, so it cannot visit every segment at constant peak.
+
+## Replay from disk falls short
+
+The aim is 8M msg/s, as the disk gave 1.7 GB/s to `dd`. `./kestrel sub --from start --to-end --node 1 --client 7` read
+2.96 GB in 4.5, 4.9 and 6.0 s, of which 1.0 s is its start: about 4.3M to 6.2M msg/s. The feed's thread was the limit, at
+1.3 s of CPU a GB; the disk's reader used 0.4. We guessed at the search of the stride cache for each datagram, but
+skipping it gained nothing (5.1 to 6.1 s). An MTU of 9,000 gave 3.6 to 5.6 s, so most of the cost is by the byte, and the
+next suspect is the datagrams' tags. The default `replay_per_second` would itself cap a replay at 7.9M msg/s.
