@@ -130,7 +130,7 @@ final class Subscribers implements AutoCloseable {
                 subscribers * rig.traffic().rate() / (udp ? UDP_DELIVERIES_PER_READER : SHM_DELIVERIES_PER_READER);
         return Math.min(
                 subscribers,
-                Math.clamp((long) Math.ceil(wanted), 1, Math.max(1, udp ? Rig.CORES * 3 / 8 : Rig.CORES * 2 / 3)));
+                Math.clamp((long) Math.ceil(wanted), 1, Math.max(1, udp ? Rig.CORES / 2 : Rig.CORES * 2 / 3)));
     }
 
     private List<Long> feeds(Plan.Sources sources) {

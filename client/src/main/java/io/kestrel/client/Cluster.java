@@ -14,12 +14,13 @@ import java.util.stream.IntStream;
  * @param relays addresses of the relays that subscribers should prefer
  */
 public record Cluster(long id, List<Long> nodes, List<Long> relays, Settings settings) {
-    /** How many ports a node may use, from its own upward: peers (and metrics, over TCP), the feed, lanes, the notary, replicators. */
+    /** How many ports a node may use, from its own upward: peers (and metrics, over TCP), the feed, lanes, further feeds, the notary, replicators. */
     public static final int PORTS = 20;
 
     private static final int MAX_NODES = 5;
 
-    public static final int MAX_LANES = PORTS - 3 - MAX_NODES;
+    private static final int MAX_FEEDS = 4;
+    public static final int MAX_LANES = PORTS - 2 - MAX_FEEDS - MAX_NODES;
 
     public Cluster {
         nodes = List.copyOf(nodes);
@@ -38,13 +39,20 @@ public record Cluster(long id, List<Long> nodes, List<Long> relays, Settings set
         return nodes.get(node) + 1;
     }
 
+    /** {@link #feedAddress}, and then those to which it sends a crowd of readers on. There are no more than lanes. */
+    public List<Long> feedAddresses(int node) {
+        return IntStream.range(0, Math.min(MAX_FEEDS, settings.lanes()))
+                .mapToObj(feed -> feed == 0 ? feedAddress(node) : laneAddress(node, MAX_LANES - 1) + feed)
+                .toList();
+    }
+
     public long laneAddress(int node, int lane) {
         return nodes.get(node) + 2 + lane;
     }
 
     /** Where a node answers for its archive. */
     public long notaryAddress(int node) {
-        return nodes.get(node) + 2 + MAX_LANES;
+        return nodes.get(node) + 1 + MAX_LANES + MAX_FEEDS;
     }
 
     /** Where a leader hears from that follower about the flow of its log. */

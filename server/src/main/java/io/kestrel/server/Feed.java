@@ -9,7 +9,6 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.From;
 import io.kestrel.log.Place;
 import io.kestrel.log.TermBuffers;
-import io.kestrel.transport.Address;
 import io.kestrel.transport.Budget;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Gate;
@@ -18,7 +17,6 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
-import io.kestrel.transport.Secret;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -39,7 +37,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.NanoClock;
 
 /**
- * The thread that serves the committed stream over UDP, on a node or a relay. Readers take turns, and each has only a
+ * A thread that serves the committed stream over UDP, on a node or a relay. Readers take turns, and each has only a
  * position, so a slow one costs no memory and holds nobody back. Repairs and replays draw on budgets of their own.
  */
 final class Feed implements Worker, Gate.Sessions {
@@ -55,13 +53,13 @@ final class Feed implements Worker, Gate.Sessions {
     /** So few readers are sent whatever there is, at once. */
     private static final int PROMPT_READERS = 16;
 
-    private static final int PLACES_FOR_PEERS = 64;
     private static final int MAX_SEARCHES = 16;
     private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long BUDGET_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** Where the feed stands in the cluster. */
-    record Station(Key key, long address, TermBuffers terms, Shelf shelf, Ledger ledger, BooleanSupplier leads) {}
+    record Station(
+            Key key, Switchboard switchboard, TermBuffers terms, Shelf shelf, Ledger ledger, BooleanSupplier leads) {}
 
     final Wire wire;
     final Socket socket;
@@ -73,7 +71,7 @@ final class Feed implements Worker, Gate.Sessions {
     final StrideCache coldStrides;
 
     final Budget repairs;
-    final Budget replays;
+    final Switchboard switchboard;
     final SupplyEncoder supply = new SupplyEncoder();
 
     private final NanoClock clock;
@@ -81,7 +79,7 @@ final class Feed implements Worker, Gate.Sessions {
     private final Station station;
     private final Librarian librarian;
     private final Gate gate;
-    private final int maxSessions;
+
     private final Long2ObjectHashMap<Outlet> byId = new Long2ObjectHashMap<>();
     private final List<Outlet> outlets = new ArrayList<>();
     private final List<Outlet> searching = new ArrayList<>();
@@ -97,6 +95,7 @@ final class Feed implements Worker, Gate.Sessions {
     private long serial;
     private int nextTurn;
     private int readers;
+    private int readersBehind;
     private long gatherNs;
 
     /** The socket comes bound, so that a port in use is found before anything else is touched. */
@@ -122,11 +121,9 @@ final class Feed implements Worker, Gate.Sessions {
         this.strides = new StrideCache(librarian, network, host.memory(), terms, settings.geometry());
         this.coldStrides = new StrideCache(librarian, network, host.memory(), terms, settings.geometry());
         this.repairs = new Budget(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
-        this.replays = new Budget(settings.replayBytesPerSecond(), BURST_BYTES, nowNs);
-        this.maxSessions = settings.maxSessions();
+        this.switchboard = station.switchboard;
         Key key = station.key;
-        this.gate = new Gate(
-                key.clusterId(), key::readProof, Secret.random(host.random()), host.random(), wire, socket, this);
+        this.gate = new Gate(key.clusterId(), key::readProof, switchboard.cookies, host.random(), wire, socket, this);
     }
 
     /** For the thread that publishes the commit position. */
@@ -204,7 +201,7 @@ final class Feed implements Worker, Gate.Sessions {
 
     @Override
     public int assignPort() {
-        return Address.port(station.address);
+        return switchboard.assignPort();
     }
 
     @Override
@@ -213,13 +210,12 @@ final class Feed implements Worker, Gate.Sessions {
         return outlet == null ? null : outlet.session;
     }
 
-    /** A peer that must catch up is let in even when subscribers have taken every place. */
     @Override
     public boolean admit(Session session, boolean offersSharedMemory, long atNs) {
         if (byId.containsKey(session.id())) {
             close(byId.get(session.id()));
         }
-        if (outlets.size() >= maxSessions + (session.grant().role() == Grant.Role.NODE ? PLACES_FOR_PEERS : 0)) {
+        if (!switchboard.takePlace(session.grant())) {
             return false;
         }
         Outlet outlet = new Outlet(session, this, atNs);
@@ -334,25 +330,28 @@ final class Feed implements Worker, Gate.Sessions {
         sweepDueNs = nowNs + SWEEP_NS;
         boolean anyRevoked = !station.ledger.revokedKeys().isEmpty();
         int behind = 0;
-        readers = 0;
+        int flowing = 0;
         for (int i = outlets.size() - 1; i >= 0; i--) {
             Outlet outlet = outlets.get(i);
             behind += outlet.isBehind() ? 1 : 0;
-            readers += outlet.isFlowing() ? 1 : 0;
+            flowing += outlet.isFlowing() ? 1 : 0;
             if (nowNs - outlet.heardNs > Feeds.SESSION_TIMEOUT_NS
                     || (anyRevoked && screen(outlet.session.grant()) != null)) {
                 close(outlet);
             }
         }
+        counters.add(Counter.SUBSCRIBERS, flowing - readers);
+        counters.add(Counter.SUBSCRIBERS_BEHIND, behind - readersBehind);
+        readers = flowing;
+        readersBehind = behind;
         gatherNs = readers > PROMPT_READERS ? TimeUnit.MICROSECONDS.toNanos((long) readers * SPREAD_US_PER_READER) : 0;
         isPrompt = gatherNs == 0 && !outlets.isEmpty();
-        counters.set(Counter.SUBSCRIBERS, readers);
-        counters.set(Counter.SUBSCRIBERS_BEHIND, behind);
     }
 
     private void close(Outlet outlet) {
         byId.remove(outlet.session.id());
         outlets.remove(outlet);
+        switchboard.leavePlace();
         isPrompt = gatherNs == 0 && !outlets.isEmpty();
     }
 }

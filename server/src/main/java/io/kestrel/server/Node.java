@@ -25,7 +25,9 @@ import io.kestrel.transport.Socket;
 import io.kestrel.transport.Worker;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -96,9 +98,12 @@ public final class Node implements AutoCloseable {
         // The ports come first: they keep a second process for this node away from its shared memory.
         Network coreNetwork = resources.network();
         Peers peers = new Peers(node, coreNetwork);
-        Network feedNetwork = resources.network();
-        long feedAddress = node.cluster().feedAddress(node.id());
-        Socket feedSocket = feedNetwork.open(feedAddress);
+        List<Long> feedAddresses = node.cluster().feedAddresses(node.id());
+        Map<Network, Socket> feedSockets = new LinkedHashMap<>();
+        for (long address : feedAddresses) {
+            Network network = resources.network();
+            feedSockets.put(network, network.open(address));
+        }
 
         Storage storage = new Storage(node, disk, trustDisk);
         resources.add(storage::close);
@@ -108,9 +113,16 @@ public final class Node implements AutoCloseable {
         Keeping keeping = new Keeping(node, resources, storage, disk, store);
         Librarian librarian = new Librarian(
                 host, resources.network(), new StreamReader(terms, segments, node.geometry()), keeping.annex);
-        Feed.Station station =
-                new Feed.Station(node.key(), feedAddress, terms, segments, storage.ledger, vitals::leads);
-        Feed feed = new Feed(host, settings, feedNetwork, feedSocket, station, librarian, counters);
+        Feed.Station station = new Feed.Station(
+                node.key(),
+                new Switchboard(host, settings, feedAddresses),
+                terms,
+                segments,
+                storage.ledger,
+                vitals::leads);
+        Feed[] feeds = feedSockets.entrySet().stream()
+                .map(bound -> new Feed(host, settings, bound.getKey(), bound.getValue(), station, librarian, counters))
+                .toArray(Feed[]::new);
 
         Network writerNetwork = resources.network();
         DiskWriter writer = new DiskWriter(
@@ -122,7 +134,11 @@ public final class Node implements AutoCloseable {
                 counters,
                 coreNetwork::wake);
         resources.add(writer::close);
-        Replica replica = new Replica(storage, writer, counters, writerNetwork::wake, feed::onPublished);
+        Replica replica = new Replica(storage, writer, counters, writerNetwork::wake, () -> {
+            for (Feed feed : feeds) {
+                feed.onPublished();
+            }
+        });
         Roster roster = new Roster(node, vitals::leads);
         Retention retention = addHousekeeping(node, storage, writer, keeping, roster);
         workers.addAll(keeping.workers(writer, roster));
@@ -130,7 +146,8 @@ public final class Node implements AutoCloseable {
         Core.Parts parts = new Core.Parts(
                 replica, handoffs, addReplicators(node, terms), new Recalls(librarian, counters), retention, vitals);
         core = new Core(node, coreNetwork, peers, parts, storage);
-        workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), librarian, feed, core));
+        workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), librarian, core));
+        Collections.addAll(workers, feeds);
     }
 
     private Retention addHousekeeping(

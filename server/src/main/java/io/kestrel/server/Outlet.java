@@ -152,7 +152,7 @@ final class Outlet implements Outflow.Source {
     }
 
     private int copyFromArchive(long position, int wanted) {
-        if (position < feed.oldestFor(session) || feed.replays.available(nowNs) == 0) {
+        if (position < feed.oldestFor(session) || !feed.switchboard.mayReplay(nowNs)) {
             return 0;
         }
         long stride = feed.reader.geometry().strideStart(position);
@@ -168,7 +168,7 @@ final class Outlet implements Outflow.Source {
         int bytes = Math.min(wanted, slot.bytes.capacity() - offset);
         feed.wire.out().putBytes(feed.wire.extend(0), slot.bytes, offset, bytes);
         slot.spent |= offset + bytes == slot.bytes.capacity();
-        feed.replays.spend(bytes);
+        feed.switchboard.onReplayed(bytes);
         return bytes;
     }
 }

@@ -49,7 +49,13 @@ public final class Relay implements AutoCloseable {
             Ledger ledger = new Ledger(cluster.id(), settings.geometry());
             Librarian librarian = new Librarian(
                     host, resources.network(), new StreamReader(terms, Shelf.NONE, settings.geometry()), null);
-            Feed.Station station = new Feed.Station(key, listenAddress, terms, Shelf.NONE, ledger, () -> false);
+            Feed.Station station = new Feed.Station(
+                    key,
+                    new Switchboard(host, settings, List.of(listenAddress)),
+                    terms,
+                    Shelf.NONE,
+                    ledger,
+                    () -> false);
             Feed feed = new Feed(host, settings, feedNetwork, socket, station, librarian, counters);
             List<Long> feeds = new ArrayList<>(upstreams);
             List<Long> ofTheNodes = cluster.feeds(0, host.random());

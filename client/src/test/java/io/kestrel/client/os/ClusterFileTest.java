@@ -66,7 +66,7 @@ class ClusterFileTest {
             terms = 32                | terms times segment
             session_window = "64KiB"  | from 256KiB
             mtu = 575                 | from 576 to 65000
-            lanes = "many"            | from 1 to 12
+            lanes = "many"            | from 1 to 9
             election_timeout = 30     | '30' is not a duration
             loss = 2                  | is not a share
             expire_by_size = "yes"    | true or false

@@ -1,0 +1,61 @@
+package io.kestrel.server;
+
+import io.kestrel.client.Settings;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Budget;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Secret;
+import java.util.List;
+
+/**
+ * What the feeds of one node or relay share. The first has the well-known port, and keeps new readers to itself until
+ * they are a crowd; then it deals them out, as one thread sends only about a gigabyte a second.
+ */
+final class Switchboard {
+    private static final int CROWD = 64;
+    private static final int PLACES_FOR_PEERS = 64;
+    private static final int REPLAY_BURST_BYTES = 1 << 20;
+
+    final Secret cookies;
+
+    private final List<Long> addresses;
+    private final int maxSessions;
+    private final Budget replays;
+    private int sessions;
+    private int next;
+
+    Switchboard(Host host, Settings settings, List<Long> addresses) {
+        this.cookies = Secret.random(host.random());
+        this.addresses = addresses;
+        this.maxSessions = settings.maxSessions();
+        this.replays = new Budget(
+                settings.replayBytesPerSecond(),
+                REPLAY_BURST_BYTES,
+                host.clock().nanoTime());
+    }
+
+    synchronized int assignPort() {
+        next = sessions < CROWD ? 0 : (next + 1) % addresses.size();
+        return Address.port(addresses.get(next));
+    }
+
+    /** A peer that must catch up is let in even when subscribers have taken every place. */
+    synchronized boolean takePlace(Grant grant) {
+        boolean free = sessions < maxSessions + (grant.role() == Grant.Role.NODE ? PLACES_FOR_PEERS : 0);
+        sessions += free ? 1 : 0;
+        return free;
+    }
+
+    synchronized void leavePlace() {
+        sessions--;
+    }
+
+    synchronized boolean mayReplay(long nowNs) {
+        return replays.available(nowNs) > 0;
+    }
+
+    synchronized void onReplayed(int bytes) {
+        replays.spend(bytes);
+    }
+}
