@@ -57,6 +57,15 @@ public final class Catalog {
         return OptionalLong.empty();
     }
 
+    /** A killed process may have left an imprint that can be read, but would not survive a power loss. */
+    void settle(long segment) {
+        try (Disk.File file = disk.open(name(segment))) {
+            if (file != null) {
+                file.sync();
+            }
+        }
+    }
+
     /** Returns when it is durable. */
     void put(Imprint imprint) {
         String name = name(imprint.segment());

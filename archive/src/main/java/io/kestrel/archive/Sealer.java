@@ -114,10 +114,14 @@ public final class Sealer {
                 at -= segmentBytes) {
             found = catalog.get(at);
         }
-        moveTo(oldest, null);
+        Imprint newest = null;
         for (; found != null; found = catalog.get(found.end())) {
-            moveTo(found.end(), found);
+            newest = found;
         }
+        if (newest != null) {
+            catalog.settle(newest.segment());
+        }
+        moveTo(newest == null ? oldest : newest.end(), newest);
     }
 
     private void moveTo(long start, Imprint before) {

@@ -54,12 +54,14 @@ final class Roster {
         return node.nowNs() < troubledUntilNs;
     }
 
-    /** Whether a peer will see to it. One that has gone past it, or is far from it, will not. */
+    /** Whether a peer will see to it. One that has gone past it, is far from it, or lacks it, will not. */
     boolean isLeftToPeer(long segment) {
         for (int id = 0; id < peers.length(); id++) {
             Account peer = live(id);
             if (peer != null && peer.storedEnd() >= 0 && peer.storedEnd() <= segment) {
-                boolean near = segment < peer.storedEnd() + windowBytes;
+                boolean near = segment < peer.storedEnd() + windowBytes
+                        && segment < peer.sealedEnd()
+                        && segment + node.geometry().segmentBytes() <= peer.commit();
                 if (segment < peer.busyEnd() || (near && goesFirst(peer))) {
                     return true;
                 }

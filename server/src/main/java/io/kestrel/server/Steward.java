@@ -190,6 +190,9 @@ final class Steward implements Worker {
             repairDueNs = retryNs();
             return false;
         }
+        if (giveUpWhatHasGoneCold(next, resets)) {
+            return true;
+        }
         repaired = next;
         long segment = node.geometry().segmentStart(next);
         Index index = cold.index(segment);
@@ -198,6 +201,18 @@ final class Steward implements Worker {
             segments.repair(next, stride, resets);
         }
         return true;
+    }
+
+    /** A node that has lost the record of its start would otherwise fetch the whole cold tier, only to recycle it. */
+    private boolean giveUpWhatHasGoneCold(long damaged, int resets) {
+        long onPeers = parts.roster().oldestOnPeers();
+        long kept = node.geometry()
+                .segmentStart(Math.min(onPeers, parts.storage().terms.floor()));
+        boolean gone = onPeers != Long.MAX_VALUE && damaged < kept && cold.stored(kept - segmentBytes) != null;
+        if (gone) {
+            segments.expireBefore(kept, resets);
+        }
+        return gone;
     }
 
     private long windowBytes() {
