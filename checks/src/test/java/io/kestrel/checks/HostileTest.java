@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.World;
@@ -76,6 +78,23 @@ class HostileTest {
         sender.publish(1).publish(1);
 
         assertThat(sender.failures).containsExactly(Failure.FULL, Failure.UNSETTLED, Failure.UNSETTLED);
+    }
+
+    @Test
+    void retryThatNeedsTheArchiveDoesNotTurnTheMessagesBehindItIntoRetries() {
+        Rig rig = new Rig();
+        int first = 6 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES;
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(first);
+        long position = sender.positions.remove(1L);
+
+        sender.publisher.offer(1, new UnsafeBuffer(new byte[Sender.PAYLOAD_BYTES]), 0, Sender.PAYLOAD_BYTES);
+        offerSmall(sender, 50);
+        rig.await("all are acknowledged", () -> sender.positions.size() == first + 50);
+
+        Counters counters = rig.nodes[rig.leader()].counters();
+        assertThat(sender.positions).containsEntry(1L, position);
+        assertThat(counters.get(Counter.ARCHIVE_LOOKUPS)).isOne();
+        assertThat(counters.get(Counter.DUPLICATES)).isOne();
     }
 
     @Test

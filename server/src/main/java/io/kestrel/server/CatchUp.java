@@ -50,6 +50,9 @@ final class CatchUp {
             timeLeftNs = gained > 0 ? (long) ((double) behindBytes / gained * (nowNs - sampledNs)) : 0;
             sampledBehindBytes = behindBytes;
             sampledNs = nowNs;
+            if (gained <= 0) {
+                upstream.rejection().ifPresent(why -> LOG.warn("A peer will not supply this node: {}", why.advice()));
+            }
         }
         return upstream.expiredBefore() < 0;
     }
