@@ -19,6 +19,7 @@ public record Fault(long atNs, Kind kind, long forNs) {
         KILL_LEADER,
         PAUSE_LEADER,
         ISOLATE_LEADER,
+        STEP_DOWN,
         KILL_FOLLOWER,
         PAUSE_FOLLOWER,
         WIPE_FOLLOWER,

@@ -1,17 +1,21 @@
 package io.kestrel.bench;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.client.Connection;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.Frame;
+import io.kestrel.transport.Network;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -64,8 +68,39 @@ final class Saboteur implements AutoCloseable {
         threads.forEach(Thread::interrupt);
     }
 
+    /** No fault at all, but measured like one. The operator's sessions are open before the time comes. */
+    private void stepDown(Fault fault) throws InterruptedException {
+        rig.clock().sleepUntil(fault.atNs() - 4 * AIM_NS);
+        NodeState leader = Census.take(
+                        rig, VICTIM_TIMEOUT_NS, census -> census.leader().isPresent())
+                .leader()
+                .orElseThrow();
+        try (Network network = rig.host().networks().get();
+                Connection operator =
+                        new Connection(rig.host(), network, rig.cluster(), rig.key(), Connection.Options.DEFAULTS)) {
+            pollUntil(operator, network, () -> rig.clock().nowNs() >= fault.atNs());
+            long atNs = rig.clock().nowNs();
+            progress.accept("fault " + fault + " on node " + leader.node());
+            CompletableFuture<Void> asked = operator.stepDown(leader.epoch(), -1);
+            pollUntil(operator, network, () -> asked.isDone() || rig.clock().nowNs() - atNs > VICTIM_TIMEOUT_NS);
+            strikes.add(new Strike(fault, atNs, leader.node(), Saboteur::noSequel));
+        }
+    }
+
+    private static void pollUntil(Connection connection, Network network, BooleanSupplier done) {
+        while (!done.getAsBoolean()) {
+            if (connection.poll() == 0) {
+                network.await(Math.min(connection.patienceNs(), LOSS_LEAD_NS));
+            }
+        }
+    }
+
     private void inject(Fault fault) {
         try {
+            if (fault.kind() == Fault.Kind.STEP_DOWN) {
+                stepDown(fault);
+                return;
+            }
             rig.clock().sleepUntil(fault.atNs() - AIM_NS);
             int node = fault.kind().strikesNode() ? pickVictim(fault) : -1;
             rig.clock().sleepUntil(fault.atNs());

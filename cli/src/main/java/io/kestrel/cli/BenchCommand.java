@@ -183,7 +183,7 @@ final class BenchCommand implements Callable<Integer> {
             names = "--fault",
             paramLabel = "AT:WHAT[:FOR]",
             description =
-                    "kill-leader, pause-leader, isolate-leader, kill-follower, pause-follower, wipe-follower,"
+                    "kill-leader, pause-leader, isolate-leader, step-down, kill-follower, pause-follower, wipe-follower,"
                             + " kill-relay, stall-subscriber, slow-subscriber, drop-for-all-subscribers or nak-without-end. Repeatable.")
     List<String> faults = new ArrayList<>();
 
