@@ -38,7 +38,7 @@ soon after. The process tests and the benchmark found none of them.
 | One publisher could fill every disk with fences | reading | ebfe139 |
 | A folder under a pipe's name stopped the node | reading | 2fc597a |
 | Strangers' inquiries could keep the core busy checking keys | reading | e8f9475 |
-| An upload was left to a peer that was cut off and lacked the segment, so the leader's disk filled | simulator, seed 709 | `Roster.isLeftToPeer` |
+| An upload was left to a peer that was cut off and lacked the segment, so the leader's disk filled | simulator, seed 709 | `Roster.goesFirst` |
 | A node that had lost its start record fetched the whole cold tier, only to recycle it | simulator, seed 5991 | `Steward.giveUpWhatHasGoneCold` |
 | An imprint that a kill had left unsynced was never synced | simulator, seed 8645 | `Catalog.settle` |
 | A new publisher was turned away on a measurement of room from before it asked | simulator | `Sequencer.roomWasMeasuredFor` |

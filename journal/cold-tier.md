@@ -16,6 +16,10 @@ upload could replace a verified object, and not every store can put only if abse
 store is slow. So nodes tell each other what they are doing, and the first follower without a recent failure does it. In
 all six runs at 2M msg/s, one follower uploaded every segment.
 
+The simulator found the hole in that: a follower cut off from the leader alone still answered the other, which waited for
+it until the disks were full. Now a peer that has stopped gaining segments loses its turn. Merely lacking the
+segment would not do: a healthy peer may seal it a moment later, and both would upload.
+
 **A zstd frame for each stride, at level 1.** Any stride is one ranged read, and the object is still a plain `.zst`.
 Synthetic orders of 120 bytes (2,000 symbols, a few busy; padded to length; 16 publishers, where a venue has 400, which
 flatters the frame headers), four segments each, whole segment against object:

@@ -202,7 +202,7 @@
     <field name="asked" id="2" type="int64"/>
     <field name="oldest" id="3" type="int64"/>
     <field name="commit" id="4" type="int64"/>
-    <field name="sealedEnd" id="5" type="int64"/>
+    <field name="agreedEnd" id="5" type="int64"/>
     <field name="coldStart" id="6" type="int64"/>
     <field name="storedEnd" id="7" type="int64"/>
     <field name="busyEnd" id="8" type="int64"/>

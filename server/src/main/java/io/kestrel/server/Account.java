@@ -7,6 +7,7 @@ import io.kestrel.archive.Imprint;
  *
  * @param troubled its last upload failed, not long ago
  * @param oldest the start of its own disk's segments
+ * @param agreedEnd how far it has segments that a majority has sealed alike, and so could upload
  * @param storedEnd the first segment that it does not know to be in the cold tier; negative if it cannot tell
  * @param busyEnd the end of what it is uploading, or 0
  * @param damageCount how many damaged strides it has found since it started
@@ -18,7 +19,7 @@ public record Account(
         boolean troubled,
         long oldest,
         long commit,
-        long sealedEnd,
+        long agreedEnd,
         long coldStart,
         long storedEnd,
         long busyEnd,

@@ -82,7 +82,7 @@ public final class Accounts {
                 account.troubled() != 0,
                 account.oldest(),
                 account.commit(),
-                account.sealedEnd(),
+                account.agreedEnd(),
                 account.coldStart(),
                 account.storedEnd(),
                 account.busyEnd(),

@@ -32,8 +32,13 @@ final class Notary implements Worker {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** What it reads, and whom it wakes when more can be off-loaded. {@code tier} is null without a cold tier. */
-    record Parts(
-            Storage storage, DiskWriter writer, Sealer sealer, Agreement agreement, Roster roster, ColdTier tier) {}
+    record Parts(Storage storage, DiskWriter writer, Sealer sealer, Agreement agreement, Roster roster, ColdTier tier) {
+        /** For any thread: this node has all before this, and a majority has sealed it alike. */
+        long agreedEnd() {
+            long here = Math.min(writer.durable(), storage.terms.commit());
+            return Math.min(storage.segments.geometry().segmentStart(here), agreement.agreedEnd());
+        }
+    }
 
     private final Context node;
     private final Network network;
@@ -114,7 +119,7 @@ final class Notary implements Worker {
     }
 
     private void onAccount(Account heard) {
-        parts.roster.onAccount(heard);
+        parts.roster.onAccount(heard, parts.agreedEnd());
         try {
             parts.agreement.onAccount(heard);
         } catch (UncheckedIOException e) {
@@ -161,7 +166,7 @@ final class Notary implements Worker {
                 .asked(query.segment())
                 .oldest(parts.storage.segments.oldest())
                 .commit(parts.storage.terms.commit())
-                .sealedEnd(sealer.sealedEnd())
+                .agreedEnd(parts.agreedEnd())
                 .coldStart(tier == null ? 0 : tier.start())
                 .storedEnd(tier == null ? -1 : tier.storedEnd())
                 .busyEnd(tier == null ? 0 : tier.busyEnd())

@@ -54,12 +54,7 @@ final class Porter implements Worker {
     /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */
     @Override
     public int doWork() {
-        long here = node.geometry()
-                .segmentStart(
-                        Math.min(parts.writer().durable(), parts.storage().terms.commit()));
-        long segment = node.nowNs() < dueNs
-                ? -1
-                : tier.take(Math.min(here, parts.agreement().agreedEnd()), isOurs);
+        long segment = node.nowNs() < dueNs ? -1 : tier.take(parts.agreedEnd(), isOurs);
         if (segment < 0) {
             return 0;
         }

@@ -16,7 +16,8 @@ final class Roster {
     private static final int TIMEOUTS_UNTIL_SILENT = 20;
     private static final int TIMEOUTS_IN_TROUBLE = 300;
 
-    private record Heard(Account account, long atNs) {}
+    /** @param keptUpNs when it last had as much to upload as this node, or had gained some */
+    private record Heard(Account account, long atNs, long keptUpNs) {}
 
     private final Context node;
     private final BooleanSupplier leads;
@@ -38,8 +39,12 @@ final class Roster {
         this.peers = new AtomicReferenceArray<>(node.cluster().size());
     }
 
-    void onAccount(Account account) {
-        peers.set(account.node(), new Heard(account, node.nowNs()));
+    void onAccount(Account account, long ownAgreedEnd) {
+        Heard last = peers.get(account.node());
+        long nowNs = node.nowNs();
+        boolean keepsUp =
+                last == null || account.agreedEnd() >= ownAgreedEnd || account.agreedEnd() > last.account.agreedEnd();
+        peers.set(account.node(), new Heard(account, nowNs, keepsUp ? nowNs : last.keptUpNs));
     }
 
     void onUpload(boolean succeeded) {
@@ -54,14 +59,12 @@ final class Roster {
         return node.nowNs() < troubledUntilNs;
     }
 
-    /** Whether a peer will see to it. One that has gone past it, is far from it, or lacks it, will not. */
+    /** Whether a peer will see to it. One that has gone past it, or is far from it, will not. */
     boolean isLeftToPeer(long segment) {
         for (int id = 0; id < peers.length(); id++) {
             Account peer = live(id);
             if (peer != null && peer.storedEnd() >= 0 && peer.storedEnd() <= segment) {
-                boolean near = segment < peer.storedEnd() + windowBytes
-                        && segment < peer.sealedEnd()
-                        && segment + node.geometry().segmentBytes() <= peer.commit();
+                boolean near = segment < peer.storedEnd() + windowBytes;
                 if (segment < peer.busyEnd() || (near && goesFirst(peer))) {
                     return true;
                 }
@@ -103,9 +106,12 @@ final class Roster {
         return livePeers().stream().mapToLong(Account::oldest).min().orElse(Long.MAX_VALUE);
     }
 
+    /** A peer may answer this node and yet be cut off from the leader, and would then be waited for in vain. */
     private boolean goesFirst(Account peer) {
+        Heard heard = peers.get(peer.node());
+        boolean stuck = heard.atNs - heard.keptUpNs > silenceNs / 4;
         boolean before = peer.leads() == leads() ? peer.node() < node.id() : leads();
-        return !peer.troubled() && (before || isTroubled());
+        return !stuck && !peer.troubled() && (before || isTroubled());
     }
 
     private List<Account> livePeers() {

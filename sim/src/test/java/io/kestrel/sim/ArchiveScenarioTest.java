@@ -82,6 +82,19 @@ class ArchiveScenarioTest {
     }
 
     @Test
+    void followerThatIsCutOffFromTheLeaderAloneDoesNotKeepTheOtherFromUploading() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(4);
+
+        stage.faults.cut(
+                List.of(stage.leader().machine), List.of(stage.followers().getFirst().machine), 60 * SECOND);
+
+        stage.awaitSegments(40);
+        assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
+        stage.finish();
+    }
+
+    @Test
     void whileTheStoreIsDownNothingIsRecycledAndAFullDiskRefusesUntilItIsBack() {
         stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
         stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 60 * SECOND);
