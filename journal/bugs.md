@@ -44,6 +44,12 @@ soon after. The process tests and the benchmark found none of them.
 | A new publisher was turned away on a measurement of room from before it asked | simulator | `Sequencer.roomWasMeasuredFor` |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
 
+## In the simulator itself
+
+| bug | found by | fix |
+|---|---|---|
+| The world goes on inside a disk call, and other workers' calls nest in it. At 26 deep one call lasted 16 s, so 2 s of load became 21 s, more than the replay budget could serve within the limit; and a wait of 5.7 s passed a limit of 5 s | seed 8446 | `World.interleave`: the same stalls within a run, but they add no time from 50 ms after its end |
+
 ## Left as limits
 
 docs/promises.md and docs/security.md state these: both twins may be told "duplicate"; after a forward jump of the

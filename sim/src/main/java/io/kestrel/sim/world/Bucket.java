@@ -10,7 +10,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The cold tier's store. It can be down or slow, a failed write may still land, and an upload may arrive damaged. */
 public final class Bucket {
-    private static final long MAX_INTERLEAVE_NS = 600 * World.US;
 
     private final World world;
     private final TreeMap<String, byte[]> objects = new TreeMap<>();
@@ -99,9 +98,7 @@ public final class Bucket {
         private void step() {
             Task caller = world.running;
             if (caller != null && program.isAlive() && world.chance(interleaving)) {
-                world.running = null;
-                world.runFor(world.random().nextLong(MAX_INTERLEAVE_NS));
-                world.running = caller;
+                world.interleave();
             }
             if (!program.isAlive()) {
                 throw new Killed();

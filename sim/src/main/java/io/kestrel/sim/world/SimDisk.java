@@ -11,8 +11,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  * the world may run.
  */
 final class SimDisk implements Disk {
-    private static final long MAX_INTERLEAVE_NS = 600 * World.US;
-
     private final Drive drive;
     private final Folder folder;
     private final Program program;
@@ -111,12 +109,9 @@ final class SimDisk implements Disk {
     private void stepUnlocked() {
         requireAlive();
         drive.step();
-        Task caller = world.running;
-        if (caller != null && program.isAlive() && world.chance(drive.interleaving)) {
+        if (world.running != null && program.isAlive() && world.chance(drive.interleaving)) {
             world.mark(Mark.RAN_DURING_DISK_CALL);
-            world.running = null;
-            world.runFor(world.random().nextLong(MAX_INTERLEAVE_NS));
-            world.running = caller;
+            world.interleave();
         }
         requireAlive();
     }

@@ -16,11 +16,17 @@ public final class World {
     /** Every event takes this long, so that a worker which never sleeps still sees its deadlines pass. */
     private static final long TICK_NS = 20;
 
+    private static final long MAX_INTERLEAVE_NS = 600 * US;
+
+    /** How long after the end of a run the calls that are under way may still let time pass. */
+    private static final long MAX_OVERRUN_NS = 50 * MS;
+
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final SplittableRandom random;
     private final Consumer<String> trace;
     private final long[] marks = new long[Mark.values().length];
     private long nowNs;
+    private long horizonNs;
     private long serial;
     private long hash;
 
@@ -49,7 +55,23 @@ public final class World {
     }
 
     public void runFor(long durationNs) {
-        long endNs = nowNs + durationNs;
+        horizonNs = nowNs + durationNs + MAX_OVERRUN_NS;
+        runTo(nowNs + durationNs);
+    }
+
+    /**
+     * Lets the rest of the world go on in the middle of the running worker's call. The call cannot return before the
+     * cycles that began inside it, whose own calls nest in turn, so its length grows exponentially with the number of
+     * busy workers. Within a run that is a stall worth having. Past the horizon, only what is already due runs.
+     */
+    void interleave() {
+        Task caller = running;
+        running = null;
+        runTo(Math.min(nowNs + random.nextLong(MAX_INTERLEAVE_NS), Math.max(nowNs, horizonNs)));
+        running = caller;
+    }
+
+    private void runTo(long endNs) {
         while (!events.isEmpty() && events.peek().atNs <= endNs) {
             Event event = events.poll();
             nowNs = Math.max(nowNs + TICK_NS, event.atNs);

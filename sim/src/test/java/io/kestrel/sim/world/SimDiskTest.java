@@ -3,6 +3,8 @@ package io.kestrel.sim.world;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.Disk;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -53,6 +55,41 @@ class SimDiskTest {
         }
         assertThat(outcomes)
                 .containsExactlyInAnyOrder(List.of("a"), List.of("b"), List.of("a", "c"), List.of("b", "c"));
+    }
+
+    @Test
+    void callsThatNestInOneAnotherDoNotKeepARunFromEnding() {
+        Machine machine = program.machine();
+        for (int i = 0; i < 6; i++) {
+            Program busy = machine.start("busy");
+            busy.run(new Lister(
+                    new Drive(world, 1, 1).mount(busy), busy.host().networks().get()));
+        }
+
+        world.runFor(10 * World.MS);
+
+        assertThat(world.count(Mark.RAN_DURING_DISK_CALL)).isGreaterThan(100);
+        assertThat(world.nowNs()).isLessThan(100 * World.MS);
+    }
+
+    private record Lister(Disk disk, Network network) implements Worker {
+        @Override
+        public String name() {
+            return "lister";
+        }
+
+        @Override
+        public int doWork() {
+            for (int i = 0; i < 8; i++) {
+                disk.list();
+            }
+            return 1;
+        }
+
+        @Override
+        public long patienceNs() {
+            return 0;
+        }
     }
 
     private static UnsafeBuffer filled(int value) {
