@@ -9,8 +9,8 @@ import io.kestrel.transport.Secret;
 import java.util.List;
 
 /**
- * What the feeds of one node or relay share. The first has the well-known port, and keeps new readers to itself until
- * they are a crowd; then it deals them out, as one thread sends only about a gigabyte a second.
+ * What the feeds of one node or relay share. The first has the well-known port and deals new readers out, as one
+ * thread sends only about a gigabyte a second. It deals a crowd at a time, so that a few readers keep one thread busy.
  */
 final class Switchboard {
     private static final int CROWD = 64;
@@ -23,7 +23,7 @@ final class Switchboard {
     private final int maxSessions;
     private final Budget replays;
     private int sessions;
-    private int next;
+    private long dealt;
 
     Switchboard(Host host, Settings settings, List<Long> addresses) {
         this.cookies = Secret.random(host.random());
@@ -35,9 +35,9 @@ final class Switchboard {
                 host.clock().nanoTime());
     }
 
+    /** It counts challenges, not sessions: readers that come all at once are challenged before any has a session. */
     synchronized int assignPort() {
-        next = sessions < CROWD ? 0 : (next + 1) % addresses.size();
-        return Address.port(addresses.get(next));
+        return Address.port(addresses.get((int) (dealt++ / CROWD % addresses.size())));
     }
 
     /** A peer that must catch up is let in even when subscribers have taken every place. */
