@@ -39,6 +39,8 @@ soon after. The process tests and the benchmark found none of them.
 | A folder under a pipe's name stopped the node | reading | 2fc597a |
 | Strangers' inquiries could keep the core busy checking keys | reading | e8f9475 |
 | An upload was left to a peer that was cut off and lacked the segment, so the leader's disk filled | simulator, seed 709 | `Roster.goesFirst` |
+| An upload cut short left an object with no index, which was taken for the cold tier's start; readers of the segments after it, which had aged off the disks without being uploaded, waited for ever | simulator, seed 15366 | `ColdReader.first` |
+| A follower that heard the leader but no majority could confirm no seal, so it kept its turn to upload, and never recycled even what others had stored | simulator, seed 20638 | `Roster.goesFirst`, `Porter.doWork` |
 | A node that had lost its start record fetched the whole cold tier, only to recycle it | simulator, seed 5991 | `Steward.giveUpWhatHasGoneCold` |
 | An imprint that a kill had left unsynced was never synced | simulator, seed 8645 | `Catalog.settle` |
 | A new publisher was turned away on a measurement of room from before it asked | simulator | `Sequencer.roomWasMeasuredFor` |

@@ -51,10 +51,11 @@ final class Porter implements Worker {
         return name;
     }
 
-    /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */
+    /** A node that hears no majority still looks for what its peers have stored, or it could never recycle. */
     @Override
     public int doWork() {
-        long segment = node.nowNs() < dueNs ? -1 : tier.take(parts.agreedEnd(), isOurs);
+        long storedByPeers = Math.min(parts.sealer().sealedEnd(), parts.roster().storedEndOnPeers());
+        long segment = node.nowNs() < dueNs ? -1 : tier.take(Math.max(parts.agreedEnd(), storedByPeers), isOurs);
         if (segment < 0) {
             return 0;
         }
@@ -85,7 +86,11 @@ final class Porter implements Worker {
         return false;
     }
 
+    /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */
     private boolean upload(long segment) {
+        if (segment >= parts.agreedEnd()) {
+            return false;
+        }
         Imprint imprint = catalog.get(segment);
         if (imprint == null) {
             parts.sealer().doubt(segment);

@@ -83,6 +83,16 @@ final class Roster {
         return start;
     }
 
+    /** Some peer has found all before this in the store. */
+    long storedEndOnPeers() {
+        long end = 0;
+        for (int id = 0; id < peers.length(); id++) {
+            Account peer = live(id);
+            end = peer == null ? end : Math.max(end, peer.storedEnd());
+        }
+        return end;
+    }
+
     /** A time that a majority's clocks have passed, so that one wrong clock expires nothing; 0 if too few answer. */
     synchronized long majorityTimeNs() {
         for (int id = 0; id < times.length; id++) {

@@ -4,6 +4,7 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.cold.Index;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
@@ -92,6 +93,41 @@ class ArchiveScenarioTest {
         stage.awaitSegments(40);
         assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
         stage.finish();
+    }
+
+    @Test
+    void followersThatHearOnlyTheLeaderLeaveTheUploadsToItAndStillRecycle() {
+        stage = new Stage(Plan.cold(5, Plan.Retention.GO_COLD));
+        List<Member> followers = stage.followers();
+        for (Member one : followers) {
+            followers.stream()
+                    .filter(other -> other != one)
+                    .forEach(other -> stage.faults.cut(List.of(one.machine), List.of(other.machine), 60 * SECOND));
+        }
+
+        stage.awaitSegments(20);
+        stage.awaitSegments(20);
+
+        assertThat(followers).allMatch(member -> member.state().oldest() > 0);
+        stage.finish();
+    }
+
+    @Test
+    void objectWhoseUploadWasCutShortIsNotWhereTheColdTierStarts() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 60 * SECOND);
+        stage.awaitSegments(10);
+        stage.gateway.finish();
+        stage.venue.bucket.objects().put(Index.objectName(0, 0), new byte[1]);
+        stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(35 * DAY_NS));
+        stage.await(
+                "every disk has dropped what was never uploaded",
+                () -> stage.venue.members.stream().allMatch(member -> member.state().oldest() > 0));
+        stage.faults.heal();
+
+        Reader tooLate = read(stage.leader(), From.number(1));
+
+        stage.await("it is told that this has expired", () -> !tooLate.isAlive());
     }
 
     @Test

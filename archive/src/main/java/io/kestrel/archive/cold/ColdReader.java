@@ -2,6 +2,7 @@ package io.kestrel.archive.cold;
 
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Reads indexes and single strides from the store, and throws what the store does. It belongs to one thread. */
@@ -23,13 +24,23 @@ public final class ColdReader {
         this.buffer = memory.allocate(Codec.bound(geometry.strideBytes()));
     }
 
-    /** The oldest segment of which the store holds anything; {@link Long#MAX_VALUE} if there is none. */
+    /**
+     * The oldest segment that has an index; {@link Long#MAX_VALUE} if there is none. An object alone does not count: its
+     * upload was cut short, and what follows it may have aged off every disk without ever being uploaded.
+     */
     public long first() {
-        return store.list(FIRST_NAMES).stream()
-                .mapToLong(Index::segmentOf)
-                .filter(segment -> segment >= 0)
-                .findFirst()
-                .orElse(Long.MAX_VALUE);
+        for (int limit = FIRST_NAMES; ; limit *= 2) {
+            List<String> names = store.list(limit);
+            for (String name : names) {
+                long segment = Index.segmentOf(name);
+                if (segment >= 0 && name.equals(Index.name(segment))) {
+                    return segment;
+                }
+            }
+            if (names.size() < limit) {
+                return Long.MAX_VALUE;
+            }
+        }
     }
 
     /** Null if it is missing or damaged. */
