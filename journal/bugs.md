@@ -33,6 +33,7 @@ soon after. The process tests and the benchmark found none of them.
 | A follower that could hear the leader but not reach it stayed "current", and its subscribers stalled | simulator | 0dabf30 |
 | Nodes that lacked, or could not read, the same expired bytes each waited for the other | simulator | 51951c4, 7d79f6a |
 | A subscriber asking a relay for an expired position was never told | simulator | bbeb231 |
+| Segments that expired before their upload left a gap in the cold tier. While a stranded node held up the deletion of what came before, a subscriber in the gap was neither served nor told | simulator, seed 22887 | `Steward.passGap` |
 | Damage stayed: in the unfinished last stride, near the edge of memory, or long expired | simulator | b6771ce, 6f4e88d, 0994198 |
 | Gateways in a crash loop filled a lane with their own dead sessions | simulator | 6eea57c |
 | One publisher could fill every disk with fences | reading | ebfe139 |

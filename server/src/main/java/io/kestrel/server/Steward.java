@@ -9,6 +9,7 @@ import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.log.Batch;
 import io.kestrel.log.Memory;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
@@ -42,6 +43,9 @@ final class Steward implements Worker {
     private long reviewDueNs = Long.MIN_VALUE;
     private long repairDueNs = Long.MIN_VALUE;
     private long startOnPeers;
+    /** All before this is too old to keep, though the store may still have some of it. */
+    private long agedEnd;
+
     private long repaired = -1;
 
     Steward(Context node, Network network, Notary.Parts parts, Store store, Disk disk) {
@@ -104,17 +108,38 @@ final class Steward implements Worker {
         }
         startOnPeers = onPeers;
         long oldest = segments.oldest();
-        tier.setStart(Math.min(oldest, cold.first()));
-        boolean deleted = expire(Math.min(oldest, parts.roster().oldestOnPeers()));
+        long first = cold.first();
+        passGap(tier.takeMissed(), first, oldest);
+        tier.setStart(Math.min(oldest, Math.max(first, agedEnd)));
+        boolean deleted = expire(first, Math.min(oldest, parts.roster().oldestOnPeers()));
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
         reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
         return deleted;
     }
 
+    /**
+     * What grows too old before its upload leaves a gap in the store. A peer can hold up the deletion of what precedes
+     * the gap for any time, and a reader in the gap must not wait for that to be told.
+     */
+    private void passGap(long missed, long first, long oldest) {
+        if (missed < Math.max(first, agedEnd) || missed >= oldest) {
+            return;
+        }
+        long next = node.geometry().segmentStart(missed) + segmentBytes;
+        while (next < oldest && !cold.read(next, stride)) {
+            next += segmentBytes;
+        }
+        if (next < oldest || reader.read(next, stride) > 0) {
+            long ageNs = parts.roster().majorityTimeNs()
+                    - new Batch().wrap(stride, 0).timeNs();
+            agedEnd = ageNs > node.settings().retentionNs() ? next : agedEnd;
+        }
+    }
+
     /** Oldest first. What has no index goes once a later index shows that it is too old. */
-    private boolean expire(long limit) {
+    private boolean expire(long first, long limit) {
         long timeNs = parts.roster().timeForExpiryNs();
-        if (timeNs < 0 || tier.start() >= limit) {
+        if (timeNs < 0 || first >= limit) {
             return false;
         }
         List<String> names = store.list(NAMES_PER_SWEEP).stream()

@@ -209,6 +209,29 @@ class ArchiveScenarioTest {
     }
 
     @Test
+    void readerOfWhatExpiredBeforeItsUploadIsToldThoughAStrandedNodeHoldsUpDeletion() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
+        stage.awaitSegments(30);
+        Member leader = stage.leader();
+        stage.faults.cut(List.of(leader.machine), List.of(stage.followers().getLast().machine), 60 * SECOND);
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 0, 3 * SECOND, 3 * SECOND);
+        stage.awaitSegments(5);
+        long neverUploaded = stage.venue.chronicle.entries().getLast().position();
+        stage.awaitSegments(2);
+        stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(31 * DAY_NS));
+        stage.awaitSegments(6);
+        stage.gateway.finish();
+        stage.await("it has left the disk", () -> leader.state().oldest() > neverUploaded);
+        stage.world.runFor(6 * SECOND);
+
+        Reader reader = read(leader, From.position(neverUploaded));
+
+        stage.await("it is told that this has expired", () -> !reader.isAlive());
+        assertThat(firstInStore()).isLessThan(neverUploaded);
+        stage.finish();
+    }
+
+    @Test
     void oneWrongClockExpiresNothingInTheStore() {
         stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
         stage.awaitSegments(30);

@@ -26,6 +26,7 @@ public final class ColdTier {
 
     private volatile long start;
     private volatile boolean startIsInDoubt = true;
+    private volatile long missed = -1;
     private volatile long storedEnd = -1;
     private volatile long heldEnd;
     private volatile long busyEnd;
@@ -50,6 +51,19 @@ public final class ColdTier {
     /** Something that should be in the store was not, perhaps because another node has expired it. */
     public void doubtStart() {
         startIsInDoubt = true;
+    }
+
+    /** A reader did not find that stride in the store, which also puts the start in doubt. */
+    public void onMissed(long stride) {
+        missed = stride;
+        doubtStart();
+    }
+
+    /** A stride that a reader has missed since the last call, or -1. Any that this drops is asked for again. */
+    public long takeMissed() {
+        long was = missed;
+        missed = -1;
+        return was;
     }
 
     /** Clears the doubt. */
