@@ -27,6 +27,8 @@ class CheckerTest {
     @Test
     void losingSequencedBytesFromAMajorityIsAViolation() {
         venue.members.forEach(Member::kill);
+        // An acknowledgment that is still on its way would trip another check first.
+        stage.world.runFor(10 * MS);
         venue.members.subList(0, 2).forEach(member -> member.drive.folder().lose(Holder.segmentName(0)));
 
         assertThatThrownBy(() -> stage.world.runFor(10 * MS)).hasMessageContaining("no longer on a majority");
