@@ -6,7 +6,7 @@ import io.kestrel.log.TermBuffers;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** The term buffers of whichever node or relay on this host is current, mapped read-only. */
+/** The term buffers of whichever node or relay on this host is current or has what comes next, mapped read-only. */
 final class LocalStream implements AutoCloseable {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -21,7 +21,7 @@ final class LocalStream implements AutoCloseable {
     LocalStream(Memory memory, List<Long> feeds, Geometry geometry) {
         this.memory = memory;
         this.names = feeds.stream().map(Cluster::streamName).toList();
-        this.marginBytes = geometry.segmentBytes();
+        this.marginBytes = 2 * geometry.segmentBytes();
     }
 
     /** Null unless attached. */
@@ -38,7 +38,7 @@ final class LocalStream implements AutoCloseable {
         for (String name : names) {
             region = memory.open(name, false);
             terms = region == null ? null : TermBuffers.attach(region.buffer());
-            if (terms != null && terms.isCurrent(nowNs) && (position < 0 || holdsSafely(position))) {
+            if (terms != null && (position < 0 ? terms.isCurrent(nowNs) : canServe(position, nowNs))) {
                 retryDueNs = Long.MIN_VALUE;
                 return true;
             }
@@ -56,7 +56,10 @@ final class LocalStream implements AutoCloseable {
         terms = null;
     }
 
-    private boolean holdsSafely(long position) {
-        return position >= terms.floor() && terms.commit() - position <= marginBytes;
+    private boolean canServe(long position, long nowNs) {
+        long aheadBytes = terms.commit() - position;
+        return (aheadBytes > 0 || terms.isCurrent(nowNs))
+                && position >= terms.floor()
+                && aheadBytes <= terms.ring().capacity() - marginBytes;
     }
 }

@@ -68,6 +68,7 @@ public final class Subscriber implements AutoCloseable {
 
     private final NanoClock clock;
     private final Geometry geometry;
+    private final long standstillNs;
     private final From from;
     private final Via via;
     private final Supplier<Upstream> upstreams;
@@ -108,6 +109,7 @@ public final class Subscriber implements AutoCloseable {
         List<Long> anyFeed = named.isEmpty() ? cluster.feeds(Integer.MAX_VALUE, host.random()) : named;
         this.clock = host.clock();
         this.geometry = cluster.settings().geometry();
+        this.standstillNs = 4 * cluster.settings().electionTimeoutNs();
         this.from = from;
         this.via = options.via();
         this.upstreams = () -> new Upstream(host, network, cluster.settings(), key, feeds, wantsRelay);
@@ -256,7 +258,10 @@ public final class Subscriber implements AutoCloseable {
         long start = chain.position();
         long commit = terms.commit();
         if (commit <= start) {
-            if (!terms.isCurrent(nowNs)) {
+            // A source that trails but still moves is kept. If each reader on its host fetched a copy of its own
+            // instead,
+            // they would fill the very link that it is waiting on.
+            if (!terms.isCurrent(nowNs) && nowNs - busyNs >= standstillNs) {
                 leaveMemory(nowNs);
             }
             return 0;
