@@ -1,5 +1,9 @@
 package io.kestrel.checks;
 
+import io.kestrel.client.Cluster;
+import io.kestrel.log.Memory;
+import io.kestrel.log.TermBuffers;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Message;
@@ -52,7 +56,39 @@ class FanOutTest {
         assertThat(notices).hasSize(1);
     }
 
-    private Program stopsAtTheNotice(From from) {
+    @Test
+void subscriberStaysWithASourceOnItsHostThatIsNotCurrentButStillMoves() {
+List<Long> ends = new ArrayList<>();
+long feed = rig.cluster.feedAddress(rig.follower());
+Memory atNode = rig.hosts.get(rig.follower()).start("copier").host().memory();
+TermBuffers whole = TermBuffers.attach(atNode.open(Cluster.streamName(feed), false).buffer());
+for (int i = 0; i < 60; i++) {
+sender.publish(1);
+rig.await("the node has it", () -> whole.commit() > Collections.max(sender.positions.values()));
+ends.add(whole.commit());
+}
+Program program = rig.outside.start("subscriber");
+Memory.Region region = program.host().memory().create(Cluster.streamName(feed), TermBuffers.regionBytes(Rig.SEGMENT_BYTES, 4));
+TermBuffers trailing = TermBuffers.create(region.buffer(), Rig.SEGMENT_BYTES);
+trailing.ring().put(0, whole.ring(), 0, (int) whole.commit());
+trailing.markCurrentUntil(Long.MAX_VALUE);
+Network network = program.host().networks().get();
+Subscriber subscriber = new Subscriber(program.host(), network, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0), From.LIVE, Subscriber.Options.DEFAULTS);
+Rig.run(program, network, () -> subscriber.poll(message -> delivered.add(message.position())));
+rig.await("it reads shared memory", () -> subscriber.via() == Via.SHM);
+
+for (long end : ends.subList(0, 30)) {
+trailing.publish(end);
+rig.world.runFor(20 * World.MS);
+trailing.markCurrentUntil(Long.MIN_VALUE);
+assertThat(subscriber.via()).isEqualTo(Via.SHM);
+}
+
+rig.await("it leaves the source that has stopped", () -> delivered.size() == 60);
+assertThat(delivered).containsExactlyElementsOf(sender.positions.values());
+}
+
+private Program stopsAtTheNotice(From from) {
         Program program = rig.hosts.get(rig.follower()).start("subscriber");
         Network network = program.host().networks().get();
         Subscriber subscriber = new Subscriber(
