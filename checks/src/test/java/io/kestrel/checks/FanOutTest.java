@@ -1,20 +1,20 @@
 package io.kestrel.checks;
 
-import io.kestrel.client.Cluster;
-import io.kestrel.log.Memory;
-import io.kestrel.log.TermBuffers;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.log.Memory;
+import io.kestrel.log.TermBuffers;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Network;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,38 +57,46 @@ class FanOutTest {
     }
 
     @Test
-void subscriberStaysWithASourceOnItsHostThatIsNotCurrentButStillMoves() {
-List<Long> ends = new ArrayList<>();
-long feed = rig.cluster.feedAddress(rig.follower());
-Memory atNode = rig.hosts.get(rig.follower()).start("copier").host().memory();
-TermBuffers whole = TermBuffers.attach(atNode.open(Cluster.streamName(feed), false).buffer());
-for (int i = 0; i < 60; i++) {
-sender.publish(1);
-rig.await("the node has it", () -> whole.commit() > Collections.max(sender.positions.values()));
-ends.add(whole.commit());
-}
-Program program = rig.outside.start("subscriber");
-Memory.Region region = program.host().memory().create(Cluster.streamName(feed), TermBuffers.regionBytes(Rig.SEGMENT_BYTES, 4));
-TermBuffers trailing = TermBuffers.create(region.buffer(), Rig.SEGMENT_BYTES);
-trailing.ring().put(0, whole.ring(), 0, (int) whole.commit());
-trailing.markCurrentUntil(Long.MAX_VALUE);
-Network network = program.host().networks().get();
-Subscriber subscriber = new Subscriber(program.host(), network, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0), From.LIVE, Subscriber.Options.DEFAULTS);
-Rig.run(program, network, () -> subscriber.poll(message -> delivered.add(message.position())));
-rig.await("it reads shared memory", () -> subscriber.via() == Via.SHM);
+    void subscriberStaysWithASourceOnItsHostThatIsNotCurrentButStillMoves() {
+        List<Long> ends = new ArrayList<>();
+        long feed = rig.cluster.feedAddress(rig.follower());
+        Memory atNode = rig.hosts.get(rig.follower()).start("copier").host().memory();
+        TermBuffers whole =
+                TermBuffers.attach(atNode.open(Cluster.streamName(feed), false).buffer());
+        for (int i = 0; i < 60; i++) {
+            sender.publish(1);
+            rig.await("the node has it", () -> whole.commit() > Collections.max(sender.positions.values()));
+            ends.add(whole.commit());
+        }
+        Program program = rig.outside.start("subscriber");
+        Memory.Region region =
+                program.host().memory().create(Cluster.streamName(feed), TermBuffers.regionBytes(Rig.SEGMENT_BYTES, 4));
+        TermBuffers trailing = TermBuffers.create(region.buffer(), Rig.SEGMENT_BYTES);
+        trailing.ring().put(0, whole.ring(), 0, (int) whole.commit());
+        trailing.markCurrentUntil(Long.MAX_VALUE);
+        Network network = program.host().networks().get();
+        Subscriber subscriber = new Subscriber(
+                program.host(),
+                network,
+                rig.cluster,
+                rig.key(Grant.Role.SUBSCRIBE, 0),
+                From.LIVE,
+                Subscriber.Options.DEFAULTS);
+        Rig.run(program, network, () -> subscriber.poll(message -> delivered.add(message.position())));
+        rig.await("it reads shared memory", () -> subscriber.via() == Via.SHM);
 
-for (long end : ends.subList(0, 30)) {
-trailing.publish(end);
-rig.world.runFor(20 * World.MS);
-trailing.markCurrentUntil(Long.MIN_VALUE);
-assertThat(subscriber.via()).isEqualTo(Via.SHM);
-}
+        for (long end : ends.subList(0, 30)) {
+            trailing.publish(end);
+            rig.world.runFor(20 * World.MS);
+            trailing.markCurrentUntil(Long.MIN_VALUE);
+            assertThat(subscriber.via()).isEqualTo(Via.SHM);
+        }
 
-rig.await("it leaves the source that has stopped", () -> delivered.size() == 60);
-assertThat(delivered).containsExactlyElementsOf(sender.positions.values());
-}
+        rig.await("it leaves the source that has stopped", () -> delivered.size() == 60);
+        assertThat(delivered).containsExactlyElementsOf(sender.positions.values());
+    }
 
-private Program stopsAtTheNotice(From from) {
+    private Program stopsAtTheNotice(From from) {
         Program program = rig.hosts.get(rig.follower()).start("subscriber");
         Network network = program.host().networks().get();
         Subscriber subscriber = new Subscriber(

@@ -122,7 +122,8 @@ class ArchiveScenarioTest {
         stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(35 * DAY_NS));
         stage.await(
                 "every disk has dropped what was never uploaded",
-                () -> stage.venue.members.stream().allMatch(member -> member.state().oldest() > 0));
+                () -> stage.venue.members.stream()
+                        .allMatch(member -> member.state().oldest() > 0));
         stage.faults.heal();
 
         Reader tooLate = read(stage.leader(), From.number(1));
