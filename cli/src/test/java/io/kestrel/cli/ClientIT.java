@@ -144,6 +144,9 @@ class ClientIT {
             }
 
             assertThat(cluster.replay("--client=30")).map(Entry::position).isEqualTo(positions);
+            assertThat(twins)
+                    .map(twin -> ((Outcome.Sequenced) twin.publish(101, bytes("in turn"))).duplicate())
+                    .containsExactly(false, true);
             assertThat(twins.getFirst().publish(500, bytes("the twin may have sent this")))
                     .isInstanceOf(Outcome.Unknown.class);
         }

@@ -6,8 +6,10 @@ import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +24,7 @@ final class Aftermath {
 
     private final Venue venue;
     private Gateway probe;
+    private boolean someAreHalfConnected;
 
     Aftermath(Venue venue) {
         this.venue = venue;
@@ -42,15 +45,16 @@ final class Aftermath {
         if (venue.world.chance(0.5)) {
             others.forEach(Member::kill);
         } else {
+            someAreHalfConnected = true;
             others.forEach(other -> halfConnect(other, faults));
         }
         chosen.forEach(Member::start);
         requirePublishing();
-        Reader reader =
-                Reader.start(venue, venue.world.oneOf(venue.clientHosts), From.START, Subscriber.Options.DEFAULTS);
+        Reader reader = Reader.start(venue, connectedHost(), From.START, Subscriber.Options.DEFAULTS);
         venue.await("a bare majority has served a replay", LIMIT_NS, reader::isFinished);
         reader.program.kill();
         faults.heal();
+        someAreHalfConnected = false;
         venue.world.mark(Mark.BARE_MAJORITY_SERVED);
     }
 
@@ -100,19 +104,22 @@ final class Aftermath {
         startProbe();
         venue.gateways.forEach(Gateway::finish);
         venue.await("every publisher has finished", LIMIT_NS, () -> {
-            // A leader notices only at its next review that its disk has room again.
             if (probe.desks.getFirst().state() == Publisher.State.REFUSED) {
-                startProbe();
+                throw new Violation("a new client was turned away after the faults had stopped");
             }
             return probe.acknowledged() > 0 && venue.gateways.stream().allMatch(Gateway::isFinished);
         });
+    }
+
+    private Machine connectedHost() {
+        return someAreHalfConnected ? venue.world.oneOf(venue.clientHosts) : venue.anyHost();
     }
 
     private void startProbe() {
         if (probe != null) {
             probe.stop(true);
         }
-        probe = Gateway.start(venue, venue.world.oneOf(venue.clientHosts), Gateway.Load.steady(PROBE_CLIENT), Via.AUTO);
+        probe = Gateway.start(venue, connectedHost(), Gateway.Load.steady(PROBE_CLIENT), Via.AUTO);
         probe.finish();
     }
 }
