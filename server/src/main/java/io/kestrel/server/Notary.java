@@ -108,6 +108,11 @@ final class Notary implements Worker {
         return false;
     }
 
+    @Override
+    public boolean givesWay() {
+        return true;
+    }
+
     private void ask(long nowNs) {
         queryDueNs = nowNs + TIMEOUTS_BETWEEN_QUERIES * node.settings().electionTimeoutNs();
         askedFrontier = sealer.frontier();

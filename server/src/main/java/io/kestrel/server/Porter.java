@@ -86,6 +86,11 @@ final class Porter implements Worker {
         return false;
     }
 
+    @Override
+    public boolean givesWay() {
+        return true;
+    }
+
     /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */
     private boolean upload(long segment) {
         if (segment >= parts.agreedEnd()) {
