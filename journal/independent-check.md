@@ -5,7 +5,7 @@ only the documents, the client API and the command line listed the promises ([do
 built `./kestrel chaos`. Clients write what they sent and got back to files; a checker reads nothing else.
 
 **The result.** No record showed a sequenced message lost, moved, doubled or altered. Three ways to stall were found
-and fixed, and one claim of the API was narrowed.
+and fixed, and one claim of the API was narrowed. [The repeat](#the-repeat-after-the-last-fixes) found a fourth.
 
 ## Choices
 
@@ -62,7 +62,7 @@ a finding, service stopped for over a second only while a majority was down, cut
 1. **Both twins could be told "duplicate"** after a resend, against the Javadoc. A frame does not say which twin sent it, so
    the limit is now documented. *A rule was changed for this:* "a duplicate is called one" now lets a twin say so of any
    message, because the record cannot show a resend. It is as strict as before for all others, and a twin must still
-   flag a true duplicate. That change has not had a second reader.
+   flag a true duplicate. Its second reading is below.
 2. **A subscriber that named only a relay hung silently** once its position had left the relay's memory
    (`--seconds 30 --seed 200 --faults lose-relay`). Fixed in 8778a2c: the nodes stand in.
 3. **A full disk on the leader alone stopped all publishing**, though four nodes had room. Fixed in 18882d7: it hands over.
@@ -87,3 +87,72 @@ took a node's port before it started. A run now keeps other chaos runs off its p
 
 After a change to the protocol, run `./kestrel chaos --seconds 900` on 3 and on 5 nodes, and
 `./kestrel chaos --seconds 60 --rate 30000`.
+
+## The repeat, after the last fixes
+
+A second check, which wrote none of the system or its tests, ran 824082c. **No safety rule broke. One run broke a rule of
+progress (finding 7).** Every run is listed.
+
+On one machine, all seven at once, at a load of 80 to 110 on 32 cores:
+
+| `./kestrel chaos` | faults | messages | longest wait for service | broken |
+|---|---|---|---|---|
+| `--seconds 360 --nodes 3`, seeds 7100, 7110, 7120 | 206 | 3,931,324 | 9.3 s | none |
+| `--seconds 360 --nodes 5`, seeds 7200, 7210, 7220 | 206 | 3,948,530 | 8.3 s | none |
+| `--seconds 60 --rate 30000 --seed 7300` | 5 | 1,226,812 | over 20 s | finding 7 |
+
+The 18 clean rounds are 36 minutes: each of the 29 faults at least 11 times, 71M deliveries, service demanded 679 times and
+forbidden 74 times, 245 truncations, 264 recoveries, 45 unanimous elections. No answer took over 1,146 ms. At that load
+18% of the offers timed out, nearly all of which got in later.
+
+On separate machines (2 cores each, an MTU of 1,500, segments of 2 MiB), a cluster of 3 and one of 5 ran side by side,
+each with a client machine at 4,000 messages a second. Every power loss also emptied the host's shared memory.
+
+| nodes | seconds | messages | faults | broken |
+|---|---|---|---|---|
+| 3 | 250 | 940,123 | power loss on the leader (2) and on all (3, one during a partition); two-way (2), one-way, partial and total partitions; pauses of the leader, a follower and all; 90 s of 1% loss, duplication and reordering | none |
+| 5 | 250 | 935,077 | the same | none |
+| 3 | 230 | 890,313 more | the leader's machine destroyed, and replaced by an empty one that later led; power loss on all, and on a follower | none |
+| 5 | 230 | 890,370 more | the same | none |
+
+By the runs' notes, service stopped for over a second only with no majority and for up to 2.2 s after a leader was back.
+The new machines had caught up on about 570 MB 4.0 s and 5.3 s after they had read their empty disks.
+
+7. **Old retries can starve one connection when archive look-ups are saturated.** Under a stable majority that sequenced
+   12,000 to 25,000 messages a second, 47 steady publishers were served. The last had 995 offers in 20 s, and all timed
+   out; its messages got in in spurts, up to 15 s late. The first connection had 0.3% of timeouts. The leader did 46
+   look-ups a second, and about 75 old retries were offered. The likely cause, by reading: `Recalls` has 8 places and no
+   queue, so a free one goes to whoever asks next, while one old retry holds up its whole connection. **Not fixed.**
+
+### Tests that were changed
+
+Was the old test wrong, and is the new one as strict? Three changes had given up more than they needed to. 824082c put
+that right; it was read too, and loosens nothing.
+
+| commit | the old test | the new one |
+|---|---|---|
+| 0ba0555, a damaged node's tail | Wrong: recovery must cut the log at the damage. | A little wide: when a damaged node restarts, all that it had synced is excused, wherever the damage is. A message that is really lost is still caught, and the node must still end with everything. |
+| 11c0681, whose copy counts | Wrong: it could pick a deposed leader's batch. | As strict. It changes which batch is picked, not whether a majority is needed. |
+| 11c0681, the probe retries | **Right.** It had found the bug that 7ab2df1 fixed. | **Weaker:** any refusal of new clients for up to 5 s passed. Restored in 824082c. With 7ab2df1 undone, 8,000 seeds did not meet that bug under either rule. |
+| 94aaab3, progress | Not wrong, but lax. | Stricter (5 s for 15 s, and half-connected nodes), but **weaker** in that the new client never ran on a node's host. Restored in 824082c, except beside half-connected nodes. |
+| 46decd6, a twin's flag | Wrong: it asked what a twin cannot know. | **Wider than the Javadoc:** a client altered to tell every twin "duplicate" passed `chaos`. The rule stays, and since 824082c `ClientIT` holds that case. |
+| 33ed9fa, nested disk calls | Wrong. On 097c305, seed 8446 had 21 s of load for 2, and its reader had got to 16 of 18 MB. With only this change, it passes. | As strict, and a limit can no longer be overrun by seconds. Such a stall is now at most 51 ms while a test waits for something. |
+| 1aad156, `QuorumTest` | It no longer compiled, as the method returns nothing. | As strict: an old life's report that was taken would commit 300. |
+| 1e3ff92, the cold tier | It knew no cold tier. | A copy there now excuses the disks, as designed, even if they had no need to drop it. |
+| 4240b7f, ccbadc8 | Too small a client table for 400; a race between two checks. | As strict. |
+
+After these changes the simulator still caught four planted bugs, in 1,000 seeds each on a4b246f: a report from an old
+epoch counted (8 seeds), a commit without the epoch's marker (28), a vote not saved (4), and a recovering node counted
+toward commit (only 1). A seed changes its meaning with almost any change to the code, so `failed-seeds.txt` is a record
+more than a guard: 8446 already passed on the commit before its fix.
+
+### Promised, but unchecked
+
+- **That the real disk is synced before an acknowledgment.** The simulator holds the order, on its own disk. Under `strace`,
+  five publishes made 11 `fdatasync` calls on each node's segment; no test counts them.
+- **Bounded memory** outside the heap, which the launcher caps only at 64 GiB.
+- **That `Connection`, `Publisher` and `Subscriber` allocate nothing** (README). Tests measure only sockets, files and the clock.
+- **The promises at peak rate, or on an old cluster.** These records stop at 30,000 a second and a few minutes.
+
+docs/promises.md said that the simulator checks the whole stream after every step, and left out the cold tier's one
+copy and the vote in a unanimous election. It is corrected.
