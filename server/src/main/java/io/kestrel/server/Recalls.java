@@ -5,6 +5,7 @@ import io.kestrel.log.Counters;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /** Looks up retries that are too old for memory, off the core's thread, and remembers the latest answers. */
 final class Recalls {
@@ -16,6 +17,9 @@ final class Recalls {
     private final Counters counters;
     private final ArrayDeque<Recall> kept = new ArrayDeque<>();
     private final Map<Integer, Errand<Recall>> pending = new LinkedHashMap<>();
+
+    /** Each client's number that has yet to be looked up. First come, first served, or the same few would always win. */
+    private final SequencedMap<Integer, Long> waiting = new LinkedHashMap<>();
 
     private int keptBytes;
 
@@ -32,10 +36,14 @@ final class Recalls {
                 return recall;
             }
         }
-        if (!pending.containsKey(client)
+        if (!pending.containsKey(client)) {
+            waiting.put(client, seq);
+        }
+        while (!waiting.isEmpty()
                 && pending.values().stream().filter(search -> !search.isCold()).count() < MAX_PENDING) {
+            Map.Entry<Integer, Long> next = waiting.pollFirstEntry();
             counters.increment(Counter.ARCHIVE_LOOKUPS);
-            pending.put(client, librarian.recall(client, seq));
+            pending.put(next.getKey(), librarian.recall(next.getKey(), next.getValue()));
         }
         return null;
     }
