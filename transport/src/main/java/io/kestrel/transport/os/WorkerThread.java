@@ -59,8 +59,11 @@ public final class WorkerThread implements AutoCloseable {
     private void giveWayIfAsked() {
         if (worker.givesWay() && spinNs > 0) {
             UnsafeBuffer priority = new UnsafeBuffer(ByteBuffer.allocateDirect(Integer.BYTES));
-            LibcFunction.named("sched_setscheduler").call(0, SCHED_IDLE, priority.addressOffset());
-            Reference.reachabilityFence(priority);
+            try {
+                LibcFunction.named("sched_setscheduler").call(0, SCHED_IDLE, priority.addressOffset());
+            } finally {
+                Reference.reachabilityFence(priority);
+            }
         }
     }
 
