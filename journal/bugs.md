@@ -45,7 +45,7 @@ soon after. The process tests and the benchmark found none of them.
 | A node that had lost its start record fetched the whole cold tier, only to recycle it | simulator, seed 5991 | `Steward.giveUpWhatHasGoneCold` |
 | An imprint that a kill had left unsynced was never synced | simulator, seed 8645 | `Catalog.settle` |
 | A new publisher was turned away on a measurement of room from before it asked | simulator | `Sequencer.roomWasMeasuredFor` |
-| With more old retries than the archive could look up, the same connections always won the free places, and the last got nothing for 20 s | independent check, at 30,000 msg/s on an overloaded host | `Recalls` serves them in turn |
+| With more old retries than the archive could look up, the same connections always won the free places, and the last got nothing for 20 s | independent check, at 30,000 msg/s on an overloaded host | `Recalls` serves them in turn. That ends the bias, but [the run still fails](independent-check.md#the-repeat-after-the-last-fixes) |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
 
 ## In the simulator itself

@@ -5,7 +5,7 @@ only the documents, the client API and the command line listed the promises ([do
 built `./kestrel chaos`. Clients write what they sent and got back to files; a checker reads nothing else.
 
 **The result.** No record showed a sequenced message lost, moved, doubled or altered. Three ways to stall were found
-and fixed, and one claim of the API was narrowed. [The repeat](#the-repeat-after-the-last-fixes) found a fourth.
+and fixed, and one claim of the API was narrowed. [The repeat](#the-repeat-after-the-last-fixes) found a fourth, which is open.
 
 ## Choices
 
@@ -90,10 +90,10 @@ After a change to the protocol, run `./kestrel chaos --seconds 900` on 3 and on 
 
 ## The repeat, after the last fixes
 
-A second check, which wrote none of the system or its tests, ran 824082c. **No safety rule broke. One run broke a rule of
-progress (finding 7).** Every run is listed.
+A second check, which wrote none of the system or its tests, ran 824082c, and then 5a36006. **No safety rule broke. On
+each, the run at 30,000 a second on an overloaded host broke a rule of progress (finding 7, open).** Every run is listed.
 
-On one machine, all seven at once, at a load of 80 to 110 on 32 cores:
+824082c on one machine, all seven at once, at a load of 80 to 110 on 32 cores:
 
 | `./kestrel chaos` | faults | messages | longest wait for service | broken |
 |---|---|---|---|---|
@@ -105,7 +105,7 @@ The 18 clean rounds are 36 minutes: each of the 29 faults at least 11 times, 71M
 forbidden 74 times, 245 truncations, 264 recoveries, 45 unanimous elections. No answer took over 1,146 ms. At that load
 18% of the offers timed out, nearly all of which got in later.
 
-On separate machines (2 cores each, an MTU of 1,500, segments of 2 MiB), a cluster of 3 and one of 5 ran side by side,
+824082c on separate machines (2 cores each, an MTU of 1,500, segments of 2 MiB), a cluster of 3 and one of 5 ran side by side,
 each with a client machine at 4,000 messages a second. Every power loss also emptied the host's shared memory.
 
 | nodes | seconds | messages | faults | broken |
@@ -122,7 +122,24 @@ The new machines had caught up on about 570 MB 4.0 s and 5.3 s after they had re
    12,000 to 25,000 messages a second, 47 steady publishers were served. The last had 995 offers in 20 s, and all timed
    out; its messages got in in spurts, up to 15 s late. The first connection had 0.3% of timeouts. The leader did 46
    look-ups a second, and about 75 old retries were offered. The likely cause, by reading: `Recalls` has 8 places and no
-   queue, so a free one goes to whoever asks next, while one old retry holds up its whole connection. **Not fixed.**
+   queue, so a free one goes to whoever asks next, while one old retry holds up its whole connection. **Only partly fixed.**
+
+5a36006 added the queue, and this is what followed. All of these are on one machine; `taskset` chose the cores.
+
+| commit | `./kestrel chaos` | cores | faults | messages | longest wait for service | broken |
+|---|---|---|---|---|---|---|
+| 824082c | `--seconds 60 --rate 30000 --seed 7300`, to find the cause | 4 | 11 | 1,360,426 | 6.4 s | none |
+| 824082c | the same | 3 | 7 | 1,562,045 | 17.8 s | none |
+| 824082c with a trial queue | the same | 3 | 8 | 1,307,283 | 11.8 s | none |
+| 5a36006 | the same, beside the next six runs, at a load of 118 | 18 | 4 | 1,525,608 | over 20 s | **finding 7** |
+| 5a36006 | `--seconds 120 --nodes 3`, seeds 7130, 7140, 7150 | the same 18 | 41 | 1,231,011 | 14.8 s | none |
+| 5a36006 | `--seconds 120 --nodes 5`, seeds 7230, 7240, 7250 | the same 18 | 37 | 1,229,973 | 15.9 s | none |
+
+The queue removed the bias. In the first failing run the 24 connections had 12,000 to 47,000 acknowledgments each, fewer the
+later they came; in the second, 20,000 to 38,000 in no order. But there about half of everybody's offers timed out, and one
+publisher's 3,368 offers in the last 20 s all did. A guess, not tested: a connection whose backlog is older than the timeout
+spends all its turns on messages that it has already reported as unknown. The host was loaded harder than the first time.
+5a36006 has not run on separate machines, and no test holds the queue's order.
 
 ### Tests that were changed
 
