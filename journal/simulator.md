@@ -69,3 +69,15 @@ message refused. Other rules may make both harmless, but that is an argument and
 
 A seed repeats only on the same build, so `failed-seeds.txt` decays into ordinary seeds; the scripted scenarios do not.
 `--trust-disk`, forged datagrams with a valid tag, and clocks that run at different rates are not simulated.
+
+## The long runs
+
+`./kestrel sim --seeds 100000` takes 7 to 9 minutes on about 20 threads. Each run was on a later commit than the one
+before, after fixes for what that had found. Every failure was a lack of progress; none was a wrong answer.
+
+| commit | seeds that failed |
+|---|--:|
+| 9b3a331, just after the cold tier came | 37 |
+| 33ed9fa | 2 |
+| 824082c, with stricter checks of progress | 0 |
+| 5a36006 | 0 |
