@@ -50,7 +50,8 @@ public final class Bench {
                 new Bench(new Rig(plan, cluster, key), null, progress).run();
             case Plan.Own own -> {
                 try (LocalCluster local = new LocalCluster(own)) {
-                    Key key = local.start(plan.has(Fault.Kind.ISOLATE_LEADER));
+                    Key key =
+                            local.start(plan.has(Fault.Kind.ISOLATE_LEADER) || plan.has(Fault.Kind.SLOW_FOLLOWER_DISK));
                     progress.accept("started " + local.clusterFile() + "; the nodes' pids are "
                             + local.nodes().stream().map(Program::pid).toList());
                     yield new Bench(new Rig(plan, local.cluster(), key), local, progress).run();
@@ -78,12 +79,15 @@ public final class Bench {
     }
 
     private Result drive(Census census, Publishers publishers, Subscribers subscribers) throws InterruptedException {
+        // A first reading loads classes in the node, which must not happen under load.
+        Meters.readPages(rig);
         // Setting up left garbage. The run makes next to none, so no collection should follow.
         System.gc();
         rig.clock().start(rig.traffic().warmupNs() + 2 * GLANCE.toNanos());
         try (Saboteur saboteur = new Saboteur(rig, local, subscribers, progress)) {
             Meters meters = new Meters(rig, local, census);
             watch(publishers, meters);
+            meters.stop();
             List<Saboteur.Strike> strikes = saboteur.finish();
             drain(publishers::areDone, publishers::answers);
             publishers.close();

@@ -7,14 +7,25 @@ import java.util.Locale;
 import java.util.function.DoubleFunction;
 import java.util.stream.IntStream;
 
-/** A line chart as inline SVG. */
+/** A line chart as SVG, which can stand alone or in a page. */
 final class Chart {
     private static final int WIDTH = 960;
-    private static final int HEIGHT = 300;
+    private static final int HEIGHT = 350;
     private static final int LEFT = 76;
     private static final int RIGHT = WIDTH - 30;
-    private static final int TOP = 26;
+    private static final int TOP = 76;
     private static final int BOTTOM = HEIGHT - 28;
+    private static final int LEGEND_Y = 42;
+    private static final int LETTER_WIDTH = 7;
+
+    private static final String FRAME = """
+            <svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 %d %d' role='img' aria-label='%s'><style>
+            text { font: 12px system-ui, sans-serif; fill: #59626e } .title { font-size: 16px; font-weight: 600; fill: #1d2530 }
+            .grid { stroke: #e3e6ea } polyline { fill: none; stroke-width: 1.7; stroke-linejoin: round }
+            .fault { fill: #b3261e } rect.fault { fill-opacity: .08; stroke: #b3261e; stroke-opacity: .3 }
+            </style><rect width='100%%' height='100%%' fill='#fff'/><text class='title' x='8' y='20'>%3$s</text>
+            %s</svg>
+            """;
 
     /** A point whose {@code y} is NaN is left out. */
     record Series(String name, String colour, double[] x, double[] y) {}
@@ -44,13 +55,15 @@ final class Chart {
         }
     }
 
+    private final String title;
     private final Axis across;
     private final Axis up;
     private final StringBuilder svg = new StringBuilder();
-    private final StringBuilder legend = new StringBuilder();
+    private int legendX = 8;
     private int marks;
 
-    Chart(Axis across, Axis up) {
+    Chart(String title, Axis across, Axis up) {
+        this.title = title;
         this.across = across;
         this.up = up;
         for (double tick : across.ticks()) {
@@ -83,7 +96,9 @@ final class Chart {
             }
         }
         svg.append("'/>");
-        legend.append("<span><i style='background:%s'></i>%s</span>".formatted(series.colour(), series.name()));
+        draw("<rect x='%d' y='%d' width='18' height='3' fill='%s'/>", legendX, LEGEND_Y - 6, series.colour());
+        draw("<text x='%d' y='%d'>%s</text>", legendX + 24, LEGEND_Y, series.name());
+        legendX += 40 + LETTER_WIDTH * series.name().length();
     }
 
     /** Shades a stretch of the horizontal axis. Labels take turns on two lines, so that neighbours stay readable. */
@@ -96,9 +111,8 @@ final class Chart {
                 x(from), TOP - 4 - marks++ % 2 * 12, anchor, label);
     }
 
-    String html(String title) {
-        return "<h2>%s</h2><p class='legend'>%s</p><svg viewBox='0 0 %d %d' role='img' aria-label='%s'>%s</svg>%n"
-                .formatted(title, legend, WIDTH, HEIGHT, title, svg);
+    String svg() {
+        return FRAME.formatted(WIDTH, HEIGHT, title, svg);
     }
 
     private double x(double value) {

@@ -23,6 +23,7 @@ public record Fault(long atNs, Kind kind, long forNs) {
         KILL_FOLLOWER,
         PAUSE_FOLLOWER,
         WIPE_FOLLOWER,
+        SLOW_FOLLOWER_DISK,
         KILL_RELAY,
         STALL_SUBSCRIBER,
         SLOW_SUBSCRIBER,
@@ -30,7 +31,11 @@ public record Fault(long atNs, Kind kind, long forNs) {
         NAK_WITHOUT_END;
 
         boolean strikesNode() {
-            return strikesLeader() || this == KILL_FOLLOWER || this == PAUSE_FOLLOWER || this == WIPE_FOLLOWER;
+            return strikesLeader()
+                    || this == KILL_FOLLOWER
+                    || this == PAUSE_FOLLOWER
+                    || this == WIPE_FOLLOWER
+                    || this == SLOW_FOLLOWER_DISK;
         }
 
         boolean strikesLeader() {

@@ -4,17 +4,20 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.Counter;
+import io.kestrel.transport.Address;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /** What the measured time cost the processes, and what the nodes counted. The leader is the one that led at its start. */
 final class Meters {
     private static final long CENSUS_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LAST_CENSUS_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final Pattern COUNTER = Pattern.compile("(\\w+)_total");
 
     private final Rig rig;
     private final LocalCluster local;
@@ -24,6 +27,8 @@ final class Meters {
     private final List<Usage> relays;
     private final Usage own;
     private final long collectionsBefore;
+    private final List<MetricsPage> firstPages;
+    private List<MetricsPage> lastPages;
     private long collections;
 
     /** Waits for the end of the warm-up. {@code local} is null if the nodes are not the run's own. */
@@ -39,6 +44,7 @@ final class Meters {
                         census -> census.hasLeaderAnd(atStart.nodes().size()));
         before = fresh.hasLeaderAnd(atStart.nodes().size()) ? fresh : atStart;
         firstProcesses = local == null ? List.of() : local.nodes();
+        firstPages = readPages(rig);
         collectionsBefore = collectionsSoFar();
         rig.clock().sleepUntil(0);
         nodes = usages(firstProcesses);
@@ -51,6 +57,19 @@ final class Meters {
         relays.forEach(Usage::sample);
         own.sample();
         collections = collectionsSoFar() - collectionsBefore;
+    }
+
+    /** At the end of the measured time, before sessions close. */
+    void stop() {
+        lastPages = readPages(rig);
+    }
+
+    /** Only of the run's own nodes: another's pages may be behind a firewall, and the run cannot wait for that. */
+    static List<MetricsPage> readPages(Rig rig) {
+        boolean own = rig.plan().target() instanceof Plan.Own;
+        return rig.cluster().nodes().stream()
+                .map(node -> own ? MetricsPage.read(node) : MetricsPage.NONE)
+                .toList();
     }
 
     /** Asks the nodes once more. */
@@ -82,13 +101,32 @@ final class Meters {
         ArrayNode list = json.putArray("nodes");
         after.nodes().forEach(node -> describe(node, list.addObject()));
         ArrayNode relayList = json.putArray("relays");
-        rig.cluster().relays().forEach(relay -> RelayCounters.writeTo(relayList.addObject(), relay));
+        rig.cluster().relays().forEach(relay -> describeRelay(relay, relayList.addObject()));
+    }
+
+    /** Its counters run from the start of its process. */
+    private static void describeRelay(long relay, ObjectNode json) {
+        json.put("address", Address.toString(relay));
+        MetricsPage page = MetricsPage.read(relay);
+        if (page.samples().isEmpty()) {
+            json.putNull("counters");
+        } else {
+            page.growth(COUNTER, MetricsPage.NONE).forEach(json.putObject("counters")::put);
+        }
     }
 
     private void describe(NodeState node, ObjectNode json) {
         boolean restarted = local != null && local.nodes().get(node.node()) != firstProcesses.get(node.node());
         json.put("id", node.node()).put("role", node.role().name().toLowerCase(Locale.ROOT));
         json.put("readers_at_start", before.count(node.node(), Counter.SUBSCRIBERS));
+        if (local != null && !restarted) {
+            Usage usage = nodes.get(node.node());
+            json.putObject("rss_mb")
+                    .put("start", Result.rounded(usage.firstResidentMb(), 0))
+                    .put("end", Result.rounded(usage.residentMb(), 0));
+            new Upkeep(firstPages.get(node.node()), lastPages.get(node.node()))
+                    .writeTo(json, rig.cluster().settings().cold().exists());
+        }
         ObjectNode counters = json.putObject("counters");
         node.counters().forEach((counter, value) -> {
             long change = value - (restarted ? 0 : before.count(node.node(), counter));

@@ -54,6 +54,7 @@ public final class Result {
         putWorkload(rig.plan());
         meters.writeTo(json);
         gatherComplaints(rig, complete);
+        json.put("sketch", sketch().line());
     }
 
     /** Whether every message was acknowledged, every subscriber got all of them, and nothing else went wrong. */
@@ -77,6 +78,10 @@ public final class Result {
     /** A page that needs no other file. */
     public String html() {
         return new HtmlReport(this).page();
+    }
+
+    public Sketch sketch() {
+        return Sketch.of(this);
     }
 
     /** Null for NaN. */

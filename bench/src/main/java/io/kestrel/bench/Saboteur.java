@@ -28,6 +28,9 @@ final class Saboteur implements AutoCloseable {
 
     private static final long LOSS_LEAD_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    /** Long enough that a commit which waited for it would show as a gap, and that at peak the node falls far behind. */
+    private static final long SLOW_SYNC_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /**
      * A fault as it happened.
      *
@@ -126,6 +129,10 @@ final class Saboteur implements AutoCloseable {
             case ISOLATE_LEADER -> {
                 local.isolation().isolate(victim.pid());
                 yield () -> local.isolation().heal(victim.pid());
+            }
+            case SLOW_FOLLOWER_DISK -> {
+                local.isolation().slowDisk(victim.pid(), SLOW_SYNC_NS);
+                yield () -> local.isolation().slowDisk(victim.pid(), 0);
             }
             case WIPE_FOLLOWER -> {
                 victim.kill();

@@ -7,6 +7,7 @@ import io.kestrel.bench.Plan;
 import io.kestrel.bench.PoissonTraffic;
 import io.kestrel.bench.Result;
 import io.kestrel.bench.Schedule;
+import io.kestrel.bench.Sketch;
 import io.kestrel.bench.Traffic;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Via;
@@ -184,11 +185,23 @@ final class BenchCommand implements Callable<Integer> {
             paramLabel = "AT:WHAT[:FOR]",
             description =
                     "kill-leader, pause-leader, isolate-leader, step-down, kill-follower, pause-follower, wipe-follower,"
-                            + " kill-relay, stall-subscriber, slow-subscriber, drop-for-all-subscribers or nak-without-end. Repeatable.")
+                            + " slow-follower-disk, kill-relay, stall-subscriber, slow-subscriber, drop-for-all-subscribers or nak-without-end. Repeatable.")
     List<String> faults = new ArrayList<>();
 
     @Option(names = "--report", paramLabel = "FILE.html", description = "Write charts of latency and rate.")
     Path report;
+
+    @Option(
+            names = "--svg",
+            paramLabel = "PREFIX",
+            description = "Write PREFIX-curve.svg, and PREFIX-timeline.svg and PREFIX-rate.svg around the first fault.")
+    Path svgPrefix;
+
+    @Option(
+            names = "--redraw",
+            paramLabel = "SKETCH",
+            description = "Run nothing, and draw --svg from `sketch` in an earlier run's JSON.")
+    String sketch;
 
     @Option(names = "--logs", paramLabel = "D", description = "Keep the nodes' and relays' logs there.")
     Path logs;
@@ -198,6 +211,15 @@ final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        require(
+                svgPrefix == null
+                        || Files.isDirectory(svgPrefix.toAbsolutePath().getParent()),
+                "The folder for --svg is missing; create it.");
+        if (sketch != null) {
+            require(svgPrefix != null, "--redraw needs a place to draw; add --svg PREFIX.");
+            draw(new Sketch(sketch));
+            return 0;
+        }
         Plan.Target target = clusterFile == null ? null : existingCluster();
         if (subscribersOnly) {
             return watch(target);
@@ -208,7 +230,16 @@ final class BenchCommand implements Callable<Integer> {
         if (report != null) {
             Files.writeString(report, result.html());
         }
+        if (svgPrefix != null) {
+            draw(result.sketch());
+        }
         return result.passed() ? 0 : Errors.FAILURE;
+    }
+
+    private void draw(Sketch drawn) throws IOException {
+        for (Map.Entry<String, String> chart : drawn.charts().entrySet()) {
+            Files.writeString(Path.of(svgPrefix + "-" + chart.getKey() + ".svg"), chart.getValue());
+        }
     }
 
     private int watch(Plan.Target target) throws InterruptedException {

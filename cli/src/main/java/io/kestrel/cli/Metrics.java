@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import com.sun.management.ThreadMXBean;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
@@ -13,9 +14,14 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntSupplier;
 
 /** A node's or relay's counters and state in Prometheus's terms. They are read at each scrape, so they cost nothing. */
@@ -77,7 +83,33 @@ final class Metrics {
                 all.metricSnapshot(total(name, value));
             }
         }
-        return all;
+        return addGarbage(all);
+    }
+
+    /** Every collection is a pause, and the threads that a message passes through should never be its cause. */
+    private static MetricSnapshots.Builder addGarbage(MetricSnapshots.Builder all) {
+        long collections = 0;
+        long collectionMs = 0;
+        for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+            collections += collector.getCollectionCount();
+            collectionMs += collector.getCollectionTime();
+        }
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        Map<String, Long> bytesByName = new TreeMap<>();
+        for (ThreadInfo thread : threads.getThreadInfo(threads.getAllThreadIds())) {
+            long bytes = thread == null ? 0 : threads.getThreadAllocatedBytes(thread.getThreadId());
+            if (bytes > 0) {
+                bytesByName.merge(thread.getThreadName(), bytes, Long::sum);
+            }
+        }
+        CounterSnapshot.Builder allocated = CounterSnapshot.builder().name(PREFIX + "allocated_bytes");
+        bytesByName.forEach((name, bytes) -> allocated.dataPoint(CounterDataPointSnapshot.builder()
+                .labels(Labels.of("thread", name))
+                .value((double) bytes)
+                .build()));
+        return all.metricSnapshot(total("collections", (double) collections))
+                .metricSnapshot(total("collection_seconds", collectionMs / 1e3))
+                .metricSnapshot(allocated.build());
     }
 
     private static MetricSnapshot gauge(String name, double value) {

@@ -1,13 +1,16 @@
 package io.kestrel.cli;
 
+import io.kestrel.archive.Disk;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.os.FolderDisk;
+import io.kestrel.archive.os.SlowDisk;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.server.Node;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.os.IsolationSwitch;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -67,7 +70,7 @@ final class NodeCommand implements Runnable {
         Store store = ColdStores.open(cluster, id);
         // The store closes first, or a thread that waits for it would hold up the rest.
         try (FolderDisk disk = new FolderDisk(data);
-                Node node = new Node(Hosts.of(cluster), cluster, key, id, disk, store, trustDisk);
+                Node node = new Node(Hosts.of(cluster), cluster, key, id, impaired(disk, cluster), store, trustDisk);
                 MetricsServer metrics = new MetricsServer(address, Metrics.of(node), () -> isReady(node.state()));
                 Crew _ = new Crew(node.workers(), cluster.settings());
                 store) {
@@ -80,6 +83,11 @@ final class NodeCommand implements Runnable {
             stop.join();
             handOver(node);
         }
+    }
+
+    private static Disk impaired(Disk disk, Cluster cluster) {
+        String file = cluster.settings().impairment().isolationSwitch();
+        return file.isEmpty() ? disk : new SlowDisk(disk, IsolationSwitch.watch(Path.of(file))::diskDelayNs);
     }
 
     private static boolean isReady(NodeState state) {

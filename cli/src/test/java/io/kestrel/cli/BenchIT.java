@@ -61,6 +61,23 @@ class BenchIT {
     }
 
     @Test
+    void followerWhoseDiskIsSlowedCatchesUpAndTheRunIsDrawnFromItsSketch() throws Exception {
+        JsonNode result = run(LIGHT + "--seconds 3 --fault 500ms:slow-follower-disk:2s --svg run");
+
+        assertThat(result.get("sequenced")).isEqualTo(result.get("offered"));
+        assertThat(result.at("/faults/0/caught_up_ms").isNumber()).isTrue();
+        assertThat(result.get("sketch").asText()).hasSizeLessThan(1500);
+        start("--svg again --redraw " + result.get("sketch").asText());
+        assertThat(bench.waitFor()).isZero();
+        for (String chart : List.of("-curve.svg", "-timeline.svg", "-rate.svg")) {
+            assertThat(folder.resolve("again" + chart))
+                    .hasSameBinaryContentAs(folder.resolve("run" + chart))
+                    .content()
+                    .contains("<polyline");
+        }
+    }
+
+    @Test
     void fiveNodesCarryOnThroughLossDelayAndAWipedFollower() throws Exception {
         JsonNode result =
                 run(LIGHT + "--seconds 3 --nodes 5 --via udp --loss 1% --delay 100us --fault 1s:wipe-follower");

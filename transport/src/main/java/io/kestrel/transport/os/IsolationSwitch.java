@@ -13,14 +13,16 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A mapped file that names one process, which then neither sends nor receives a datagram, and that lists single links which
- * are dead in one direction. It lets a test partition real processes without privileges. Only a process whose settings name the file ever looks at it.
+ * are dead in one direction. It can also name one whose disk is slow. It lets a test do all that to real
+ * processes without privileges. Only a process whose settings name the file ever looks at it.
  */
 public final class IsolationSwitch {
     private static final long NOBODY = 0;
     private static final long SELF = ProcessHandle.current().pid();
     private static final Socket.Listener DISCARD = (_, _, _, _) -> {};
     private static final int LINK_COUNT_OFFSET = Long.BYTES;
-    private static final int LINKS_OFFSET = 2 * Long.BYTES;
+    private static final int SLOW_DISK_OFFSET = 2 * Long.BYTES;
+    private static final int LINKS_OFFSET = 3 * Long.BYTES;
     private static final int FILE_BYTES = 4096;
 
     /** Which of a process's datagrams a dead link loses. */
@@ -75,6 +77,17 @@ public final class IsolationSwitch {
     /** Undoes every {@link #sever}. */
     public void mend() {
         words.putIntVolatile(LINK_COUNT_OFFSET, 0);
+    }
+
+    /** Makes each sync of that process return so much later, in place of any other's. 0 ends it. */
+    public void slowDisk(long pid, long delayNs) {
+        words.putLongVolatile(SLOW_DISK_OFFSET, pid << 32 | Math.toIntExact(delayNs));
+    }
+
+    /** What to add to each sync of this process. */
+    public long diskDelayNs() {
+        long slow = words.getLongVolatile(SLOW_DISK_OFFSET);
+        return slow >>> 32 == SELF ? (int) slow : 0;
     }
 
     /** The same network, but dead in both directions while the switch names this process. */

@@ -67,6 +67,17 @@ class IsolationSwitchTest {
         }
     }
 
+    @Test
+    void onlyTheNamedProcessHasASlowDisk(@TempDir Path folder) {
+        IsolationSwitch control = IsolationSwitch.create(folder.resolve("switch"));
+        IsolationSwitch watched = IsolationSwitch.watch(folder.resolve("switch"));
+
+        control.slowDisk(SELF, 50_000_000);
+        assertThat(watched.diskDelayNs()).isEqualTo(50_000_000);
+        control.slowDisk(SELF + 1, 50_000_000);
+        assertThat(watched.diskDelayNs()).isZero();
+    }
+
     private static void exchange(Socket one, Socket other, int length) {
         one.send(other.address(), new UnsafeBuffer(new byte[length]), 0, length);
         one.flush();
