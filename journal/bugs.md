@@ -45,7 +45,8 @@ soon after. The process tests and the benchmark found none of them.
 | A node that had lost its start record fetched the whole cold tier, only to recycle it | simulator, seed 5991 | `Steward.giveUpWhatHasGoneCold` |
 | An imprint that a kill had left unsynced was never synced | simulator, seed 8645 | `Catalog.settle` |
 | A new publisher was turned away on a measurement of room from before it asked | simulator | `Sequencer.roomWasMeasuredFor` |
-| With more old retries than the archive could look up, the same connections always won the free places, and the last got nothing for 20 s | independent check, at 30,000 msg/s on an overloaded host | `Recalls` serves them in turn. That ends the bias, but [the run still fails](independent-check.md#the-repeat-after-the-last-fixes) |
+| With more old retries than the archive could look up, the same connections always won the free places, and the last got nothing for 20 s | independent check, at 30,000 msg/s on an overloaded host | `Recalls` serves them in turn, which ended only the bias; then [old-retries.md](old-retries.md) |
+| After an outage of the cold tier, publishes were refused for want of room while the leader's own metric showed room: uploads had resumed, but the thread that checks them was still resting | `ArchiveIT`, in about one run of five | an upload counts as progress in `Retention`, and wakes the `Steward` |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
 
 ## In the simulator itself

@@ -54,6 +54,7 @@ public final class Retention {
     private volatile boolean makingRoom;
     private long usableBytes;
     private long hadRoomNs;
+    private long furthestStored;
 
     public Retention(
             Segments segments,
@@ -125,12 +126,15 @@ public final class Retention {
         // What the cold tier holds is as good as gone, so a late review refuses nothing.
         long needed = Math.max(segments.oldest(), custody.heldEnd());
         long end = needed + geometry.segmentStart(usableBytes) - geometry.segmentBytes() / 2;
-        hadRoomNs = durable < end || end != roomEnd ? nowNs : hadRoomNs;
+        long storedEnd = custody.storedEnd();
+        // An upload is as good a sign as room, which follows once this node has checked it.
+        hadRoomNs = durable < end || end != roomEnd || storedEnd > furthestStored ? nowNs : hadRoomNs;
+        furthestStored = Math.max(furthestStored, storedEnd);
         makingRoom = custody.heldEnd() >= 0 && nowNs - hadRoomNs < COLD_PATIENCE_NS;
         roomEnd = end;
         measuredNs = nowNs;
-        long roomBytes = Math.max(0, roomEnd + Math.max(0, custody.storedEnd() - needed) - durable);
-        boolean knowsColdTier = custody.heldEnd() < 0 || custody.storedEnd() >= 0 || !makingRoom;
+        long roomBytes = Math.max(0, roomEnd + Math.max(0, storedEnd - needed) - durable);
+        boolean knowsColdTier = custody.heldEnd() < 0 || storedEnd >= 0 || !makingRoom;
         if (knowsColdTier && forecast.update(roomBytes, usableBytes, nowNs)) {
             LOG.warn(
                     "The archive has room for {} more bytes, so publishes must stop {}; {}",

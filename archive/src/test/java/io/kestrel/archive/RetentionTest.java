@@ -13,7 +13,32 @@ import org.junit.jupiter.api.io.TempDir;
 class RetentionTest {
     private static final long NEVER = Long.MAX_VALUE;
 
-    private record Custody(long sealedEnd, long heldEnd, long storedEnd) implements Retention.Custody {}
+    private static final class Custody implements Retention.Custody {
+        private final long sealedEnd;
+        private final long heldEnd;
+        private long storedEnd;
+
+        Custody(long sealedEnd, long heldEnd, long storedEnd) {
+            this.sealedEnd = sealedEnd;
+            this.heldEnd = heldEnd;
+            this.storedEnd = storedEnd;
+        }
+
+        @Override
+        public long sealedEnd() {
+            return sealedEnd;
+        }
+
+        @Override
+        public long heldEnd() {
+            return heldEnd;
+        }
+
+        @Override
+        public long storedEnd() {
+            return storedEnd;
+        }
+    }
 
     private Archive archive;
     private Custody custody = new Custody(9L * SEGMENT, -1, -1);
@@ -85,6 +110,22 @@ class RetentionTest {
         retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
         assertThat(archive.segments.oldest()).isEqualTo(3L * SEGMENT);
         assertThat(retention.roomEnd()).isGreaterThan(archive.end());
+    }
+
+    @Test
+    void publishersWaitRatherThanAreRefusedOnceUploadsGoOnAfterAnOutage() {
+        long minuteNs = 60_000_000_000L;
+        custody = new Custody(9L * SEGMENT, 0, 0);
+        Retention retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
+        retention.review(archive.writer.durable(), minuteNs);
+        assertThat(retention.isMakingRoom()).isFalse();
+
+        custody.storedEnd = 9L * SEGMENT;
+        retention.review(archive.writer.durable(), minuteNs + 1);
+        assertThat(retention.isMakingRoom()).isTrue();
+
+        retention.review(archive.writer.durable(), 2 * minuteNs);
+        assertThat(retention.isMakingRoom()).isFalse();
     }
 
     private Retention review(Retention.Policy policy) {

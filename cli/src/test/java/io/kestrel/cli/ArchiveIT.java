@@ -54,6 +54,7 @@ class ArchiveIT {
             cluster.start(wiped);
             cluster.awaitHealthy();
             Run.until("there is room", () -> cluster.metric("kestrel_archive_room_bytes") > 9.0 * SEGMENT);
+            Run.until("the leader has room", () -> cluster.metric(cluster.leader(), "kestrel_archive_room_bytes") > 0);
             acks.addAll(publish(cluster, 3, 12));
 
             assertThat(Tampering.segment(cluster.data(wiped), 0)).doesNotExist();

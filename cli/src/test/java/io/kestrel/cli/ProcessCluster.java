@@ -188,9 +188,13 @@ final class ProcessCluster implements AutoCloseable {
 
     /** A metric's sum over the nodes that run. */
     double metric(String name) {
-        return cluster.nodes().stream()
-                .flatMap(node ->
-                        get("http://" + Address.toString(node) + "/metrics").lines())
+        return ids().stream().mapToDouble(id -> metric(id, name)).sum();
+    }
+
+    /** Zero if the node does not run. */
+    double metric(int id, String name) {
+        return get("http://" + Address.toString(cluster.nodes().get(id)) + "/metrics")
+                .lines()
                 .filter(line -> line.startsWith(name + " "))
                 .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
                 .sum();

@@ -245,6 +245,7 @@ public final class Connection implements AutoCloseable {
         if (kind == Answer.BEGUN) {
             begun = value == attempt;
         } else if (begun && kind == Answer.AGAIN) {
+            requests.outbox.awaitLookUp();
             beginAgain(nowNs + AGAIN_NS);
         } else if (begun) {
             usualWaitNs += (Math.min(nowNs - waitingSinceNs, MAX_PROBE_GAP_NS) - usualWaitNs) / 8;
@@ -280,7 +281,7 @@ public final class Connection implements AutoCloseable {
             beginDueNs = Long.MAX_VALUE;
             waitingSinceNs = nowNs;
         }
-        return requests.outbox.sendInto(leaderPipe);
+        return requests.sendInto(leaderPipe);
     }
 
     /** First the leader, for a lost datagram; soon all the nodes, for a new leader whose call was lost. */

@@ -3,13 +3,18 @@ package io.kestrel.client;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
+import java.util.function.LongPredicate;
 
 /** A connection's requests, in order, from when they are accepted until a leader has answered them. */
 final class Outbox {
     private static final int DEADLINE = 0;
     private static final int OWNER = 8;
-    private static final int IS_NEW = 12;
+    private static final int KIND = 12;
     private static final int ENTRY_HEADER_BYTES = 16;
+
+    private static final int NEW = 1;
+    private static final int REPEATED = 2;
+    private static final int SKIPPED = 3;
 
     /** Messages leave this much free, so that what must follow an answer always fits. */
     private static final int RESERVE_BYTES = 2 * (ENTRY_HEADER_BYTES + Request.HEADER_BYTES);
@@ -24,6 +29,9 @@ final class Outbox {
     private long sentBefore;
     /** Entries before this have been reported as unknown. */
     private long givenUp;
+
+    /** The entry that the leader last had to look up. Nothing is sent behind it, as the leader would ignore that. */
+    private long lookedUp = -1;
 
     Outbox(Ring ring) {
         this.ring = ring;
@@ -60,22 +68,30 @@ final class Outbox {
         }
         ring.putLong(tail + DEADLINE, deadlineNs);
         ring.putInt(tail + OWNER, owner);
-        ring.putInt(tail + IS_NEW, isNew ? 1 : 0);
+        ring.putInt(tail + KIND, isNew ? NEW : REPEATED);
         tail += bytes;
         return tail - bytes + ENTRY_HEADER_BYTES;
     }
 
-    /** Writes as many unsent requests as the pipe takes, and returns how many. */
-    int sendInto(Pipe pipe) {
+    /**
+     * Writes as many unsent requests as the pipe takes, and returns how many.
+     *
+     * @param isNeedless is asked of each request that has been given up; once true of one, it must stay so
+     */
+    int sendInto(Pipe pipe, LongPredicate isNeedless) {
         int count = 0;
-        for (int room = pipe.writable(); sent < tail; count++) {
+        long end = head == lookedUp ? head + 1 : tail;
+        for (int room = pipe.writable(); sent < end; count++) {
             int bytes = requestBytes(sent);
-            if (bytes > room) {
+            if (sent < givenUp && isNeedless.test(sent + ENTRY_HEADER_BYTES)) {
+                ring.putInt(sent + KIND, SKIPPED);
+            } else if (bytes <= room) {
+                pipe.out().put(pipe.written(), ring, sent + ENTRY_HEADER_BYTES, bytes);
+                pipe.write(bytes);
+                room -= bytes;
+            } else {
                 break;
             }
-            pipe.out().put(pipe.written(), ring, sent + ENTRY_HEADER_BYTES, bytes);
-            pipe.write(bytes);
-            room -= bytes;
             sent += ENTRY_HEADER_BYTES + bytes;
         }
         return count;
@@ -84,6 +100,16 @@ final class Outbox {
     void resendAll() {
         sentBefore = Math.max(sentBefore, sent);
         sent = head;
+    }
+
+    /** Until the oldest request has been answered, it is sent alone. */
+    void awaitLookUp() {
+        lookedUp = isEmpty() ? -1 : head;
+    }
+
+    /** Whether the oldest request was passed over, so that no answer to it will come. */
+    boolean firstWasSkipped() {
+        return head < sent && ring.getInt(head + KIND) == SKIPPED;
     }
 
     /** The oldest request. */
@@ -97,7 +123,7 @@ final class Outbox {
 
     /** Whether no process had used the request's number before. */
     boolean isNew(long request) {
-        return ring.getInt(request - ENTRY_HEADER_BYTES + IS_NEW) != 0;
+        return ring.getInt(request - ENTRY_HEADER_BYTES + KIND) == NEW;
     }
 
     boolean firstWasSentOnce() {
@@ -118,7 +144,7 @@ final class Outbox {
         return givenUp == tail ? Long.MAX_VALUE : ring.getLong(givenUp + DEADLINE);
     }
 
-    /** Marks that request as reported, and returns it. It is still sent. */
+    /** Marks that request as reported, and returns it. It is still sent, unless that is needless. */
     long giveUp() {
         long request = givenUp + ENTRY_HEADER_BYTES;
         givenUp = request + requestBytes(givenUp);

@@ -5,12 +5,14 @@ import io.kestrel.log.Ring;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
+import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.agrona.DirectBuffer;
 
 /** Turns a connection's offers into requests, and the leader's answers into outcomes. */
@@ -24,6 +26,7 @@ final class Requests {
     private final long timeoutNs;
     private final List<Publisher> publishers = new ArrayList<>();
     private final Queue<CompletableFuture<Void>> commands = new ArrayDeque<>();
+    private final LongPredicate isNeedless = this::isNeedless;
 
     Requests(Host host, Grant grant, Connection.Options options) {
         this.host = host;
@@ -73,6 +76,14 @@ final class Requests {
         return true;
     }
 
+    int sendInto(Pipe pipe) {
+        int count = 0;
+        do {
+            count += outbox.sendInto(pipe, isNeedless);
+        } while (removeSkipped());
+        return count;
+    }
+
     void onAnswer(Answer kind, int count, long value) {
         long position = value;
         for (int i = 0; i < count && outbox.awaitsAnswer(); i++) {
@@ -87,6 +98,7 @@ final class Requests {
             } else {
                 settleCommand(kind);
             }
+            removeSkipped();
         }
     }
 
@@ -98,6 +110,25 @@ final class Requests {
         publishers.forEach(publisher -> publisher.end(Publisher.State.CLOSED));
         giveUpBefore(Long.MAX_VALUE - 1, Failure.CLOSED);
         commands.forEach(done -> done.cancel(false));
+    }
+
+    /**
+     * A retry that has timed out can change nothing if its number is in the stream, and nobody waits for its answer.
+     * Sending it would only hold up all behind it for a look-up in the archive, which may be why it timed out.
+     */
+    private boolean isNeedless(long at) {
+        return Request.type(ring, at) == Request.MESSAGE
+                && Request.seq(ring, at) <= publishers.get(outbox.owner(at)).lastSequenced();
+    }
+
+    private boolean removeSkipped() {
+        boolean any = false;
+        for (; outbox.firstWasSkipped(); any = true) {
+            long at = outbox.first();
+            publishers.get(outbox.owner(at)).onAnswered(Request.seq(ring, at), null);
+            outbox.removeFirst();
+        }
+        return any;
     }
 
     private void settleMessage(long at, Answer kind, long position) {

@@ -40,6 +40,9 @@ final class Steward implements Worker {
     private final int segmentBytes;
 
     private long dueNs = Long.MIN_VALUE;
+    /** If uploads get past this, the store is back, and the publishers may be waiting for room. */
+    private long storedEndInTrouble;
+
     private long reviewDueNs = Long.MIN_VALUE;
     private long repairDueNs = Long.MIN_VALUE;
     private long startOnPeers;
@@ -70,7 +73,7 @@ final class Steward implements Worker {
 
     @Override
     public int doWork() {
-        if (node.nowNs() < dueNs) {
+        if (node.nowNs() < dueNs && tier.storedEnd() <= storedEndInTrouble) {
             return 0;
         }
         try {
@@ -80,7 +83,7 @@ final class Steward implements Worker {
         } catch (UncheckedIOException e) {
             tier.onFailure(e.getMessage());
             tier.doubtStart();
-            dueNs = retryNs();
+            rest();
             return 0;
         }
     }
@@ -196,7 +199,7 @@ final class Steward implements Worker {
                 tier.onFailure(
                         Index.name(segment) + " has another hash than this node's segment; run `kestrel verify`");
             }
-            dueNs = retryNs();
+            rest();
             return false;
         }
         tier.setHeldEnd(segment + segmentBytes);
@@ -238,6 +241,11 @@ final class Steward implements Worker {
             segments.expireBefore(kept, resets);
         }
         return gone;
+    }
+
+    private void rest() {
+        dueNs = retryNs();
+        storedEndInTrouble = tier.storedEnd();
     }
 
     private long windowBytes() {

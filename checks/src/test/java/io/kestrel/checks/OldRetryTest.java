@@ -1,0 +1,69 @@
+package io.kestrel.checks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Failure;
+import io.kestrel.client.Publisher;
+import io.kestrel.sim.world.Task;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Address;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A retry whose first copy has left memory is looked up in the archive, and its connection waits for that. */
+class OldRetryTest {
+    private static final int MESSAGES = 300;
+
+    private final Rig rig = new Rig();
+    private Sender sender;
+
+    @BeforeEach
+    void publishMoreThanMemoryHolds() {
+        sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(MESSAGES);
+    }
+
+    @Test
+    void retryThatTimesOutStopsHoldingUpItsConnection() {
+        archiveReader().hold(3600 * World.SECOND);
+        retry(1);
+        retry(2);
+        rig.await("both have timed out", () -> sender.failures.size() == 2);
+
+        sender.publish(10);
+
+        assertThat(sender.failures).containsExactly(Failure.TIMED_OUT, Failure.TIMED_OUT);
+        assertThat(sender.positions).hasSize(MESSAGES + 10);
+    }
+
+    @Test
+    void messagesBehindARetryAreNotSentOverAndOverWhileItIsLookedUp() {
+        long[] bytes = {0};
+        rig.tap(datagram -> bytes[0] +=
+                Address.withPort(datagram.from(), 0) == rig.outside.address(0) ? datagram.bytes().length : 0);
+        archiveReader().hold(World.SECOND);
+        long first = sender.positions.remove(1L);
+        retry(1);
+        for (int i = 0; i < 20; i++) {
+            assertThat(sender.offer()).isTrue();
+        }
+
+        rig.await("all are answered", () -> sender.positions.size() == MESSAGES + 20);
+
+        assertThat(sender.positions).containsEntry(1L, first);
+        // The retry itself is repeated every few milliseconds.
+        assertThat(bytes[0]).isLessThan(1000L * Sender.PAYLOAD_BYTES);
+    }
+
+    private void retry(long seq) {
+        UnsafeBuffer same = new UnsafeBuffer(new byte[Sender.PAYLOAD_BYTES]);
+        assertThat(sender.publisher.offer(seq, same, 0, same.capacity())).isEqualTo(Publisher.Offer.ACCEPTED);
+    }
+
+    private Task archiveReader() {
+        return rig.programs[rig.leader()].tasks().stream()
+                .filter(task -> task.name().equals("disk-reader"))
+                .findFirst()
+                .orElseThrow();
+    }
+}
