@@ -52,10 +52,14 @@ final class Rig {
     }
 
     Rig(long diskBudgetBytes) {
+        this(diskBudgetBytes, 16);
+    }
+
+    Rig(long diskBudgetBytes, int maxSessions) {
         TraceLogging.sendTo(world);
         fabric.tap(datagram -> taps.forEach(tap -> tap.accept(datagram)));
         List<Long> addresses = hosts.stream().map(host -> host.address(7000)).toList();
-        cluster = new Cluster(nodeKey.clusterId(), addresses, List.of(), settings(diskBudgetBytes));
+        cluster = new Cluster(nodeKey.clusterId(), addresses, List.of(), settings(diskBudgetBytes, maxSessions));
         for (int id = 0; id < NODES; id++) {
             Program format = hosts.get(id).start("format");
             Node.format(cluster, id, drives.get(id).mount(format), format.host().memory());
@@ -113,7 +117,7 @@ final class Rig {
         program.run(new Poller("main", network, poll));
     }
 
-    private static Settings settings(long diskBudgetBytes) {
+    private static Settings settings(long diskBudgetBytes, int maxSessions) {
         return new Settings(
                 SEGMENT_BYTES,
                 4,
@@ -122,7 +126,7 @@ final class Rig {
                 1,
                 0,
                 SEGMENT_BYTES,
-                16,
+                maxSessions,
                 Long.MAX_VALUE,
                 diskBudgetBytes,
                 false,

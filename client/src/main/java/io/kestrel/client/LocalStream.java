@@ -47,6 +47,14 @@ final class LocalStream implements AutoCloseable {
         return false;
     }
 
+    /**
+     * Whether its writer is doing all that a reader could do for itself. If each reader on the host of a relay that
+     * trails fetched a copy of its own, they would fill the very link that it is waiting on.
+     */
+    static boolean isTended(TermBuffers terms, long nowNs) {
+        return terms.isCurrent(nowNs) || terms.isServed(nowNs);
+    }
+
     @Override
     public void close() {
         if (region != null) {
@@ -58,7 +66,8 @@ final class LocalStream implements AutoCloseable {
 
     private boolean canServe(long position, long nowNs) {
         long aheadBytes = terms.commit() - position;
-        return (aheadBytes > 0 || terms.isCurrent(nowNs))
+        boolean soonHasIt = terms.isServed(nowNs) && -aheadBytes <= marginBytes;
+        return (aheadBytes > 0 || terms.isCurrent(nowNs) || soonHasIt)
                 && position >= terms.floor()
                 && aheadBytes <= terms.ring().capacity() - marginBytes;
     }

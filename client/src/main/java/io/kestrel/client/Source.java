@@ -3,6 +3,10 @@ package io.kestrel.client;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Session;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.ByeEncoder;
+import io.kestrel.transport.wire.OfferDecoder;
 
 /** What an {@link Upstream} knows of one node's or relay's feed. */
 final class Source {
@@ -17,6 +21,8 @@ final class Source {
         USEFUL,
         LEADER,
         FOLLOWER,
+        /** Better than a node, whose link the publishers depend on, and which the whole tree would not fit on. */
+        TRAILING_RELAY,
         RELAY
     }
 
@@ -41,6 +47,26 @@ final class Source {
         this.handshake = handshake;
     }
 
+    void onOffer(OfferDecoder offer, long nowNs) {
+        serial = offer.serial();
+        heardNs = nowNs;
+        askedSinceNs = Long.MAX_VALUE;
+        handshake.abandon();
+        oldest = offer.oldest();
+        commit = offer.commit();
+        flags = offer.flags();
+    }
+
+    /** Tells it to forget this reader. */
+    void leave(Wire wire, Socket socket) {
+        if (session != null) {
+            wire.begin(new ByeEncoder()).session(session.id());
+            session.send(wire, socket);
+            session = null;
+        }
+        askedSinceNs = Long.MAX_VALUE;
+    }
+
     boolean isSilentFor(long durationNs, long nowNs) {
         return askedSinceNs != Long.MAX_VALUE && nowNs - askedSinceNs >= durationNs;
     }
@@ -50,7 +76,7 @@ final class Source {
     }
 
     /** {@code needed} is negative if it is not known yet. */
-    Fitness fitness(long needed, long silenceNs, long nowNs) {
+    Fitness fitness(long needed, boolean isActive, long silenceNs, long nowNs) {
         if (session == null || serial == 0 || isSilentFor(silenceNs, nowNs)) {
             return Fitness.SILENT;
         }
@@ -58,6 +84,9 @@ final class Source {
             return Fitness.LACKING;
         }
         if (!has(Feeds.CURRENT)) {
+            if (has(Feeds.RELAY) && has(Feeds.MOVING) && needed >= 0 && (isActive || commit > needed)) {
+                return Fitness.TRAILING_RELAY;
+            }
             return commit > Math.max(needed, 0) ? Fitness.USEFUL : Fitness.STALE;
         }
         return has(Feeds.RELAY) ? Fitness.RELAY : has(Feeds.LEADING) ? Fitness.LEADER : Fitness.FOLLOWER;

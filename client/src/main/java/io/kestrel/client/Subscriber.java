@@ -72,7 +72,7 @@ public final class Subscriber implements AutoCloseable {
     private final From from;
     private final Via via;
     private final Supplier<Upstream> upstreams;
-    private final Supplier<Survey> surveys;
+    private final Locator locator;
     private final LocalStream local;
     private final Ring ring;
     private final Chain chain;
@@ -83,8 +83,7 @@ public final class Subscriber implements AutoCloseable {
 
     private Upstream upstream;
     private boolean located;
-    private long seekDueNs = Long.MIN_VALUE;
-    private Survey survey;
+
     /** Everything before this has been handled or was not wanted. */
     private long position;
 
@@ -113,7 +112,7 @@ public final class Subscriber implements AutoCloseable {
         this.from = from;
         this.via = options.via();
         this.upstreams = () -> new Upstream(host, network, cluster.settings(), key, feeds, wantsRelay);
-        this.surveys = () -> new Survey(host, network, cluster, key);
+        this.locator = new Locator(from, () -> new Survey(host, network, cluster, key));
         this.local = new LocalStream(host.memory(), via == Via.UDP ? List.of() : anyFeed, geometry);
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.chain = new Chain(geometry);
@@ -183,7 +182,7 @@ public final class Subscriber implements AutoCloseable {
     public void close() {
         if (!closed) {
             closed = true;
-            endSurvey();
+            locator.close();
             local.close();
             if (upstream != null) {
                 upstream.close();
@@ -200,53 +199,17 @@ public final class Subscriber implements AutoCloseable {
         if (from.kind() == From.Kind.LIVE && via == Via.SHM) {
             return 0;
         }
-        if (nowNs >= seekDueNs) {
-            seekDueNs = Long.MAX_VALUE;
-            upstream().seek(from, nowNs);
-        }
-        upstream.poll(0, nowNs);
-        if (survey != null) {
-            survey.poll();
-        }
-        Place place = upstream.place();
-        if (place == null || seekDueNs != Long.MAX_VALUE) {
+        Place place = locator.poll(upstream(), nowNs);
+        if (place == null) {
             return 0;
         }
-        switch (place.result()) {
-            case FOUND -> {
-                start(place);
-                upstream.follow(ring, place.batch(), nowNs);
-            }
-            case AHEAD -> retryAhead(place, nowNs);
-            case EXPIRED -> throw expired(place.position());
-            case NOT_A_MESSAGE, UNAVAILABLE ->
-                throw new KestrelException("Position " + from.value()
-                        + " is not the start of a message; use one that an acknowledgment or a delivery named.");
-        }
+        start(place);
+        upstream.follow(ring, place.batch(), nowNs);
         return 1;
     }
 
-    /** The source may be behind, so only one that has all that a confirmed leader has committed can say where it ends. */
-    private void retryAhead(Place place, long nowNs) {
-        survey = survey == null ? surveys.get() : survey;
-        seekDueNs = nowNs + RETRY_NS;
-        if (survey.confirmedLeader()
-                .filter(leader -> leader.commit() <= place.position())
-                .isPresent()) {
-            throw new KestrelException("That is past the end of the stream, which is at position " + place.position()
-                    + "; start at or before it.");
-        }
-    }
-
-    private void endSurvey() {
-        if (survey != null) {
-            survey.close();
-            survey = null;
-        }
-    }
-
     private void start(Place place) {
-        endSurvey();
+        locator.close();
         located = true;
         live = from.kind() == From.Kind.LIVE;
         position = place.position();
@@ -258,10 +221,7 @@ public final class Subscriber implements AutoCloseable {
         long start = chain.position();
         long commit = terms.commit();
         if (commit <= start) {
-            // A source that trails but still moves is kept. If each reader on its host fetched a copy of its own
-            // instead,
-            // they would fill the very link that it is waiting on.
-            if (!terms.isCurrent(nowNs) && nowNs - busyNs >= standstillNs) {
+            if (!LocalStream.isTended(terms, nowNs) && nowNs - busyNs >= standstillNs) {
                 leaveMemory(nowNs);
             }
             return 0;
@@ -338,7 +298,7 @@ public final class Subscriber implements AutoCloseable {
             noteProgress(handler, upstream.commit());
         }
         if (!closed && work == 0 && upstream.expiredBefore() >= 0) {
-            throw expired(upstream.expiredBefore());
+            throw Locator.expired(upstream.expiredBefore());
         }
         return work;
     }
@@ -404,10 +364,5 @@ public final class Subscriber implements AutoCloseable {
             upstream.close();
             upstream = null;
         }
-    }
-
-    private static KestrelException expired(long oldest) {
-        return new KestrelException(
-                "That part of the stream has expired; the oldest position kept is " + oldest + ", so start there.");
     }
 }

@@ -13,15 +13,12 @@ import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
-import io.kestrel.transport.wire.ByeEncoder;
 import io.kestrel.transport.wire.DemandEncoder;
 import io.kestrel.transport.wire.FoundDecoder;
 import io.kestrel.transport.wire.OfferDecoder;
 import io.kestrel.transport.wire.SeekEncoder;
 import io.kestrel.transport.wire.SupplyDecoder;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -36,30 +33,26 @@ import org.agrona.DirectBuffer;
 public final class Upstream implements AutoCloseable {
     private static final long MIN_STATUS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long ASK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final long SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long SCOUT_GAP_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long SHUN_NS = TimeUnit.MILLISECONDS.toNanos(300);
-    private static final long LACKING_IS_FINAL_NS = TimeUnit.SECONDS.toNanos(1);
+
     private static final int STATUS_BYTES = 64 << 10;
     private static final long NEVER = Long.MAX_VALUE;
 
     private final RandomGenerator random;
     private final Socket socket;
     private final Wire wire;
-    private final Source[] sources;
-    private final Source.Fitness ideal;
+    private final Scout scout;
     private final Inflow inflow = new Inflow();
     private final Socket.Listener receiver = this::onDatagram;
     private final DemandEncoder demand = new DemandEncoder();
     private final SupplyDecoder supply = new SupplyDecoder();
     private final OfferDecoder offer = new OfferDecoder();
 
-    private Source active;
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
     private long reviewDueNs = Long.MIN_VALUE;
     private long startedNs;
-    private long lackingSinceNs = NEVER;
+
     private long spreadNs;
     private int flow;
     private Ring ring;
@@ -77,11 +70,10 @@ public final class Upstream implements AutoCloseable {
         this.random = new SplittableRandom(host.random().nextLong());
         this.socket = network.open(0);
         this.wire = new Wire(settings.datagramBytes());
-        this.sources = addresses.stream()
+        Source[] sources = addresses.stream()
                 .map(to -> new Source(to, new Handshake(host.random().nextLong(), key, key.read(), to, wire, socket)))
                 .toArray(Source[]::new);
-        this.ideal = wantsRelay ? Source.Fitness.RELAY : Source.Fitness.FOLLOWER;
-        this.active = sources[0];
+        this.scout = new Scout(sources, wantsRelay);
     }
 
     /** Stops any flow and looks for a place, which {@link #place} then returns. */
@@ -107,20 +99,15 @@ public final class Upstream implements AutoCloseable {
     public void stop() {
         ring = null;
         seeking = null;
-        for (Source source : sources) {
-            if (source.session != null) {
-                wire.begin(new ByeEncoder()).session(source.session.id());
-                source.session.send(wire, socket);
-                source.session = null;
-            }
-            source.askedSinceNs = NEVER;
+        for (Source source : scout.sources) {
+            source.leave(wire, socket);
         }
         socket.flush();
     }
 
     /** What the present source sent did not verify: starts again from there, elsewhere if possible. */
     public void distrust(long position, long atNs) {
-        active.shunnedUntilNs = atNs + SHUN_NS;
+        scout.active().shunnedUntilNs = atNs + SHUN_NS;
         follow(ring, position, atNs);
     }
 
@@ -136,28 +123,27 @@ public final class Upstream implements AutoCloseable {
 
     /** The source's commit position, as of a moment ago. */
     public long commit() {
-        return active.commit;
+        return scout.active().commit;
     }
 
     /** Whether the source is answering and in touch with a leader. */
     public boolean isCurrent() {
-        return fitness(active).compareTo(Source.Fitness.LEADER) >= 0;
+        return isServed() && scout.active().has(Feeds.CURRENT);
+    }
+
+    /** Whether the source is answering, and has what is needed or may yet get it. */
+    public boolean isServed() {
+        return judge().fitness().compareTo(Source.Fitness.STALE) >= 0;
     }
 
     /** If the position needed has long been gone from every node that got past it: the oldest kept. Otherwise -1. */
     public long expiredBefore() {
-        return lackingSinceNs == NEVER || nowNs - lackingSinceNs < LACKING_IS_FINAL_NS ? -1 : oldestIfExpired();
+        return judge().expiredBefore();
     }
 
     /** What a source has claimed to be wrong with this reader, if any has: a hint for an error message. */
     public Optional<Rejection> rejection() {
-        // Anyone can claim that a key is bad, but one that has opened a session is not.
-        return Arrays.stream(sources)
-                .map(source -> source.handshake.rejection())
-                .filter(Objects::nonNull)
-                .filter(why ->
-                        why != Rejection.BAD_KEY || Arrays.stream(sources).allMatch(it -> it.session == null))
-                .findFirst();
+        return scout.rejection();
     }
 
     /** The ring is free up to {@code newLimit}, which never goes back within a flow. */
@@ -171,7 +157,7 @@ public final class Upstream implements AutoCloseable {
             if (atNs >= reviewDueNs) {
                 review();
             }
-            dueNs = Math.min(reviewDueNs, ring != null && active.session != null ? report() : NEVER);
+            dueNs = Math.min(reviewDueNs, ring != null && scout.active().session != null ? report() : NEVER);
             socket.flush();
         }
         return inflow.received() > before ? datagrams : 0;
@@ -192,7 +178,7 @@ public final class Upstream implements AutoCloseable {
         ring = into;
         seeking = null;
         startedNs = atNs;
-        lackingSinceNs = NEVER;
+        scout.restart();
         nowNs = atNs;
         newFlow();
     }
@@ -201,7 +187,7 @@ public final class Upstream implements AutoCloseable {
         flow++;
         inflow.restartAt(inflow.received());
         toldLimit = -1;
-        active.askedNs = nowNs - SCOUT_GAP_NS;
+        scout.active().askedNs = nowNs - Scout.GAP_NS;
         reviewDueNs = Long.MIN_VALUE;
         dueNs = Long.MIN_VALUE;
     }
@@ -213,68 +199,37 @@ public final class Upstream implements AutoCloseable {
         return seeking != null && seeking.kind() == From.Kind.POSITION ? seeking.value() : -1;
     }
 
-    /** A node that has not got that far, or cannot read it, has no say: it may be waiting for the very same bytes. */
-    private long oldestIfExpired() {
-        long oldest = NEVER;
-        for (Source source : sources) {
-            boolean past = fitness(source) != Source.Fitness.SILENT && source.commit > needed();
-            boolean hasSay = source.oldest <= needed() ? source.stuckAt != needed() : !source.has(Feeds.RELAY);
-            if (past && hasSay) {
-                oldest = Math.min(oldest, source.oldest);
-            }
-        }
-        return needed() >= 0 && oldest != NEVER && oldest > needed() ? oldest : -1;
-    }
-
-    private Source.Fitness fitness(Source source) {
-        return source.fitness(needed(), SILENCE_NS + 2 * spreadNs, nowNs);
+    private Scout judge() {
+        return scout.at(needed(), spreadNs, nowNs);
     }
 
     /** Keeps in touch with the present source, and with the others while that one is less than ideal. */
     private void review() {
-        Source best = active;
-        for (Source source : sources) {
-            boolean recent = nowNs - source.heardNs < 2 * SCOUT_GAP_NS;
-            best = recent && fitness(source).compareTo(fitness(best)) > 0 ? source : best;
-        }
-        // Otherwise all would stay with whichever relay answered first, and a restarted one would get no readers back.
-        Source first = sources[0];
-        if (ideal == Source.Fitness.RELAY && nowNs - first.heardNs < 2 * SCOUT_GAP_NS && fitness(first) == ideal) {
-            best = first;
-        }
-        if (best != active) {
-            Source left = active;
-            active = best;
+        Source left = scout.active();
+        judge().choose();
+        if (scout.active() != left) {
             newFlow();
             ask(left, 0);
         }
-        Source.Fitness fitness = fitness(active);
-        lackingSinceNs = oldestIfExpired() >= 0 ? Math.min(lackingSinceNs, nowNs) : NEVER;
         if (seeking != null && expiredBefore() >= 0) {
             place = Place.failure(Place.Result.EXPIRED, expiredBefore());
             seeking = null;
         }
         long gapNs = ASK_GAP_NS + spreadNs;
-        boolean urgent = fitness.compareTo(Source.Fitness.USEFUL) < 0;
-        boolean patient = fitness == Source.Fitness.SILENT && nowNs - startedNs < ASK_GAP_NS;
-        for (Source source : sources) {
-            if (source == active) {
-                // While bytes keep coming, they show that the source lives and reveal any loss; a busy one is asked
-                // less.
-                ask(source, ring != null && nowNs - suppliedNs < gapNs ? gapNs + 4 * spreadNs : gapNs);
-            } else if (fitness.compareTo(ideal) < 0 && !patient) {
-                ask(source, urgent ? gapNs : SCOUT_GAP_NS);
-            } else if (source == first
-                    && ideal == Source.Fitness.RELAY
-                    && (first.flags == 0 || first.has(Feeds.RELAY))) {
-                ask(source, SCOUT_GAP_NS);
+        // While bytes keep coming, they show that the source lives and reveal any loss, so a busy one is asked less.
+        long activeGapNs = ring != null && nowNs - suppliedNs < gapNs ? gapNs + 4 * spreadNs : gapNs;
+        for (Source source : scout.sources) {
+            long ownGapNs =
+                    source == scout.active() ? activeGapNs : scout.gapNs(source, gapNs, nowNs - startedNs < ASK_GAP_NS);
+            if (ownGapNs >= 0) {
+                ask(source, ownGapNs);
             }
         }
         reviewDueNs = nowNs + gapNs / 2;
     }
 
     private void ask(Source source, long gapNs) {
-        if (source.session == null || source.isSilentFor(2 * SILENCE_NS, nowNs)) {
+        if (source.session == null || source.isSilentFor(2 * Scout.SILENCE_NS, nowNs)) {
             source.handshake.start(nowNs);
             source.handshake.poll(false, nowNs);
         }
@@ -284,7 +239,7 @@ public final class Upstream implements AutoCloseable {
         source.askedNs = nowNs;
         source.askedSinceNs = Math.min(source.askedSinceNs, nowNs);
         sendDemand(source, true);
-        if (source == active && seeking != null) {
+        if (source == scout.active() && seeking != null) {
             wire.begin(new SeekEncoder())
                     .session(source.session.id())
                     .value(seeking.value())
@@ -299,14 +254,14 @@ public final class Upstream implements AutoCloseable {
         long news = Math.max(inflow.received() - toldReceived, limit - toldLimit);
         long statusDueNs = news > 0 ? toldNs + MIN_STATUS_GAP_NS + 2 * spreadNs : NEVER;
         if (news >= STATUS_BYTES || toldLimit < 0 || nowNs >= Math.min(statusDueNs, inflow.nakDueNs())) {
-            sendDemand(active, false);
+            sendDemand(scout.active(), false);
             statusDueNs = NEVER;
         }
         return Math.min(statusDueNs, inflow.nakDueNs());
     }
 
     private void sendDemand(Source source, boolean wantsOffer) {
-        boolean flows = source == active && ring != null;
+        boolean flows = source == scout.active() && ring != null;
         wire.begin(demand)
                 .session(source.session.id())
                 .received(flows ? inflow.received() : -1)
@@ -324,7 +279,7 @@ public final class Upstream implements AutoCloseable {
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
-        Source source = type == Wire.MALFORMED ? null : find(wire.session());
+        Source source = type == Wire.MALFORMED ? null : scout.find(wire.session());
         if (source != null && Handshake.handles(type)) {
             onHandshake(source, type);
         } else if (source != null && source.session != null && wire.bears(source.session.seal())) {
@@ -337,25 +292,16 @@ public final class Upstream implements AutoCloseable {
         }
     }
 
-    private Source find(long session) {
-        for (Source source : sources) {
-            if (source.handshake.id() == session) {
-                return source;
-            }
-        }
-        return null;
-    }
-
     private void onHandshake(Source source, int type) {
         Session opened = source.handshake.onDatagram(type, nowNs);
         if (opened != null) {
             source.session = opened;
             source.serial = 0;
             source.askedSinceNs = NEVER;
-            if (source == active) {
+            if (source == scout.active()) {
                 newFlow();
             }
-            source.askedNs = nowNs - SCOUT_GAP_NS;
+            source.askedNs = nowNs - Scout.GAP_NS;
             ask(source, 0);
         }
         source.handshake.poll(false, nowNs);
@@ -363,7 +309,7 @@ public final class Upstream implements AutoCloseable {
     }
 
     private void onSupply(Source source) {
-        if (source == active && ring != null && wire.read(supply) && supply.flow() == flow) {
+        if (source == scout.active() && ring != null && wire.read(supply) && supply.flow() == flow) {
             int bytes = wire.restBytes();
             if (inflow.accept(supply.position(), wire.in(), wire.restOffset(), bytes, ring, limit, nowNs)) {
                 source.askedSinceNs = NEVER;
@@ -377,17 +323,11 @@ public final class Upstream implements AutoCloseable {
         if (!wire.read(offer) || offer.serial() <= source.serial) {
             return;
         }
-        if (source.serial == 0 || source != active || offer.flags() != source.flags) {
+        if (source.serial == 0 || source != scout.active() || offer.flags() != source.flags) {
             reviewDueNs = Long.MIN_VALUE;
         }
-        source.serial = offer.serial();
-        source.heardNs = nowNs;
-        source.askedSinceNs = NEVER;
-        source.handshake.abandon();
-        source.oldest = offer.oldest();
-        source.commit = offer.commit();
-        source.flags = offer.flags();
-        if (source == active && offer.flow() == flow && ring != null) {
+        source.onOffer(offer, nowNs);
+        if (source == scout.active() && offer.flow() == flow && ring != null) {
             if (source.has(Feeds.STUCK)) {
                 onStuck(source);
             }
@@ -404,7 +344,7 @@ public final class Upstream implements AutoCloseable {
 
     private void onFound(Source source) {
         FoundDecoder found = new FoundDecoder();
-        if (source != active || seeking == null || !wire.read(found) || found.request() != flow) {
+        if (source != scout.active() || seeking == null || !wire.read(found) || found.request() != flow) {
             return;
         }
         Place.Result[] results = Place.Result.values();

@@ -17,6 +17,7 @@ public final class TermBuffers {
     private static final int FLOOR = 128;
     private static final int COMMIT = 256;
     private static final int CURRENT_UNTIL = 384;
+    private static final int SERVED_UNTIL = 392;
 
     private final UnsafeBuffer header;
     private final Ring ring;
@@ -36,6 +37,7 @@ public final class TermBuffers {
     public static TermBuffers create(UnsafeBuffer region, int termBytes) {
         TermBuffers buffers = new TermBuffers(region, termBytes);
         buffers.markCurrentUntil(Long.MIN_VALUE);
+        buffers.markServedUntil(Long.MIN_VALUE);
         region.putInt(TERM_BYTES, termBytes);
         region.putLongRelease(MAGIC, MAGIC_AND_VERSION);
         return buffers;
@@ -66,6 +68,11 @@ public final class TermBuffers {
     /** Whether the writer is alive and was in touch with a leader moments ago, by this host's monotonic clock. */
     public boolean isCurrent(long nowNs) {
         return nowNs < header.getLongVolatile(CURRENT_UNTIL);
+    }
+
+    /** Whether the writer is a relay that is alive and has a source, however far it trails. */
+    public boolean isServed(long nowNs) {
+        return nowNs < header.getLongVolatile(SERVED_UNTIL);
     }
 
     /** Returns false, leaving rubbish in {@code into}, if the bytes were overwritten before or during the copy. */
@@ -102,6 +109,10 @@ public final class TermBuffers {
 
     public void publish(long commit) {
         header.putLongRelease(COMMIT, commit);
+    }
+
+    public void markServedUntil(long deadlineNs) {
+        header.putLongRelease(SERVED_UNTIL, deadlineNs);
     }
 
     public void markCurrentUntil(long deadlineNs) {

@@ -55,6 +55,7 @@ final class Feed implements Worker, Gate.Sessions {
 
     private static final int MAX_SEARCHES = 16;
     private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MOVING_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long BUDGET_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** Where the feed stands in the cluster. */
@@ -66,10 +67,7 @@ final class Feed implements Worker, Gate.Sessions {
     final Counters counters;
     final TermBuffers terms;
     final StreamReader reader;
-    final StrideCache strides;
-    /** Apart, so that reads which wait for the store cannot take every slot. */
-    final StrideCache coldStrides;
-
+    final Replays replays;
     final Budget repairs;
     final Switchboard switchboard;
     final SupplyEncoder supply = new SupplyEncoder();
@@ -93,7 +91,9 @@ final class Feed implements Worker, Gate.Sessions {
     private long nowNs;
     private long sweepDueNs;
     private long serial;
-    private int nextTurn;
+    private int lastTurn;
+    private long sweptCommit;
+    private long movingUntilNs = Long.MIN_VALUE;
     private int readers;
     private int readersBehind;
     private long gatherNs;
@@ -118,8 +118,8 @@ final class Feed implements Worker, Gate.Sessions {
         this.sweepDueNs = nowNs;
         this.wire = new Wire(settings.datagramBytes());
         this.reader = new StreamReader(terms, station.shelf, settings.geometry());
-        this.strides = new StrideCache(librarian, network, host.memory(), terms, settings.geometry());
-        this.coldStrides = new StrideCache(librarian, network, host.memory(), terms, settings.geometry());
+        this.replays =
+                new Replays(() -> new StrideCache(librarian, network, host.memory(), terms, settings.geometry()));
         this.repairs = new Budget(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.switchboard = station.switchboard;
         Key key = station.key;
@@ -156,12 +156,17 @@ final class Feed implements Worker, Gate.Sessions {
         long commit = terms.commit();
         long bytes = 0;
         int turns = 0;
-        for (int seen = 0; seen < outlets.size() && turns < TURNS_PER_CYCLE; seen++) {
-            nextTurn = nextTurn + 1 >= outlets.size() ? 0 : nextTurn + 1;
-            int sent = outlets.get(nextTurn).takeTurn(commit, gatherNs, nowNs);
-            bytes += sent;
-            turns += sent > 0 ? 1 : 0;
+        // The next cycle starts after the last that sent, or the same reader would always be first at a scarce budget.
+        for (int seen = 0, turn = lastTurn; seen < outlets.size() && turns < TURNS_PER_CYCLE; seen++) {
+            turn = turn + 1 >= outlets.size() ? 0 : turn + 1;
+            int sent = outlets.get(turn).takeTurn(commit, gatherNs, nowNs);
+            if (sent > 0) {
+                bytes += sent;
+                turns++;
+                lastTurn = turn;
+            }
         }
+        replays.serve(nowNs);
         socket.flush();
         if (bytes > 0) {
             counters.add(Counter.FEED_BYTES_SENT, bytes);
@@ -268,6 +273,7 @@ final class Feed implements Worker, Gate.Sessions {
         int flags = (terms.isCurrent(nowNs) ? Feeds.CURRENT : 0)
                 | (station.leads.getAsBoolean() ? Feeds.LEADING : 0)
                 | (outlet.isStuck() ? Feeds.STUCK : 0)
+                | (nowNs < movingUntilNs ? Feeds.MOVING : 0)
                 | (isRelay() ? Feeds.RELAY : 0);
         wire.begin(offer)
                 .session(outlet.session.id())
@@ -328,6 +334,9 @@ final class Feed implements Worker, Gate.Sessions {
 
     private void sweep() {
         sweepDueNs = nowNs + SWEEP_NS;
+        long commit = terms.commit();
+        movingUntilNs = commit > sweptCommit ? nowNs + MOVING_NS : movingUntilNs;
+        sweptCommit = commit;
         boolean anyRevoked = !station.ledger.revokedKeys().isEmpty();
         int behind = 0;
         int flowing = 0;
@@ -351,6 +360,7 @@ final class Feed implements Worker, Gate.Sessions {
     private void close(Outlet outlet) {
         byId.remove(outlet.session.id());
         outlets.remove(outlet);
+        outlet.leaveQueues();
         switchboard.leavePlace();
         isPrompt = gatherNs == 0 && !outlets.isEmpty();
     }

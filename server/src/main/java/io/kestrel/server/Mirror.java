@@ -21,6 +21,9 @@ final class Mirror implements Worker {
     private static final int MAX_WINDOW_BYTES = 4 << 20;
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** Ample for finding another source, even over links that are full. */
+    private static final long SEARCH_NS = TimeUnit.SECONDS.toNanos(2);
+
     private final NanoClock clock;
     private final Network network;
     private final Upstream upstream;
@@ -34,6 +37,7 @@ final class Mirror implements Worker {
 
     private boolean located;
     private long nowNs;
+    private long hopefulUntilNs = Long.MIN_VALUE;
 
     Mirror(
             NanoClock clock,
@@ -116,6 +120,10 @@ final class Mirror implements Worker {
             upstream.seek(From.LIVE, nowNs);
         } else if (upstream.isCurrent() && upstream.commit() - chain.position() <= windowBytes && terms.commit() > 0) {
             terms.markCurrentUntil(nowNs + leaseNs);
+        }
+        hopefulUntilNs = upstream.isServed() ? nowNs + SEARCH_NS : hopefulUntilNs;
+        if (nowNs < hopefulUntilNs) {
+            terms.markServedUntil(nowNs + leaseNs);
         }
         return work;
     }

@@ -36,6 +36,9 @@ final class Outlet implements Outflow.Source {
     /** Earned by taking new data, so that a reader that only ever asks again gets a trickle. */
     private final Budget repairs;
 
+    private final StrideCache.Ticket warm;
+    private final StrideCache.Ticket cold;
+
     private boolean flowing;
     private boolean stuck;
     private boolean named;
@@ -46,6 +49,8 @@ final class Outlet implements Outflow.Source {
         this.session = session;
         this.feed = feed;
         this.heardNs = nowNs;
+        this.warm = feed.replays.warm(session.grant()).ticket();
+        this.cold = feed.replays.cold().ticket();
         this.repairs = new Budget(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
     }
 
@@ -70,6 +75,11 @@ final class Outlet implements Outflow.Source {
         return flowing && !stuck && (outflow.needsRepair() || outflow.sendable(commit) > 0);
     }
 
+    void leaveQueues() {
+        warm.cancel();
+        cold.cancel();
+    }
+
     /** The demand's gaps are next in the wire. */
     void onDemand(DemandDecoder demand, long atNs) {
         nowNs = atNs;
@@ -80,6 +90,7 @@ final class Outlet implements Outflow.Source {
             flow = demand.flow();
             flowing = demand.received() >= 0;
             stuck = false;
+            leaveQueues();
             outflow.restartAt(Math.max(0, demand.received()));
         }
         if (demand.flow() == flow && flowing) {
@@ -156,7 +167,7 @@ final class Outlet implements Outflow.Source {
             return 0;
         }
         long stride = feed.reader.geometry().strideStart(position);
-        StrideCache.Slot slot = (position < feed.reader.oldest() ? feed.coldStrides : feed.strides).get(stride, nowNs);
+        StrideCache.Slot slot = (position < feed.reader.oldest() ? cold : warm).get(stride, nowNs);
         if (slot == null) {
             return 0;
         }

@@ -29,6 +29,7 @@ final class SharedStream implements AutoCloseable {
     @Override
     public void close() {
         terms.markCurrentUntil(Long.MIN_VALUE);
+        terms.markServedUntil(Long.MIN_VALUE);
         memory.remove(name);
         region.close();
     }

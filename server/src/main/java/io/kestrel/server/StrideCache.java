@@ -4,25 +4,43 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Network;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** The strides that a feed is replaying, read ahead by the librarian. It belongs to the feed's thread. */
+/**
+ * The strides that a feed is replaying, read by the librarian. It belongs to the feed's thread.
+ *
+ * <p>There may be far more readers than slots, so slots go first come, first served. While anyone waits, nothing is
+ * read ahead and a slot is held for one turn at most. So each reader gets its stride, whatever the others do.
+ */
 final class StrideCache {
     private static final int SLOTS = 32;
-    private static final int READ_AHEAD = 2;
+    private static final int READ_AHEAD = 3;
+    /** Time enough to hear that some of its last bytes were lost. */
+    private static final long SPENT_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
     private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long TURN_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** How long a slot is kept for the reader that waited for it, which may have left. */
+    private static final long RESERVED_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long NONE = Long.MAX_VALUE;
 
     /** One stride, loading or loaded. */
     static final class Slot {
         final UnsafeBuffer bytes;
+        /** A reader has been through it. */
+        boolean spent;
+
         private long stride;
         private Errand<Integer> result;
-        private long usedNs;
-        /** A reader has been through it, so it may go before others have had their turn. */
-        boolean spent;
+        private boolean reserved;
+        private long askedNs;
+        private long firstUsedNs;
 
         private Slot(UnsafeBuffer bytes) {
             this.bytes = bytes;
@@ -30,6 +48,51 @@ final class StrideCache {
 
         boolean hasFailed() {
             return result.result() != bytes.capacity();
+        }
+
+        private boolean isFree(boolean anyWaits, long nowNs) {
+            boolean hadItsTurn = anyWaits && firstUsedNs != NONE && nowNs - firstUsedNs >= TURN_NS;
+            return result.isDone()
+                    && (hadItsTurn || nowNs - askedNs >= (reserved ? RESERVED_NS : spent ? SPENT_NS : IDLE_NS));
+        }
+    }
+
+    /** One reader's place in the queue. */
+    final class Ticket {
+        private long wanted = NONE;
+        private boolean queued;
+        private Slot last;
+
+        /** Null until the stride has been read, or has failed to be. */
+        Slot get(long stride, long nowNs) {
+            Slot slot = last != null && last.stride == stride ? last : find(stride);
+            last = slot;
+            if (slot == null) {
+                // What is to be repaired comes before what is new.
+                wanted = Math.min(wanted, stride);
+                queued = queued || queue.add(this);
+                return null;
+            }
+            if (!slot.result.isDone()) {
+                slot.askedNs = nowNs;
+                return null;
+            }
+            if (slot.firstUsedNs == NONE) {
+                slot.firstUsedNs = nowNs;
+                slot.askedNs = nowNs;
+                slot.reserved = false;
+                readAhead(slot, nowNs);
+            } else if (slot.hasFailed() && nowNs - slot.firstUsedNs >= IDLE_NS) {
+                slot.stride = NONE;
+                return null;
+            }
+            slot.askedNs = nowNs;
+            return slot;
+        }
+
+        /** The reader no longer wants what it asked for. */
+        void cancel() {
+            wanted = NONE;
         }
     }
 
@@ -39,6 +102,7 @@ final class StrideCache {
     private final TermBuffers terms;
     private final int strideBytes;
     private final List<Slot> slots = new ArrayList<>();
+    private final Queue<Ticket> queue = new ArrayDeque<>();
 
     StrideCache(Librarian librarian, Network network, Memory memory, TermBuffers terms, Geometry geometry) {
         this.librarian = librarian;
@@ -48,44 +112,65 @@ final class StrideCache {
         this.strideBytes = geometry.strideBytes();
     }
 
-    /** Null until the stride has been read, or has failed to be. */
-    Slot get(long stride, long nowNs) {
-        Slot slot = request(stride, nowNs);
-        for (int ahead = 1; ahead <= READ_AHEAD && stride + (long) ahead * strideBytes < terms.floor(); ahead++) {
-            request(stride + (long) ahead * strideBytes, nowNs);
-        }
-        // Reading ahead may have taken that very slot.
-        return slot != null && slot.stride == stride && slot.result.isDone() ? slot : null;
+    Ticket ticket() {
+        return new Ticket();
     }
 
-    private Slot request(long stride, long nowNs) {
-        Slot victim = null;
+    /** Gives free slots to those that have waited longest. */
+    void serve(long nowNs) {
+        for (Ticket first = queue.peek(); first != null; first = queue.peek()) {
+            if (first.wanted != NONE && find(first.wanted) == null && !load(first.wanted, nowNs)) {
+                return;
+            }
+            first.wanted = NONE;
+            first.queued = false;
+            queue.remove();
+        }
+    }
+
+    private void readAhead(Slot slot, long nowNs) {
+        long end = Math.min(terms.floor(), slot.stride + (READ_AHEAD + 1L) * strideBytes);
+        for (long stride = slot.stride + strideBytes; stride < end && queue.isEmpty(); stride += strideBytes) {
+            Slot ahead = find(stride);
+            if (ahead != null) {
+                ahead.askedNs = nowNs;
+            } else if (!load(stride, nowNs)) {
+                return;
+            }
+        }
+    }
+
+    private Slot find(long stride) {
         for (int i = 0; i < slots.size(); i++) {
-            Slot slot = slots.get(i);
-            boolean idle = slot.result.isDone() && nowNs - slot.usedNs >= IDLE_NS;
-            if (slot.stride == stride) {
-                if (slot.result.isDone() && slot.hasFailed()) {
-                    return idle ? load(slot, stride, nowNs) : slot;
-                }
-                slot.usedNs = nowNs;
-                return slot;
-            }
-            if ((idle || slot.spent) && (victim == null || slot.usedNs < victim.usedNs)) {
-                victim = slot;
+            if (slots.get(i).stride == stride) {
+                return slots.get(i);
             }
         }
-        if (slots.size() < SLOTS && (victim == null || nowNs - victim.usedNs < IDLE_NS)) {
-            victim = new Slot(memory.allocate(strideBytes));
-            slots.add(victim);
-        }
-        return victim == null ? null : load(victim, stride, nowNs);
+        return null;
     }
 
-    private Slot load(Slot slot, long stride, long nowNs) {
+    /** Returns false if no slot is free. */
+    private boolean load(long stride, long nowNs) {
+        Slot slot = null;
+        for (int i = 0; i < slots.size(); i++) {
+            Slot other = slots.get(i);
+            if (other.isFree(!queue.isEmpty(), nowNs) && (slot == null || other.askedNs < slot.askedNs)) {
+                slot = other;
+            }
+        }
+        if (slots.size() < SLOTS && (slot == null || !slot.spent || nowNs - slot.askedNs < IDLE_NS)) {
+            slot = new Slot(memory.allocate(strideBytes));
+            slots.add(slot);
+        }
+        if (slot == null) {
+            return false;
+        }
         slot.stride = stride;
-        slot.usedNs = nowNs;
+        slot.askedNs = nowNs;
+        slot.firstUsedNs = NONE;
+        slot.reserved = !queue.isEmpty();
         slot.spent = false;
         slot.result = librarian.read(stride, slot.bytes, network);
-        return slot;
+        return true;
     }
 }

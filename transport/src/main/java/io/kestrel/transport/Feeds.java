@@ -13,6 +13,9 @@ public final class Feeds {
     /** The source is a relay. */
     public static final int RELAY = 8;
 
+    /** The source has got further within the last half second. */
+    public static final int MOVING = 16;
+
     /** A feed forgets a reader, and a lane a connection, after this much silence. */
     public static final long SESSION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 

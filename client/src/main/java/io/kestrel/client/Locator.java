@@ -1,0 +1,79 @@
+package io.kestrel.client;
+
+import io.kestrel.log.From;
+import io.kestrel.log.Place;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Asks the feeds where a {@link Subscriber} is to start, until the answer can be trusted. */
+final class Locator implements AutoCloseable {
+    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long ASKED = Long.MAX_VALUE;
+
+    private final From from;
+    private final Supplier<Survey> surveys;
+
+    private Survey survey;
+    private long seekDueNs = Long.MIN_VALUE;
+
+    Locator(From from, Supplier<Survey> surveys) {
+        this.from = from;
+        this.surveys = surveys;
+    }
+
+    /**
+     * Null until the place has been found.
+     *
+     * @throws KestrelException if it is not in the stream
+     */
+    Place poll(Upstream upstream, long nowNs) {
+        if (nowNs >= seekDueNs) {
+            seekDueNs = ASKED;
+            upstream.seek(from, nowNs);
+        }
+        upstream.poll(0, nowNs);
+        if (survey != null) {
+            survey.poll();
+        }
+        Place place = upstream.place();
+        if (place == null || seekDueNs != ASKED) {
+            return null;
+        }
+        return switch (place.result()) {
+            case FOUND -> place;
+            case AHEAD -> {
+                retryAhead(place, nowNs);
+                yield null;
+            }
+            case EXPIRED -> throw expired(place.position());
+            case NOT_A_MESSAGE, UNAVAILABLE ->
+                throw new KestrelException("Position " + from.value()
+                        + " is not the start of a message; use one that an acknowledgment or a delivery named.");
+        };
+    }
+
+    @Override
+    public void close() {
+        if (survey != null) {
+            survey.close();
+            survey = null;
+        }
+    }
+
+    static KestrelException expired(long oldest) {
+        return new KestrelException(
+                "That part of the stream has expired; the oldest position kept is " + oldest + ", so start there.");
+    }
+
+    /** The source may be behind, so only one that has all that a confirmed leader has committed can say where it ends. */
+    private void retryAhead(Place place, long nowNs) {
+        survey = survey == null ? surveys.get() : survey;
+        seekDueNs = nowNs + RETRY_NS;
+        if (survey.confirmedLeader()
+                .filter(leader -> leader.commit() <= place.position())
+                .isPresent()) {
+            throw new KestrelException("That is past the end of the stream, which is at position " + place.position()
+                    + "; start at or before it.");
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package io.kestrel.client;
+
+import io.kestrel.client.Source.Fitness;
+import io.kestrel.transport.Feeds;
+import io.kestrel.transport.Rejection;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Which of an {@link Upstream}'s sources to read from, which others to keep in touch with, and when all is lost. */
+final class Scout {
+    static final long SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    static final long GAP_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long LACKING_IS_FINAL_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** In order of preference. */
+    final Source[] sources;
+
+    private final Fitness ideal;
+
+    private Source active;
+    private long needed = -1;
+    private long spreadNs;
+    private long nowNs;
+    private long lackingSinceNs = NEVER;
+
+    Scout(Source[] sources, boolean wantsRelay) {
+        this.sources = sources;
+        this.ideal = wantsRelay ? Fitness.RELAY : Fitness.FOLLOWER;
+        this.active = sources[0];
+    }
+
+    Source active() {
+        return active;
+    }
+
+    /** What all its judgments are about: the position that is needed next, or a negative if that is not known yet. */
+    Scout at(long position, long busySpreadNs, long atNs) {
+        needed = position;
+        spreadNs = busySpreadNs;
+        nowNs = atNs;
+        return this;
+    }
+
+    void restart() {
+        lackingSinceNs = NEVER;
+    }
+
+    Source find(long session) {
+        for (Source source : sources) {
+            if (source.handshake.id() == session) {
+                return source;
+            }
+        }
+        return null;
+    }
+
+    Fitness fitness() {
+        return fitness(active);
+    }
+
+    /** Makes the fittest source the active one. */
+    void choose() {
+        Source best = active;
+        for (Source source : sources) {
+            best = isRecent(source) && fitness(source).compareTo(fitness(best)) > 0 ? source : best;
+        }
+        // Otherwise all would stay with whichever relay answered first, and a restarted one would get no readers back.
+        boolean firstIsIdeal = ideal == Fitness.RELAY && isRecent(sources[0]) && fitness(sources[0]) == ideal;
+        active = firstIsIdeal ? sources[0] : best;
+        lackingSinceNs = oldestIfExpired() >= 0 ? Math.min(lackingSinceNs, nowNs) : NEVER;
+    }
+
+    /** How often to ask a source that is not the active one, or a negative if not at all. */
+    long gapNs(Source other, long urgentGapNs, boolean justStarted) {
+        Fitness fitness = fitness();
+        if (fitness.compareTo(ideal) < 0 && !(justStarted && fitness == Fitness.SILENT)) {
+            return fitness.compareTo(Fitness.USEFUL) < 0 ? urgentGapNs : GAP_NS;
+        }
+        boolean mayBeRelay = other.flags == 0 || other.has(Feeds.RELAY);
+        return other == sources[0] && ideal == Fitness.RELAY && mayBeRelay ? GAP_NS : -1;
+    }
+
+    /** If the position needed has long been gone from every node that got past it: the oldest kept. Otherwise -1. */
+    long expiredBefore() {
+        return lackingSinceNs == NEVER || nowNs - lackingSinceNs < LACKING_IS_FINAL_NS ? -1 : oldestIfExpired();
+    }
+
+    Optional<Rejection> rejection() {
+        // Anyone can claim that a key is bad, but one that has opened a session is not.
+        return Arrays.stream(sources)
+                .map(source -> source.handshake.rejection())
+                .filter(Objects::nonNull)
+                .filter(why ->
+                        why != Rejection.BAD_KEY || Arrays.stream(sources).allMatch(it -> it.session == null))
+                .findFirst();
+    }
+
+    /** A node that has not got that far, or cannot read it, has no say: it may be waiting for the very same bytes. */
+    private long oldestIfExpired() {
+        long oldest = NEVER;
+        for (Source source : sources) {
+            boolean past = fitness(source) != Fitness.SILENT && source.commit > needed;
+            boolean hasSay = source.oldest <= needed ? source.stuckAt != needed : !source.has(Feeds.RELAY);
+            if (past && hasSay) {
+                oldest = Math.min(oldest, source.oldest);
+            }
+        }
+        return needed >= 0 && oldest != NEVER && oldest > needed ? oldest : -1;
+    }
+
+    private boolean isRecent(Source source) {
+        return nowNs - source.heardNs < 2 * GAP_NS;
+    }
+
+    private Fitness fitness(Source source) {
+        return source.fitness(needed, source == active, SILENCE_NS + 2 * spreadNs, nowNs);
+    }
+}
