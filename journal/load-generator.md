@@ -31,5 +31,4 @@ compare running hashes with each other. The due time travels in the payload, mas
 
 **Faults.** Signals kill and pause. A partition needs a cut both ways without privileges, so the setting
 `isolation_switch` names a mapped file that holds the pid to cut off; without the setting, none of that code runs.
-There is no slow-disk fault, because it would need a switch inside the node. `pause-follower` is the nearest.
 The same file can name a process whose disk is slow: each of its syncs is carried out, and then returns 50 ms late.
