@@ -27,7 +27,7 @@ public final class Schedule extends Traffic {
         super(warmupNs);
         this.rows = ScheduleRows.read(file);
         this.durationNs = Math.min(limitNs, rows.endNs());
-        this.warmupRate = warmupRate > 0 ? warmupRate : Math.min(rate(), (double) comfortableRate());
+        this.warmupRate = warmupRate > 0 ? warmupRate : Math.min(meanRate(), (double) comfortableRate());
     }
 
     @Override
@@ -42,7 +42,11 @@ public final class Schedule extends Traffic {
 
     @Override
     double rate(int gateway) {
-        return rows.senders().get(gateway).messages * 1e9 / rows.endNs();
+        return Math.max(meanRate(), warmupRate) * rows.senders().get(gateway).messages / rows.messages();
+    }
+
+    private double meanRate() {
+        return rows.messages() * 1e9 / rows.endNs();
     }
 
     @Override

@@ -24,7 +24,7 @@ public abstract sealed class Traffic permits PoissonTraffic, Schedule {
 
     abstract long durationNs();
 
-    /** The mean number of messages a second. */
+    /** Messages a second, by which the load generator is sized: the mean, or the warm-up's if that is higher. */
     abstract double rate(int gateway);
 
     final double rate() {

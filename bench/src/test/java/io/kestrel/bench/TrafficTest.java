@@ -56,6 +56,14 @@ class TrafficTest {
     }
 
     @Test
+    void generatorIsSizedForAWarmupThatIsBusierThanTheSchedule() throws IOException {
+        Path rows = Files.writeString(folder.resolve("rows.csv"), HEADER + "0,1,1000,120,1000000\n");
+
+        assertThat(new Schedule(rows, Long.MAX_VALUE, SECOND_NS, 2e6).rate()).isEqualTo(2e6);
+        assertThat(new Schedule(rows, Long.MAX_VALUE, SECOND_NS, 10).rate()).isCloseTo(1000, withinPercentage(1));
+    }
+
+    @Test
     void everyOneOfAMillionRowsIsPlayed() throws IOException {
         try (Writer rows = Files.newBufferedWriter(folder.resolve("many.csv"))) {
             rows.write(HEADER);
