@@ -18,6 +18,7 @@
     <module>server</module>
     <module>s3</module>
     <module>sim</module>
+    <module>harness</module>
     <module>bench</module>
     <module>chaos</module>
     <module>soupbintcp</module>

@@ -5,6 +5,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.Quantities;
+import io.kestrel.harness.Program;
 import io.kestrel.log.From;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;

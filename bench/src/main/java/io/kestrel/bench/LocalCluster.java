@@ -2,31 +2,22 @@ package io.kestrel.bench;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.os.ClusterFile;
-import io.kestrel.client.os.Hosts;
-import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.os.Quantities;
+import io.kestrel.harness.Program;
+import io.kestrel.harness.Site;
 import io.kestrel.transport.Address;
-import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.os.IsolationSwitch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.agrona.IoUtil;
 
 /**
  * A cluster of ordinary processes on free loopback ports. Its processes, data and shared memory go when it is closed or
@@ -34,23 +25,17 @@ import java.util.stream.Stream;
  */
 final class LocalCluster implements AutoCloseable {
     private static final long DISK_BUDGET_BYTES = 2L << 30;
-    /** Below the range from which the kernel hands out ports. */
-    private static final int LOWEST_PORT = 17_000;
-
-    private static final int HIGHEST_PORT = 32_000;
 
     private final Plan.Own wanted;
     private final Thread shutdownHook = new Thread(this::remove, "bench-cleanup");
-    private final List<Program> everStarted = new ArrayList<>();
     private final List<Program> relays = new ArrayList<>();
     private final Program[] nodes;
-
     private final Map<Integer, Path> freshFolders = new HashMap<>();
+
     private Path createdParent;
     private Path folder;
-    private Cluster cluster;
+    private Site site;
     private IsolationSwitch isolation;
-    private boolean removed;
 
     LocalCluster(Plan.Own wanted) {
         this.wanted = wanted;
@@ -65,32 +50,20 @@ final class LocalCluster implements AutoCloseable {
                 : wanted.parent().toAbsolutePath();
         createdParent = Files.exists(parent) ? null : Files.createDirectories(parent);
         folder = Files.createTempDirectory(parent, "kestrel-bench-");
-        Files.createDirectories(logs());
-        SecureRandom random = new SecureRandom();
-        Key nodeKey = Key.found(random.nextLong(), random);
-        KeyFile.write(folder.resolve(KeyFile.NODE), nodeKey);
-        Key operatorKey = nodeKey.issue(new Grant(random.nextLong(), Grant.Role.ADMIN, 0, Integer.MAX_VALUE));
-        KeyFile.write(folder.resolve(KeyFile.OPERATOR), operatorKey);
-        writeClusterFile(nodeKey.clusterId(), withIsolationSwitch, random);
-        List<Program> formats = IntStream.range(0, nodes.length)
-                .mapToObj(id -> launchOnData("format", id))
-                .toList();
-        for (Program format : formats) {
-            if (!format.succeeds()) {
-                throw new KestrelException("Cannot " + format.name + ": " + format.lastWords());
-            }
-        }
-        Arrays.setAll(nodes, id -> launchOnData("node", id));
+        Path logs = wanted.logs() == null ? folder : Files.createDirectories(wanted.logs());
+        site = new Site(folder, logs, nodes.length, wanted.relays(), settings(withIsolationSwitch));
+        site.format(this::data);
+        IntStream.range(0, nodes.length).forEach(this::restart);
         IntStream.range(0, wanted.relays()).forEach(relay -> relays.add(launchRelay(relay)));
-        return operatorKey;
+        return site.key();
     }
 
     synchronized Cluster cluster() {
-        return cluster;
+        return site.cluster();
     }
 
     synchronized Path clusterFile() {
-        return folder.resolve(ClusterFile.NAME);
+        return site.file();
     }
 
     synchronized IsolationSwitch isolation() {
@@ -107,7 +80,7 @@ final class LocalCluster implements AutoCloseable {
     }
 
     synchronized void restart(int node) {
-        nodes[node] = launchOnData("node", node);
+        nodes[node] = site.startNode(node, data(node));
     }
 
     synchronized void restartRelay(int relay) {
@@ -116,7 +89,7 @@ final class LocalCluster implements AutoCloseable {
 
     /** The node must be down. */
     void wipe(int node) {
-        deleteTree(data(node));
+        IoUtil.delete(data(node).toFile(), false);
         if (wanted.freshParent() != null) {
             moveToFreshFolder(node);
         }
@@ -124,9 +97,9 @@ final class LocalCluster implements AutoCloseable {
 
     /** Describes each node or relay that has stopped without being killed. */
     synchronized List<String> casualties() {
-        return everStarted.stream()
-                .filter(program -> !program.name.startsWith("format") && program.stoppedByItself())
-                .map(program -> program.name + " stopped by itself:\n    " + program.lastWords())
+        return site.casualties().stream()
+                .map(program -> "a process stopped by itself; " + program.log().getFileName() + " ends:\n    "
+                        + program.lastWords())
                 .toList();
     }
 
@@ -140,7 +113,7 @@ final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private void writeClusterFile(long id, boolean withIsolationSwitch, RandomGenerator random) throws IOException {
+    private Map<String, String> settings(boolean withIsolationSwitch) throws IOException {
         long shareBytes = Files.getFileStore(folder).getUsableSpace() / 2 / nodes.length;
         Map<String, String> settings = new HashMap<>();
         settings.put("disk_budget", Quantities.formatBytes(Math.min(DISK_BUDGET_BYTES, shareBytes & -(1 << 20))));
@@ -150,15 +123,7 @@ final class LocalCluster implements AutoCloseable {
             settings.put("isolation_switch", folder.resolve("isolation").toString());
         }
         settings.putAll(wanted.settings());
-        int nodePorts = nodes.length * Cluster.PORTS;
-        int port = freePorts(nodePorts + wanted.relays() * Cluster.PORTS, random);
-        ClusterFile.write(
-                clusterFile(),
-                id,
-                endpoints(port, nodes.length),
-                endpoints(port + nodePorts, wanted.relays()),
-                settings);
-        cluster = ClusterFile.read(clusterFile());
+        return settings;
     }
 
     private synchronized void moveToFreshFolder(int node) {
@@ -173,66 +138,30 @@ final class LocalCluster implements AutoCloseable {
 
     /** The tree is filled row by row. */
     private Program launchRelay(int relay) {
-        String listen = Address.toString(cluster.relays().get(relay));
+        List<Long> addresses = cluster().relays();
+        List<String> flags = new ArrayList<>(List.of("--listen", Address.toString(addresses.get(relay))));
         int parent = relay / wanted.relayFanOut() - 1;
-        return parent < 0
-                ? launch("relay", relay, "--listen", listen)
-                : launch(
-                        "relay",
-                        relay,
-                        "--listen",
-                        listen,
-                        "--upstream",
-                        Address.toString(cluster.relays().get(parent)));
-    }
-
-    private Program launchOnData(String verb, int node) {
-        return launch(
-                verb, node, "--id", String.valueOf(node), "--data", data(node).toString());
-    }
-
-    private Program launch(String verb, int number, String... flags) {
-        if (removed) {
-            throw new KestrelException("The run was stopped.");
+        if (parent >= 0) {
+            flags.addAll(List.of("--upstream", Address.toString(addresses.get(parent))));
         }
-        List<String> arguments =
-                new ArrayList<>(List.of(verb, "--cluster", clusterFile().toString()));
-        arguments.addAll(List.of(flags));
-        everStarted.add(new Program(verb + " " + number, logs().resolve(verb + "-" + number + ".log"), arguments));
-        return everStarted.getLast();
+        return site.launch("relay-" + relay, "relay", flags.toArray());
     }
 
     private synchronized Path data(int node) {
         return freshFolders.getOrDefault(node, folder).resolve("node-" + node);
     }
 
-    private Path logs() {
-        return wanted.logs() == null ? folder : wanted.logs();
-    }
-
     private synchronized void remove() {
-        removed = true;
-        everStarted.forEach(Program::kill);
-        if (cluster != null) {
-            deleteTree(Hosts.sharedMemoryFolder(cluster));
+        if (site != null) {
+            site.close();
         }
         if (folder != null) {
-            deleteTree(folder);
+            IoUtil.delete(folder.toFile(), false);
         }
-        freshFolders.values().forEach(LocalCluster::deleteTree);
+        freshFolders.values().forEach(fresh -> IoUtil.delete(fresh.toFile(), false));
         if (createdParent != null) {
             // Fails, rightly, if someone else has put something there.
             boolean _ = createdParent.toFile().delete();
-        }
-    }
-
-    private static void deleteTree(Path root) {
-        try (Stream<Path> paths = Files.exists(root) ? Files.walk(root) : Stream.empty()) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.deleteIfExists(path);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot remove " + root, e);
         }
     }
 
@@ -245,27 +174,5 @@ final class LocalCluster implements AutoCloseable {
             }
         }
         throw new KestrelException("No temporary folder is on a disk; name a folder with --dir.");
-    }
-
-    private static List<String> endpoints(int firstPort, int count) {
-        return IntStream.range(0, count)
-                .mapToObj(i -> "127.0.0.1:" + (firstPort + i * Cluster.PORTS))
-                .toList();
-    }
-
-    private static int freePorts(int count, RandomGenerator random) {
-        return random.ints(100, LOWEST_PORT, HIGHEST_PORT - count)
-                .filter(first -> IntStream.range(first, first + count).allMatch(LocalCluster::isFree))
-                .findFirst()
-                .orElseThrow(() -> new KestrelException("There are not " + count + " free ports in a row; free some."));
-    }
-
-    private static boolean isFree(int port) {
-        try (DatagramSocket _ = new DatagramSocket(port, InetAddress.getLoopbackAddress());
-                ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
     }
 }

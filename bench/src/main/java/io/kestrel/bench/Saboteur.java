@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.Connection;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeState;
+import io.kestrel.harness.Program;
 import io.kestrel.log.Frame;
 import io.kestrel.transport.Network;
 import java.util.Comparator;
@@ -135,12 +136,12 @@ final class Saboteur implements AutoCloseable {
                 yield () -> local.isolation().slowDisk(victim.pid(), 0);
             }
             case WIPE_FOLLOWER -> {
-                victim.kill();
+                victim.kill().awaitEnd();
                 local.wipe(node);
                 yield () -> local.restart(node);
             }
             default -> {
-                victim.kill();
+                victim.kill().awaitEnd();
                 yield fault.forNs() == Fault.UNSAID ? null : () -> local.restart(node);
             }
         };
@@ -157,7 +158,7 @@ final class Saboteur implements AutoCloseable {
         long undoneNs = undoneNs(fault, atNs);
         switch (fault.kind()) {
             case KILL_RELAY -> {
-                local.relays().getFirst().kill();
+                local.relays().getFirst().kill().awaitEnd();
                 if (fault.forNs() != Fault.UNSAID) {
                     rig.clock().sleepUntil(undoneNs);
                     local.restartRelay(0);

@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.agrona.IoUtil;
 
 /** The ways to run: on clusters of its own with faults, or on a given cluster with none. */
 public final class Chaos {
@@ -44,7 +45,7 @@ public final class Chaos {
             throws IOException {
         Verdict verdict = new Round(plan, seed, progress).run(folder, seconds);
         if (verdict.violations().isEmpty() && !keep) {
-            Damage.deleteTree(folder);
+            IoUtil.delete(folder.toFile(), true);
         }
         return verdict;
     }

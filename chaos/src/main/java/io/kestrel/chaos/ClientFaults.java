@@ -3,6 +3,7 @@ package io.kestrel.chaos;
 import io.kestrel.chaos.clients.Venue;
 import io.kestrel.client.Settings;
 import io.kestrel.client.Via;
+import io.kestrel.harness.Program;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +20,7 @@ record ClientFaults(Scene scene, Rig rig, Trial trial) {
 
     void killPublisher() {
         Path record = rig.folder.resolve(Round.RECORD);
-        Child publisher = rig.launch("publisher", "chaos", "--dir", record, "--doomed");
+        Program publisher = rig.launch("publisher", "chaos", "--dir", record, "--doomed");
         Path file = record.resolve("doomed-" + publisher.pid() + "-1.events");
         if (!Venue.await(Trial.PATIENCE_NS, () -> file.toFile().length() > BUSY_RECORD_BYTES)) {
             throw trial.stuck(5, "a new shared-memory publisher is not served");

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.agrona.IoUtil;
 
 /** What a bad disk or a careless operator does to files. */
 enum Damage {
@@ -27,7 +28,7 @@ enum Damage {
     String inflict(Path path, long usedBytes, RandomGenerator random) {
         String what = name().toLowerCase(Locale.ROOT).replace('_', ' ') + " " + path.getFileName();
         if (this == DELETE || !Files.exists(path)) {
-            deleteTree(path);
+            IoUtil.delete(path.toFile(), true);
             return what;
         }
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rwd")) {
@@ -47,13 +48,6 @@ enum Damage {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot damage " + path, e);
         }
-    }
-
-    /** A file that goes meanwhile is no matter. */
-    static void deleteTree(Path root) {
-        java.io.File[] children = root.toFile().listFiles();
-        Stream.ofNullable(children).flatMap(Stream::of).forEach(child -> deleteTree(child.toPath()));
-        boolean _ = root.toFile().delete();
     }
 
     static void copyFolder(Path from, Path to) {

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.agrona.IoUtil;
 
 /** A minority's disks lose, forget or garble what they held. Each episode sees the harm repaired before it ends. */
 record DiskFaults(Scene scene, Rig rig, Trial trial) {
@@ -20,7 +21,7 @@ record DiskFaults(Scene scene, Rig rig, Trial trial) {
     void wipe() {
         List<Integer> victims = scene.minority();
         stop(victims);
-        victims.forEach(node -> Damage.deleteTree(rig.data(node)));
+        victims.forEach(node -> IoUtil.delete(rig.data(node).toFile(), true));
     }
 
     void oldCopy() {
@@ -42,7 +43,7 @@ record DiskFaults(Scene scene, Rig rig, Trial trial) {
         trial.demandService("with a minority partitioned off");
         rig.kill(holders);
         stop(List.of(forgetful));
-        Damage.deleteTree(rig.data(forgetful));
+        IoUtil.delete(rig.data(forgetful).toFile(), true);
         if (copy != null) {
             putBack(copy, forgetful);
         }
@@ -54,7 +55,7 @@ record DiskFaults(Scene scene, Rig rig, Trial trial) {
     void killInRecovery() {
         int node = victim();
         stop(List.of(node));
-        Damage.deleteTree(rig.data(node));
+        IoUtil.delete(rig.data(node).toFile(), true);
         for (int i = 0; i < 3; i++) {
             new ProcessFaults(scene).restartAndAwaitAnswer(node);
             scene.linger(100);
@@ -142,7 +143,7 @@ record DiskFaults(Scene scene, Rig rig, Trial trial) {
 
     private void putBack(Path copy, int node) {
         trial.note("  an old copy is put back");
-        Damage.deleteTree(rig.data(node));
+        IoUtil.delete(rig.data(node).toFile(), true);
         try {
             Files.move(copy, rig.data(node));
         } catch (IOException e) {

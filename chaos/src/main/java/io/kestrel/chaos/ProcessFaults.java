@@ -2,7 +2,9 @@ package io.kestrel.chaos;
 
 import io.kestrel.chaos.clients.Venue;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.harness.Program;
 import java.util.List;
+import org.agrona.IoUtil;
 
 /** Nodes die, lose their shared memory, stand still or hand over. */
 record ProcessFaults(Scene scene, Rig rig, Trial trial) {
@@ -52,11 +54,11 @@ record ProcessFaults(Scene scene, Rig rig, Trial trial) {
         rig.kill(rig.everyNode());
         rig.relay().kill();
         rig.relay().awaitEnd();
-        Damage.deleteTree(Hosts.sharedMemoryFolder(rig.cluster));
+        IoUtil.delete(Hosts.sharedMemoryFolder(rig.cluster).toFile(), true);
     }
 
     void pauseLeader() {
-        Child leader = rig.node(scene.leader().node());
+        Program leader = rig.node(scene.leader().node());
         leader.pause();
         Venue.sleep(300);
         leader.resume();
@@ -75,7 +77,7 @@ record ProcessFaults(Scene scene, Rig rig, Trial trial) {
     }
 
     void stopLeader() {
-        Child leader = rig.node(scene.leader().node());
+        Program leader = rig.node(scene.leader().node());
         leader.terminate();
         if (!Venue.await(Trial.PATIENCE_NS, () -> !leader.isAlive())) {
             throw trial.stuck(5, "the leader ignores SIGTERM");
@@ -84,7 +86,7 @@ record ProcessFaults(Scene scene, Rig rig, Trial trial) {
     }
 
     void stepDown() {
-        Child command = rig.launch("step-down", "step-down", "--to", scene.pick(scene.followers()));
+        Program command = rig.launch("step-down", "step-down", "--to", scene.pick(scene.followers()));
         scene.tally().accept("step-downs that " + (command.succeeds() ? "succeeded" : "reported failure"));
     }
 

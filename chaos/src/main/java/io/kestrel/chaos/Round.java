@@ -7,6 +7,7 @@ import io.kestrel.chaos.history.Diary;
 import io.kestrel.chaos.history.Event;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.Settings;
+import io.kestrel.harness.Program;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,8 +89,8 @@ final class Round {
         } catch (Trial.Stuck _) {
             trial.note("stuck");
         }
-        for (Child child : rig.casualties()) {
-            trial.write(new Event.Breach(System.nanoTime(), 6, "a process stopped by itself; see " + child.log));
+        for (Program program : rig.casualties()) {
+            trial.write(new Event.Breach(System.nanoTime(), 6, "a process stopped by itself; see " + program.log()));
         }
     }
 

@@ -19,20 +19,18 @@ import io.kestrel.transport.Worker;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.LoggerFactory;
 
@@ -94,9 +92,9 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
         // Inside the real cluster's folder, so that what a kill leaves behind is found again.
         Path folder =
                 new HostMemory(Hosts.sharedMemoryFolder(real)).makeFolder().resolve("rehearsal-" + id);
-        delete(folder);
+        IoUtil.delete(folder.toFile(), false);
         Files.createDirectories(folder);
-        closers.push(() -> delete(folder));
+        closers.push(() -> IoUtil.delete(folder.toFile(), false));
         Key key = Key.found(secureRandom.nextLong(), secureRandom);
         int port = Address.port(real.peerAddress(id));
         String network = "127." + random.nextInt(128, 255) + "." + random.nextInt(256) + ".";
@@ -149,16 +147,6 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
                 handover = new Deadline(BETWEEN_HANDOVERS);
                 var _ = connections.getLast().stepDown(nodes.getFirst().state().epoch(), -1);
             }
-        }
-    }
-
-    private static void delete(Path folder) {
-        try (Stream<Path> paths = Files.exists(folder) ? Files.walk(folder) : Stream.empty()) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

@@ -7,14 +7,12 @@ import io.kestrel.client.Via;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.harness.Ports;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Key;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -22,7 +20,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,9 +30,12 @@ final class ProcessCluster implements AutoCloseable {
     /** Segments so small that a few megabytes push the start of the stream out of memory. */
     private static final List<String> SETTINGS = List.of("segment=1MiB", "lanes=2", "spin=0", "election_timeout=150ms");
 
+    private static final List<Ports> KEPT = new ArrayList<>();
+
     final Path folder;
     final Path file;
     final Cluster cluster;
+    private final Ports ports;
     private final Run[] nodes;
     private final List<Run> runs = new ArrayList<>();
 
@@ -43,9 +43,9 @@ final class ProcessCluster implements AutoCloseable {
         folder = temporaryFolder();
         file = folder.resolve(ClusterFile.NAME);
         nodes = new Run[size];
-        int port = freePorts(size * Cluster.PORTS);
+        ports = Ports.claim(size * Cluster.PORTS);
         List<Object> init = new ArrayList<>(List.of("init", "--dir", folder));
-        ids().forEach(id -> init.add("--node=127.0.0.1:" + (port + id * Cluster.PORTS)));
+        ports.endpoints(0, size).forEach(endpoint -> init.add("--node=" + endpoint));
         Stream.concat(SETTINGS.stream(), Stream.of(settings)).forEach(setting -> init.add("--set=" + setting));
         run(init.toArray()).succeeds();
         cluster = ClusterFile.read(file);
@@ -73,13 +73,10 @@ final class ProcessCluster implements AutoCloseable {
         }
     }
 
-    /** The first of that many free ports, below those that the system hands out by itself. */
+    /** The first of that many free ports, which stay claimed while this JVM runs. */
     static int freePorts(int count) {
-        return IntStream.generate(() -> ThreadLocalRandom.current().nextInt(20_000, 32_000))
-                .limit(100)
-                .filter(first -> IntStream.range(first, first + count).allMatch(ProcessCluster::isFree))
-                .findFirst()
-                .orElseThrow();
+        KEPT.add(Ports.claim(count));
+        return KEPT.getLast().first();
     }
 
     /** Under the build's folder, which is on a real disk more often than the system's is. */
@@ -208,19 +205,11 @@ final class ProcessCluster implements AutoCloseable {
                 .map(Run::stderr)
                 .toList();
         runs.forEach(Run::close);
+        ports.close();
         IoUtil.delete(Hosts.sharedMemoryFolder(cluster).toFile(), false);
         IoUtil.delete(folder.toFile(), false);
         if (!crashes.isEmpty()) {
             throw new AssertionError("a node stopped by itself: " + crashes);
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try (var _ = new DatagramSocket(port, InetAddress.getLoopbackAddress());
-                var _ = new ServerSocket(port, 0, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException e) {
-            return false;
         }
     }
 }

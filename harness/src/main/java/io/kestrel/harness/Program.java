@@ -1,30 +1,34 @@
-package io.kestrel.chaos;
+package io.kestrel.harness;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.os.LibcFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
 
-/** A process that was started through the launcher, which becomes the JVM and so keeps its pid. */
-final class Child {
+/** One process that was started through the launcher, which becomes the JVM and so keeps its pid. */
+public final class Program {
     private static final LibcFunction KILL = LibcFunction.named("kill");
     private static final int SIGCONT = 18;
     private static final int SIGSTOP = 19;
+    private static final int LOG_LINES = 8;
 
-    final Path log;
+    private final Path log;
     private final Process process;
-    private volatile boolean ended;
+    private volatile boolean endIsExpected;
 
-    Child(Path log, Object... arguments) {
+    Program(Path log, List<String> arguments) {
         String launcher = System.getProperty("kestrel.launcher");
         if (launcher == null) {
             throw new KestrelException("There is no launcher with which to start nodes; run this through ./kestrel.");
         }
-        ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of(launcher), Stream.of(arguments))
-                .map(String::valueOf)
-                .toList());
+        List<String> command = new ArrayList<>(List.of(launcher));
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command);
         // Its stdin is a pipe from this process, so it stops even if this one is killed outright.
         builder.environment().put("KESTREL_STOP_AT_EOF", "1");
         this.log = log;
@@ -37,49 +41,65 @@ final class Child {
         }
     }
 
-    long pid() {
+    public Path log() {
+        return log;
+    }
+
+    public long pid() {
         return process.pid();
     }
 
-    boolean isAlive() {
+    public boolean isAlive() {
         return process.isAlive();
     }
 
-    boolean stoppedByItself() {
-        return !process.isAlive() && !ended;
-    }
-
     /** Waits for it to end. */
-    boolean succeeds() {
-        ended = true;
+    public boolean succeeds() {
+        endIsExpected = true;
         return process.onExit().join().exitValue() == 0;
     }
 
-    void pause() {
+    public void pause() {
         signal(SIGSTOP);
     }
 
-    void resume() {
+    public void resume() {
         signal(SIGCONT);
     }
 
     /** Asks it to stop, without waiting. */
-    void terminate() {
-        ended |= process.isAlive();
+    public void terminate() {
+        endIsExpected |= process.isAlive();
         process.destroy();
     }
 
     /** Does not wait, so that several can die at once. */
-    void kill() {
-        ended |= process.isAlive();
+    public Program kill() {
+        endIsExpected |= process.isAlive();
         process.destroyForcibly();
+        return this;
     }
 
     /** Returns once it is gone, and its ports and locks with it. */
-    void awaitEnd() {
+    public void awaitEnd() {
         process.onExit().join();
     }
 
+    /** The end of its log. */
+    public String lastWords() {
+        try {
+            List<String> lines = Files.readAllLines(log, StandardCharsets.ISO_8859_1);
+            return String.join("\n    ", lines.subList(Math.max(0, lines.size() - LOG_LINES), lines.size()));
+        } catch (IOException e) {
+            return "(its log cannot be read)";
+        }
+    }
+
+    boolean stoppedByItself() {
+        return !process.isAlive() && !endIsExpected;
+    }
+
+    /** It may end at any moment, so a signal that finds nobody is no error. */
     private void signal(int signal) {
         if (process.isAlive()) {
             long _ = KILL.attempt(process.pid(), signal);
