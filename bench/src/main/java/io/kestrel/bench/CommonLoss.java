@@ -42,7 +42,7 @@ final class CommonLoss {
 
     Network afflict(Network network) {
         Wire wire = new Wire(datagramBytes);
-        return new ForwardingNetwork(network, socket -> new LossySocket(socket, wire));
+        return ForwardingNetwork.wrapping(network, socket -> new LossySocket(socket, wire));
     }
 
     /** Picks a stretch that no subscriber has yet, given that the stream may move on by {@code leadBytes} meanwhile. */

@@ -57,7 +57,7 @@ final class Wiretap implements AutoCloseable {
     Wiretap(Cluster cluster) {
         this.host = Hosts.of(cluster);
         this.real = host.networks().get();
-        this.network = new ForwardingNetwork(real, this::tap);
+        this.network = ForwardingNetwork.wrapping(real, this::tap);
     }
 
     long address() {

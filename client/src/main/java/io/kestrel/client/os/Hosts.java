@@ -2,22 +2,26 @@ package io.kestrel.client.os;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.log.os.HostMemory;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Network;
+import io.kestrel.transport.os.ForwardingNetwork;
 import io.kestrel.transport.os.ImpairedNetwork;
 import io.kestrel.transport.os.IsolationSwitch;
-import io.kestrel.transport.os.LoopbackNetwork;
 import io.kestrel.transport.os.UdpNetwork;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.agrona.concurrent.NanoClock;
 
 /** This machine, as a {@link Host}. */
 public final class Hosts {
+    private static final long ANY_LOOPBACK_PORT = Address.of(0x7F000001, 0);
+
     private Hosts() {}
 
     public static Host of(Cluster cluster) {
@@ -44,9 +48,13 @@ public final class Hosts {
 
     /** Nothing can be reached from another host unless the cluster file names one. */
     private static Supplier<Network> sockets(Cluster cluster) {
-        boolean local = cluster.nodes().stream().allMatch(LoopbackNetwork::reaches)
-                && cluster.relays().stream().allMatch(LoopbackNetwork::reaches);
-        return local ? () -> new LoopbackNetwork(new UdpNetwork()) : UdpNetwork::new;
+        boolean local = Stream.concat(cluster.nodes().stream(), cluster.relays().stream())
+                .allMatch(address -> Address.ip(address) >>> 24 == 127);
+        return local ? () -> onLoopback(new UdpNetwork()) : UdpNetwork::new;
+    }
+
+    private static Network onLoopback(Network network) {
+        return new ForwardingNetwork(network, address -> network.open(address == 0 ? ANY_LOOPBACK_PORT : address));
     }
 
     private static Supplier<Network> links(Supplier<Network> sockets, String switchFile) {

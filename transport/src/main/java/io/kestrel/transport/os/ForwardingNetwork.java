@@ -2,13 +2,19 @@ package io.kestrel.transport.os;
 
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 
-/** Another network, with every socket that it opens wrapped. */
-public record ForwardingNetwork(Network network, UnaryOperator<Socket> wrap) implements Network {
+/** Another network, whose sockets are opened in some other way. */
+public record ForwardingNetwork(Network network, LongFunction<Socket> opener) implements Network {
+    /** With every socket wrapped. */
+    public static Network wrapping(Network network, UnaryOperator<Socket> wrap) {
+        return new ForwardingNetwork(network, address -> wrap.apply(network.open(address)));
+    }
+
     @Override
     public Socket open(long address) {
-        return wrap.apply(network.open(address));
+        return opener.apply(address);
     }
 
     @Override

@@ -92,7 +92,7 @@ public final class IsolationSwitch {
 
     /** The same network, but dead in both directions while the switch names this process. */
     public Network guard(Network network) {
-        return new ForwardingNetwork(network, GuardedSocket::new);
+        return ForwardingNetwork.wrapping(network, GuardedSocket::new);
     }
 
     private boolean isCutOff() {
