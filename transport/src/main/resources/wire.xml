@@ -74,6 +74,7 @@
     <field name="window" id="3" type="int32"/>
     <field name="flow" id="4" type="int32"/>
     <field name="wantsOffer" id="5" type="int8"/>
+    <field name="borrows" id="6" type="int8"/>
   </sbe:message>
   <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent">
     <field name="session" id="1" type="int64"/>
@@ -90,6 +91,14 @@
     <field name="position" id="2" type="int64"/>
     <field name="flow" id="3" type="int32"/>
     <field name="fromArchive" id="4" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Loan" id="25" description="A Supply from the archive whose bytes are in shared memory">
+    <field name="session" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <field name="stamp" id="3" type="int64"/>
+    <field name="flow" id="4" type="int32"/>
+    <field name="slot" id="5" type="int32"/>
+    <field name="length" id="6" type="int32"/>
   </sbe:message>
 
   <!-- Between nodes. Each starts with the sender and its epoch. -->

@@ -7,15 +7,20 @@ import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.log.Loans;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Network;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.LoanDecoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** What a subscriber may do about a stall. All times are virtual. */
@@ -94,6 +99,54 @@ class FanOutTest {
 
         rig.await("it leaves the source that has stopped", () -> delivered.size() == 60);
         assertThat(delivered).containsExactlyElementsOf(sender.positions.values());
+    }
+
+    @Test
+    void replayOnANodesHostIsLentThroughSharedMemory() {
+        sender.publish(16 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
+        AtomicLong datagramBytes = new AtomicLong();
+        long feed = rig.cluster.feedAddress(rig.follower());
+        rig.tap(datagram -> datagramBytes.addAndGet(datagram.from() == feed ? datagram.bytes().length : 0));
+
+        replayBesideAFollower();
+
+        rig.await("all are delivered", () -> delivered.size() >= sender.positions.size());
+        assertThat(delivered).containsExactlyElementsOf(sender.positions.values());
+        assertThat(datagramBytes).hasValueLessThan(8L * Rig.SEGMENT_BYTES);
+    }
+
+    @Test
+    void replayThatComesTooLateForItsLoansGetsTheBytesInstead() {
+        sender.publish(32 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
+        Memory memory = rig.hosts.get(rig.follower()).start("evictor").host().memory();
+        String name = Cluster.loansName(rig.cluster.feedAddress(rig.follower()));
+        LoanDecoder loan = new LoanDecoder();
+        Wire wire = new Wire(rig.cluster.settings().datagramBytes());
+        AtomicLong spoiled = new AtomicLong();
+        rig.tap(datagram -> {
+            int type = wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length);
+            if (type == LoanDecoder.TEMPLATE_ID && wire.read(loan)) {
+                Loans loans = new Loans(
+                        memory.open(name, true).buffer(), rig.cluster.settings().geometry());
+                loans.restamp(loan.slot(), loan.stamp() - 1);
+                spoiled.incrementAndGet();
+            }
+        });
+
+        replayBesideAFollower();
+
+        rig.await("all are delivered", () -> delivered.size() >= sender.positions.size());
+        assertThat(delivered).containsExactlyElementsOf(sender.positions.values());
+        assertThat(spoiled.get()).isBetween(1L, 8L);
+    }
+
+    private void replayBesideAFollower() {
+        Program program = rig.hosts.get(rig.follower()).start("subscriber");
+        Network network = program.host().networks().get();
+        Subscriber.Options options = new Subscriber.Options(Via.AUTO, List.of(rig.cluster.feedAddress(rig.follower())));
+        Subscriber subscriber = new Subscriber(
+                program.host(), network, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0), From.START, options);
+        Rig.run(program, network, () -> subscriber.poll(message -> delivered.add(message.position())));
     }
 
     private Program stopsAtTheNotice(From from) {

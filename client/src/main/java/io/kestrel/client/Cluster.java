@@ -77,6 +77,11 @@ public record Cluster(long id, List<Long> nodes, List<Long> relays, Settings set
         return Address.host(feedAddress) + "-" + Address.port(feedAddress) + ".stream";
     }
 
+    /** The name of the region in which the feed with that address lends out strides. */
+    public static String loansName(long feedAddress) {
+        return Address.host(feedAddress) + "-" + Address.port(feedAddress) + ".loans";
+    }
+
     public static String witnessName(int node) {
         return "node-" + node + ".witness";
     }

@@ -75,7 +75,7 @@ public record Settings(
                 Long.MAX_VALUE,
                 false,
                 2,
-                1L << 30,
+                1280L << 20,
                 16 << 20,
                 Cold.NONE,
                 "/dev/shm",

@@ -111,7 +111,8 @@ public final class Subscriber implements AutoCloseable {
         this.standstillNs = 4 * cluster.settings().electionTimeoutNs();
         this.from = from;
         this.via = options.via();
-        this.upstreams = () -> new Upstream(host, network, cluster.settings(), key, feeds, wantsRelay);
+        this.upstreams = () -> new Upstream(host, network, cluster.settings(), key, feeds, wantsRelay)
+                .borrowing(via == Via.UDP ? null : new Borrower(host.memory(), geometry));
         this.locator = new Locator(from, () -> new Survey(host, network, cluster, key));
         this.local = new LocalStream(host.memory(), via == Via.UDP ? List.of() : anyFeed, geometry);
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
@@ -253,13 +254,13 @@ public final class Subscriber implements AutoCloseable {
             }
             boolean intact = terms.copy(start + copied, copy, copied, bytes);
             copied += bytes;
-            link = intact ? chain.extend(copy, 0, copied) : Chain.Link.BROKEN;
+            link = intact ? chain.extendWithCopy(copy, 0, copied) : Chain.Link.BROKEN;
         }
         boolean joined = link == Chain.Link.JOINED;
         while (link == Chain.Link.JOINED && !closed) {
             beginBatch(handler);
             int offset = (int) (chain.position() - start);
-            link = closed ? link : chain.extend(copy, offset, copied - offset);
+            link = closed ? link : chain.extendWithCopy(copy, offset, copied - offset);
         }
         return joined;
     }

@@ -15,6 +15,7 @@ import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.DemandEncoder;
 import io.kestrel.transport.wire.FoundDecoder;
+import io.kestrel.transport.wire.LoanDecoder;
 import io.kestrel.transport.wire.OfferDecoder;
 import io.kestrel.transport.wire.SeekEncoder;
 import io.kestrel.transport.wire.SupplyDecoder;
@@ -46,7 +47,11 @@ public final class Upstream implements AutoCloseable {
     private final Socket.Listener receiver = this::onDatagram;
     private final DemandEncoder demand = new DemandEncoder();
     private final SupplyDecoder supply = new SupplyDecoder();
+    private final LoanDecoder loan = new LoanDecoder();
     private final OfferDecoder offer = new OfferDecoder();
+
+    /** Null unless it may read shared memory. */
+    private Borrower borrower;
 
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
@@ -74,6 +79,12 @@ public final class Upstream implements AutoCloseable {
                 .map(to -> new Source(to, new Handshake(host.random().nextLong(), key, key.read(), to, wire, socket)))
                 .toArray(Source[]::new);
         this.scout = new Scout(sources, wantsRelay);
+    }
+
+    /** Has replays lent through shared memory, whenever the source is on this host. */
+    Upstream borrowing(Borrower with) {
+        borrower = with;
+        return this;
     }
 
     /** Stops any flow and looks for a place, which {@link #place} then returns. */
@@ -172,6 +183,9 @@ public final class Upstream implements AutoCloseable {
     public void close() {
         stop();
         socket.close();
+        if (borrower != null) {
+            borrower.close();
+        }
     }
 
     private void restart(Ring into, long atNs) {
@@ -267,7 +281,8 @@ public final class Upstream implements AutoCloseable {
                 .received(flows ? inflow.received() : -1)
                 .window(flows ? (int) Math.max(0, limit - inflow.received()) : 0)
                 .flow(flow)
-                .wantsOffer(Wire.flag(wantsOffer));
+                .wantsOffer(Wire.flag(wantsOffer))
+                .borrows(Wire.flag(flows && borrower != null && borrower.borrowsFrom(source, nowNs)));
         if (flows) {
             inflow.writeGaps(wire, nowNs);
             toldReceived = inflow.received();
@@ -285,6 +300,7 @@ public final class Upstream implements AutoCloseable {
         } else if (source != null && source.session != null && wire.bears(source.session.seal())) {
             switch (type) {
                 case SupplyDecoder.TEMPLATE_ID -> onSupply(source);
+                case LoanDecoder.TEMPLATE_ID -> onLoan(source);
                 case OfferDecoder.TEMPLATE_ID -> onOffer(source);
                 case FoundDecoder.TEMPLATE_ID -> onFound(source);
                 default -> {}
@@ -312,11 +328,27 @@ public final class Upstream implements AutoCloseable {
         if (source == scout.active() && ring != null && wire.read(supply) && supply.flow() == flow) {
             int bytes = wire.restBytes();
             if (inflow.accept(supply.position(), wire.in(), wire.restOffset(), bytes, ring, limit, nowNs)) {
-                source.askedSinceNs = NEVER;
-                suppliedNs = nowNs;
-                archiveEnd = supply.fromArchive() != 0 ? Math.max(archiveEnd, supply.position() + bytes) : archiveEnd;
+                onSupplied(source, supply.fromArchive() != 0 ? supply.position() + bytes : 0);
             }
         }
+    }
+
+    private void onLoan(Source source) {
+        if (source == scout.active() && ring != null && borrower != null && wire.read(loan) && loan.flow() == flow) {
+            long sound = inflow.received();
+            if (borrower.take(loan, inflow, ring, limit, nowNs)) {
+                onSupplied(source, loan.position() + loan.length());
+            } else {
+                inflow.restartAt(sound);
+                newFlow();
+            }
+        }
+    }
+
+    private void onSupplied(Source source, long archivedEnd) {
+        source.askedSinceNs = NEVER;
+        suppliedNs = nowNs;
+        archiveEnd = Math.max(archiveEnd, archivedEnd);
     }
 
     private void onOffer(Source source) {

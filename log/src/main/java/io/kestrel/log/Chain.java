@@ -47,30 +47,27 @@ public final class Chain {
 
     /** Verifies the batch that should be at {@link #position}, and moves past it. It is then in {@link #batch}. */
     public Link extend(DirectBuffer buffer, int offset, long availableBytes) {
-        if (availableBytes < Batch.HEADER_BYTES) {
-            return Link.INCOMPLETE;
-        }
-        int length = buffer.getInt(offset + Batch.LENGTH);
-        long left = geometry.strideEnd(position) - position - length;
-        if (length < Batch.HEADER_BYTES
-                || length % Frame.ALIGNMENT != 0
-                || (left != 0 && left < Batch.HEADER_BYTES)
-                || buffer.getLong(offset + Batch.POSITION) != position
-                || (anchored && buffer.getInt(offset + Batch.PREVIOUS_CRC) != crc)) {
-            return Link.BROKEN;
-        }
-        if (availableBytes < length) {
-            return Link.INCOMPLETE;
-        }
-        if (checksum(buffer, offset, length) != buffer.getInt(offset + Batch.CRC)) {
-            return Link.BROKEN;
-        }
-        int count = countMessages(buffer, offset);
+        Link link = check(buffer, offset, availableBytes);
+        int count = link == Link.JOINED ? countMessages(buffer, offset) : 0;
         if (count < 0) {
             return Link.BROKEN;
         }
-        pass(buffer, offset, count);
-        return Link.JOINED;
+        if (link == Link.JOINED) {
+            pass(buffer, offset, count);
+        }
+        return link;
+    }
+
+    /**
+     * Like {@link #extend}, for a copy of what another chain has passed. The checksum shows that it is unchanged, so
+     * its frames are not walked again, and {@link #messages} leaves them out.
+     */
+    public Link extendWithCopy(DirectBuffer buffer, int offset, long availableBytes) {
+        Link link = check(buffer, offset, availableBytes);
+        if (link == Link.JOINED) {
+            pass(buffer, offset, 0);
+        }
+        return link;
     }
 
     /** Completes the header of a batch that this process has just filled, and moves past it. */
@@ -97,6 +94,25 @@ public final class Chain {
     /** The batch that was passed last, before its first frame. */
     public Batch batch() {
         return batch;
+    }
+
+    private Link check(DirectBuffer buffer, int offset, long availableBytes) {
+        if (availableBytes < Batch.HEADER_BYTES) {
+            return Link.INCOMPLETE;
+        }
+        int length = buffer.getInt(offset + Batch.LENGTH);
+        long left = geometry.strideEnd(position) - position - length;
+        if (length < Batch.HEADER_BYTES
+                || length % Frame.ALIGNMENT != 0
+                || (left != 0 && left < Batch.HEADER_BYTES)
+                || buffer.getLong(offset + Batch.POSITION) != position
+                || (anchored && buffer.getInt(offset + Batch.PREVIOUS_CRC) != crc)) {
+            return Link.BROKEN;
+        }
+        if (availableBytes < length) {
+            return Link.INCOMPLETE;
+        }
+        return checksum(buffer, offset, length) == buffer.getInt(offset + Batch.CRC) ? Link.JOINED : Link.BROKEN;
     }
 
     private void pass(DirectBuffer buffer, int offset, int count) {

@@ -7,6 +7,7 @@ import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
 import io.kestrel.log.Place;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Budget;
@@ -25,6 +26,7 @@ import io.kestrel.transport.wire.ByeDecoder;
 import io.kestrel.transport.wire.DemandDecoder;
 import io.kestrel.transport.wire.FoundEncoder;
 import io.kestrel.transport.wire.HelloDecoder;
+import io.kestrel.transport.wire.LoanEncoder;
 import io.kestrel.transport.wire.OfferEncoder;
 import io.kestrel.transport.wire.SeekDecoder;
 import io.kestrel.transport.wire.SupplyEncoder;
@@ -71,6 +73,7 @@ final class Feed implements Worker, Gate.Sessions {
     final Budget repairs;
     final Switchboard switchboard;
     final SupplyEncoder supply = new SupplyEncoder();
+    final LoanEncoder loan = new LoanEncoder();
 
     private final NanoClock clock;
     private final Network network;
@@ -118,8 +121,11 @@ final class Feed implements Worker, Gate.Sessions {
         this.sweepDueNs = nowNs;
         this.wire = new Wire(settings.datagramBytes());
         this.reader = new StreamReader(terms, station.shelf, settings.geometry());
-        this.replays =
-                new Replays(() -> new StrideCache(librarian, network, host.memory(), terms, settings.geometry()));
+        Geometry geometry = settings.geometry();
+        this.replays = new Replays(
+                space -> new StrideCache(librarian, network, space, terms, geometry),
+                (_, earlier) -> earlier != null ? earlier : host.memory().allocate(geometry.strideBytes()),
+                new Lender(host, geometry, socket.address()));
         this.repairs = new Budget(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.switchboard = station.switchboard;
         Key key = station.key;
@@ -131,6 +137,11 @@ final class Feed implements Worker, Gate.Sessions {
         if (isPrompt) {
             network.wake();
         }
+    }
+
+    /** After its thread and the librarian's have stopped. */
+    void close() {
+        replays.lender().close();
     }
 
     @Override

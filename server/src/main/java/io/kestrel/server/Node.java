@@ -24,6 +24,7 @@ import io.kestrel.transport.Secret;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Worker;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -123,6 +124,7 @@ public final class Node implements AutoCloseable {
         Feed[] feeds = feedSockets.entrySet().stream()
                 .map(bound -> new Feed(host, settings, bound.getKey(), bound.getValue(), station, librarian, counters))
                 .toArray(Feed[]::new);
+        Arrays.stream(feeds).forEach(feed -> resources.add(feed::close));
 
         Network writerNetwork = resources.network();
         DiskWriter writer = new DiskWriter(

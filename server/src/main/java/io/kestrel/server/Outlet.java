@@ -9,7 +9,6 @@ import io.kestrel.transport.Outflow;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.DemandDecoder;
-import io.kestrel.transport.wire.SupplyEncoder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,8 +37,10 @@ final class Outlet implements Outflow.Source {
 
     private final StrideCache.Ticket warm;
     private final StrideCache.Ticket cold;
+    private final StrideCache.Ticket lent;
 
     private boolean flowing;
+    private boolean borrows;
     private boolean stuck;
     private boolean named;
     private long nowNs;
@@ -51,6 +52,7 @@ final class Outlet implements Outflow.Source {
         this.heardNs = nowNs;
         this.warm = feed.replays.warm(session.grant()).ticket();
         this.cold = feed.replays.cold().ticket();
+        this.lent = feed.replays.lent().ticket();
         this.repairs = new Budget(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
     }
 
@@ -78,6 +80,7 @@ final class Outlet implements Outflow.Source {
     void leaveQueues() {
         warm.cancel();
         cold.cancel();
+        lent.cancel();
     }
 
     /** The demand's gaps are next in the wire. */
@@ -94,6 +97,7 @@ final class Outlet implements Outflow.Source {
             outflow.restartAt(Math.max(0, demand.received()));
         }
         if (demand.flow() == flow && flowing) {
+            borrows = demand.borrows() != 0;
             outflow.onStatus(demand.received(), demand.window());
             if (feed.wire.restBytes() > 0) {
                 feed.counters.increment(Counter.NAKS_RECEIVED);
@@ -122,23 +126,16 @@ final class Outlet implements Outflow.Source {
 
     @Override
     public int send(long position, int maxBytes) {
-        Wire wire = feed.wire;
-        SupplyEncoder supply =
-                wire.begin(feed.supply).session(session.id()).position(position).flow(flow);
+        Wire wire = beginSupply(position, false);
         int bytes = Math.min(maxBytes, wire.room());
         if (position + bytes > feed.terms.commit()) {
             return 0;
         }
-        if (feed.terms.copy(position, wire.out(), wire.extend(0), bytes)) {
-            supply.fromArchive(0);
-        } else {
-            supply.fromArchive(1);
-            bytes = copyFromArchive(position, bytes);
+        if (!feed.terms.copy(position, wire.out(), wire.extend(0), bytes)) {
+            return replay(position, maxBytes);
         }
-        if (bytes > 0) {
-            wire.extend(bytes);
-            session.send(wire, feed.socket);
-        }
+        wire.extend(bytes);
+        session.send(wire, feed.socket);
         return bytes;
     }
 
@@ -162,12 +159,15 @@ final class Outlet implements Outflow.Source {
         return bytes;
     }
 
-    private int copyFromArchive(long position, int wanted) {
+    /** Sends as much of one stride as is wanted, in many datagrams or as one loan. */
+    private int replay(long position, int wanted) {
         if (position < feed.oldestFor(session) || !feed.switchboard.mayReplay(nowNs)) {
             return 0;
         }
         long stride = feed.reader.geometry().strideStart(position);
-        StrideCache.Slot slot = (position < feed.reader.oldest() ? cold : warm).get(stride, nowNs);
+        boolean isCold = position < feed.reader.oldest();
+        boolean lends = borrows && !isCold && feed.replays.lender().open();
+        StrideCache.Slot slot = (isCold ? cold : lends ? lent : warm).get(stride, nowNs);
         if (slot == null) {
             return 0;
         }
@@ -176,10 +176,46 @@ final class Outlet implements Outflow.Source {
             return 0;
         }
         int offset = (int) (position - stride);
-        int bytes = Math.min(wanted, slot.bytes.capacity() - offset);
-        feed.wire.out().putBytes(feed.wire.extend(0), slot.bytes, offset, bytes);
-        slot.spent |= offset + bytes == slot.bytes.capacity();
-        feed.switchboard.onReplayed(bytes);
-        return bytes;
+        int end = Math.min(offset + wanted, slot.bytes.capacity());
+        if (lends) {
+            lend(slot, position, end - offset);
+        } else {
+            supply(slot, stride, offset, end);
+        }
+        slot.spent |= end == slot.bytes.capacity();
+        feed.switchboard.onReplayed(end - offset);
+        return end - offset;
+    }
+
+    private void lend(StrideCache.Slot slot, long position, int bytes) {
+        feed.wire
+                .begin(feed.loan)
+                .session(session.id())
+                .position(position)
+                .stamp(feed.replays.lender().stamp(slot.index))
+                .flow(flow)
+                .slot(slot.index)
+                .length(bytes);
+        session.send(feed.wire, feed.socket);
+    }
+
+    private void supply(StrideCache.Slot slot, long stride, int from, int to) {
+        for (int at = from; at < to; ) {
+            Wire wire = beginSupply(stride + at, true);
+            int bytes = Math.min(to - at, wire.room());
+            wire.out().putBytes(wire.extend(bytes), slot.bytes, at, bytes);
+            session.send(wire, feed.socket);
+            at += bytes;
+        }
+    }
+
+    private Wire beginSupply(long position, boolean fromArchive) {
+        feed.wire
+                .begin(feed.supply)
+                .session(session.id())
+                .position(position)
+                .flow(flow)
+                .fromArchive(Wire.flag(fromArchive));
+        return feed.wire;
     }
 }

@@ -1,7 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.log.Geometry;
-import io.kestrel.log.Memory;
+import io.kestrel.log.Loans;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Network;
 import java.util.ArrayDeque;
@@ -18,7 +18,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * read ahead and a slot is held for one turn at most. So each reader gets its stride, whatever the others do.
  */
 final class StrideCache {
-    private static final int SLOTS = 32;
+    private static final int SLOTS = Loans.SLOTS;
     private static final int READ_AHEAD = 3;
     /** Time enough to hear that some of its last bytes were lost. */
     private static final long SPENT_NS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -30,9 +30,17 @@ final class StrideCache {
 
     private static final long NONE = Long.MAX_VALUE;
 
+    /** Where the slots' bytes are. */
+    @FunctionalInterface
+    interface Space {
+        /** Called before each load. {@code earlier} is what it returned for that slot last time, or null. */
+        UnsafeBuffer prepare(int slot, UnsafeBuffer earlier);
+    }
+
     /** One stride, loading or loaded. */
     static final class Slot {
-        final UnsafeBuffer bytes;
+        final int index;
+        UnsafeBuffer bytes;
         /** A reader has been through it. */
         boolean spent;
 
@@ -42,8 +50,8 @@ final class StrideCache {
         private long askedNs;
         private long firstUsedNs;
 
-        private Slot(UnsafeBuffer bytes) {
-            this.bytes = bytes;
+        private Slot(int index) {
+            this.index = index;
         }
 
         boolean hasFailed() {
@@ -98,16 +106,16 @@ final class StrideCache {
 
     private final Librarian librarian;
     private final Network network;
-    private final Memory memory;
+    private final Space space;
     private final TermBuffers terms;
     private final int strideBytes;
     private final List<Slot> slots = new ArrayList<>();
     private final Queue<Ticket> queue = new ArrayDeque<>();
 
-    StrideCache(Librarian librarian, Network network, Memory memory, TermBuffers terms, Geometry geometry) {
+    StrideCache(Librarian librarian, Network network, Space space, TermBuffers terms, Geometry geometry) {
         this.librarian = librarian;
         this.network = network;
-        this.memory = memory;
+        this.space = space;
         this.terms = terms;
         this.strideBytes = geometry.strideBytes();
     }
@@ -159,7 +167,7 @@ final class StrideCache {
             }
         }
         if (slots.size() < SLOTS && (slot == null || !slot.spent || nowNs - slot.askedNs < IDLE_NS)) {
-            slot = new Slot(memory.allocate(strideBytes));
+            slot = new Slot(slots.size());
             slots.add(slot);
         }
         if (slot == null) {
@@ -170,6 +178,7 @@ final class StrideCache {
         slot.firstUsedNs = NONE;
         slot.reserved = !queue.isEmpty();
         slot.spent = false;
+        slot.bytes = space.prepare(slot.index, slot.bytes);
         slot.result = librarian.read(stride, slot.bytes, network);
         return true;
     }

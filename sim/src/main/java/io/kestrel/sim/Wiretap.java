@@ -4,6 +4,7 @@ import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.transport.wire.CanvassDecoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
+import io.kestrel.transport.wire.LoanDecoder;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
@@ -54,7 +55,7 @@ final class Wiretap {
         view.wrap(datagram.bytes());
         int type = header.wrap(view, 0).templateId();
         switch (type) {
-            case SupplyDecoder.TEMPLATE_ID -> sender.onServed("part of the stream");
+            case SupplyDecoder.TEMPLATE_ID, LoanDecoder.TEMPLATE_ID -> sender.onServed("part of the stream");
             case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(sender);
             case ReportDecoder.TEMPLATE_ID -> onReport(sender);
             case VoteDecoder.TEMPLATE_ID -> onVote(sender, venue.memberAt(datagram.to()));

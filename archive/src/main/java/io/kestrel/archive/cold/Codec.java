@@ -49,9 +49,9 @@ final class Codec {
             return room
                     == (from.byteArray() != null
                             ? decompressor.decompressByteArray(
-                                    stride.byteArray(), 0, room, from.byteArray(), at, length)
+                                    stride.byteArray(), stride.wrapAdjustment(), room, from.byteArray(), at, length)
                             : decompressor.decompressDirectByteBuffer(
-                                    stride.byteBuffer(), 0, room, from.byteBuffer(), at, length));
+                                    stride.byteBuffer(), stride.wrapAdjustment(), room, from.byteBuffer(), at, length));
         } catch (ZstdException e) {
             return false;
         }

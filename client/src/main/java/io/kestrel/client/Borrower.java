@@ -1,0 +1,75 @@
+package io.kestrel.client;
+
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Loans;
+import io.kestrel.log.Memory;
+import io.kestrel.log.Ring;
+import io.kestrel.transport.Inflow;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.wire.LoanDecoder;
+import java.util.concurrent.TimeUnit;
+
+/** A reader's view of the {@link Loans} of a node on its own host. */
+final class Borrower implements AutoCloseable {
+    /** A reader that comes too late for its loans would otherwise never get anything. */
+    private static final long PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Memory memory;
+    private final Geometry geometry;
+
+    private Session session;
+    private boolean isLocal;
+    private Memory.Region region;
+    private Loans loans;
+    private long pausedUntilNs = Long.MIN_VALUE;
+
+    Borrower(Memory memory, Geometry geometry) {
+        this.memory = memory;
+        this.geometry = geometry;
+    }
+
+    /** Whether to ask that source, which is now the active one, for loans instead of bytes. */
+    boolean borrowsFrom(Source source, long nowNs) {
+        if (source.session != session) {
+            close();
+            session = source.session;
+            try (Memory.Region stream = memory.open(Cluster.streamName(source.address), false)) {
+                isLocal = stream != null;
+            }
+        }
+        return isLocal && nowNs >= pausedUntilNs;
+    }
+
+    /** Puts what was lent into the flow. Returns false if it could not be had, and the flow may now hold rubbish. */
+    boolean take(LoanDecoder loan, Inflow inflow, Ring ring, long limit, long nowNs) {
+        int slot = loan.slot();
+        int offset = (int) (loan.position() - geometry.strideStart(loan.position()));
+        if (slot >= 0 && slot < Loans.SLOTS && loan.length() <= geometry.strideBytes() - offset && isMapped()) {
+            inflow.accept(loan.position(), loans.slot(slot), offset, loan.length(), ring, limit, nowNs);
+            if (loans.stamp(slot) == loan.stamp()) {
+                return true;
+            }
+        }
+        close();
+        pausedUntilNs = nowNs + PAUSE_NS;
+        return false;
+    }
+
+    @Override
+    public void close() {
+        if (region != null) {
+            region.close();
+        }
+        region = null;
+        loans = null;
+    }
+
+    private boolean isMapped() {
+        if (loans == null && session != null) {
+            region = memory.open(Cluster.loansName(session.address()), false);
+            boolean fits = region != null && region.buffer().capacity() == Loans.regionBytes(geometry);
+            loans = fits ? new Loans(region.buffer(), geometry) : null;
+        }
+        return loans != null;
+    }
+}

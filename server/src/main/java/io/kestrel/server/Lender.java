@@ -1,0 +1,65 @@
+package io.kestrel.server;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Loans;
+import io.kestrel.log.Memory;
+import io.kestrel.transport.Host;
+import java.io.UncheckedIOException;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A feed's {@link Loans}. They are made when a reader on this host first replays, as on most hosts none ever does. */
+final class Lender implements StrideCache.Space, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Lender.class);
+
+    private final Memory memory;
+    private final Geometry geometry;
+    private final String name;
+
+    private Memory.Region region;
+    private Loans loans;
+    private boolean failed;
+    private long lastStamp;
+
+    Lender(Host host, Geometry geometry, long feedAddress) {
+        this.memory = host.memory();
+        this.geometry = geometry;
+        this.name = Cluster.loansName(feedAddress);
+        this.lastStamp = host.random().nextLong();
+        memory.remove(name);
+    }
+
+    /** Returns false if the host has no room, which costs its readers only speed. */
+    boolean open() {
+        if (loans == null && !failed) {
+            try {
+                region = memory.create(name, Loans.regionBytes(geometry));
+                loans = new Loans(region.buffer(), geometry);
+            } catch (UncheckedIOException e) {
+                LOG.warn("Replays on this host will go over UDP: {}", e.getMessage());
+                failed = true;
+            }
+        }
+        return !failed;
+    }
+
+    long stamp(int slot) {
+        return loans.stamp(slot);
+    }
+
+    @Override
+    public UnsafeBuffer prepare(int slot, UnsafeBuffer earlier) {
+        loans.restamp(slot, ++lastStamp);
+        return loans.slot(slot);
+    }
+
+    @Override
+    public void close() {
+        if (region != null) {
+            memory.remove(name);
+            region.close();
+        }
+    }
+}
