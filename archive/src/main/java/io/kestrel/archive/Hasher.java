@@ -8,9 +8,20 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Computes one SHA-256 after another without allocating for the bytes. It belongs to one thread. */
 public final class Hasher {
     private static final int SCRATCH_BYTES = 4096;
+    private static final int BYTES_WITHOUT_GIVING_WAY = 32 << 10;
 
     private final MessageDigest sha256 = sha256();
     private final byte[] scratch = new byte[SCRATCH_BYTES];
+    private final Runnable giveWay;
+
+    public Hasher() {
+        this(() -> {});
+    }
+
+    /** @param giveWay is run every few tens of microseconds */
+    public Hasher(Runnable giveWay) {
+        this.giveWay = giveWay;
+    }
 
     public void reset() {
         sha256.reset();
@@ -18,6 +29,9 @@ public final class Hasher {
 
     public void add(DirectBuffer buffer, int bytes) {
         for (int at = 0; at < bytes; at += SCRATCH_BYTES) {
+            if (at % BYTES_WITHOUT_GIVING_WAY == 0) {
+                giveWay.run();
+            }
             int part = Math.min(SCRATCH_BYTES, bytes - at);
             buffer.getBytes(at, scratch, 0, part);
             sha256.update(scratch, 0, part);

@@ -13,12 +13,13 @@ public final class Inspector {
     private final Geometry geometry;
     private final Sealer sealer;
     private final Catalog catalog;
-    private final Hasher hasher = new Hasher();
+    private final Hasher hasher;
 
     private long expected = -1;
     private int resets;
 
-    public Inspector(Segments segments, Sealer sealer, Memory memory) {
+    public Inspector(Segments segments, Sealer sealer, Memory memory, Runnable giveWay) {
+        this.hasher = new Hasher(giveWay);
         this.segments = segments;
         this.geometry = segments.geometry();
         this.sealer = sealer;

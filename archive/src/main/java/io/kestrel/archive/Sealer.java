@@ -21,7 +21,7 @@ public final class Sealer {
     private final Catalog catalog;
     private final Counters counters;
     private final UnsafeBuffer stride;
-    private final Hasher hasher = new Hasher();
+    private final Hasher hasher;
     private final NavigableSet<Long> doubts = new ConcurrentSkipListSet<>();
 
     private volatile long sealedEnd;
@@ -32,7 +32,8 @@ public final class Sealer {
     private long hashedEnd;
     private Hash digest;
 
-    public Sealer(Segments segments, StreamReader reader, Memory memory, Counters counters) {
+    public Sealer(Segments segments, StreamReader reader, Memory memory, Counters counters, Runnable giveWay) {
+        this.hasher = new Hasher(giveWay);
         this.segments = segments;
         this.geometry = segments.geometry();
         this.reader = reader;

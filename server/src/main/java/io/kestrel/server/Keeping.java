@@ -7,6 +7,7 @@ import io.kestrel.archive.Sealer;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ final class Keeping implements Retention.Custody {
     private final Disk disk;
     private final Store store;
     private final ColdTier tier;
+    private final Network notaryNetwork;
 
     Keeping(Context node, Resources resources, Storage storage, Disk disk, Store store) {
         this.node = node;
@@ -31,7 +33,9 @@ final class Keeping implements Retention.Custody {
         this.disk = disk;
         this.store = store;
         StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry());
-        this.sealer = new Sealer(storage.segments, reader, node.host().memory(), node.counters());
+        this.notaryNetwork = resources.network();
+        this.sealer =
+                new Sealer(storage.segments, reader, node.host().memory(), node.counters(), notaryNetwork::giveWay);
         this.tier = store == null
                 ? null
                 : new ColdTier(node.geometry(), node.counters(), node.host().clock());
@@ -41,7 +45,7 @@ final class Keeping implements Retention.Custody {
     List<Worker> workers(DiskWriter writer, Roster roster) {
         Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size());
         Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, roster, tier);
-        List<Worker> workers = new ArrayList<>(List.of(new Notary(node, resources.network(), parts)));
+        List<Worker> workers = new ArrayList<>(List.of(new Notary(node, notaryNetwork, parts)));
         if (store != null) {
             workers.addAll(annex.librarians());
             workers.add(new Steward(node, resources.network(), parts, store, disk));

@@ -169,7 +169,7 @@ public final class Node implements AutoCloseable {
         resources.add(spares::close);
         spares.prepareFirst(writer.durable());
         Network network = resources.network();
-        Inspector inspector = new Inspector(storage.segments, keeping.sealer, host.memory());
+        Inspector inspector = new Inspector(storage.segments, keeping.sealer, host.memory(), network::giveWay);
         Mender mender = new Mender(node, network, storage.segments, storage.terms, inspector, writer::rewriteTail);
         workers.add(new Housekeeping(host.clock(), network, writer, retention, spares, mender));
         return retention;

@@ -108,11 +108,6 @@ final class Notary implements Worker {
         return false;
     }
 
-    @Override
-    public boolean givesWay() {
-        return true;
-    }
-
     private void ask(long nowNs) {
         queryDueNs = nowNs + TIMEOUTS_BETWEEN_QUERIES * node.settings().electionTimeoutNs();
         askedFrontier = sealer.frontier();

@@ -41,7 +41,7 @@ final class Porter implements Worker {
         this.tier = parts.tier();
         this.cold = new ColdReader(store, node.geometry(), memory);
         StreamReader reader = new StreamReader(parts.storage().terms, parts.storage().segments, node.geometry());
-        this.packer = new Packer(store, reader, memory, node.id());
+        this.packer = new Packer(store, reader, memory, node.id(), network::giveWay);
         this.catalog = new Catalog(disk, memory, node.geometry());
         this.isOurs = segment -> !parts.roster().isLeftToPeer(segment);
     }
@@ -84,11 +84,6 @@ final class Porter implements Worker {
     @Override
     public boolean latencyMatters() {
         return false;
-    }
-
-    @Override
-    public boolean givesWay() {
-        return true;
     }
 
     /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */

@@ -18,6 +18,12 @@ public interface Network extends AutoCloseable {
     /** Sleeps until a datagram is waiting, {@link #wake} has been called since the last sleep, or the time is up. */
     void await(long timeoutNs);
 
+    /**
+     * For a thread that computes for long, to call many times a millisecond: lets whatever waits for this core run. The
+     * kernel may otherwise leave a thread that has just woken, such as the disk's writer, behind it until its next tick.
+     */
+    default void giveWay() {}
+
     /** Cheap unless the owner is asleep. */
     void wake();
 

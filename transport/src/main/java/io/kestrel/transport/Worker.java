@@ -17,9 +17,4 @@ public interface Worker {
     default boolean latencyMatters() {
         return true;
     }
-
-    /** Whether it computes for milliseconds on end, and so should give way at once to any thread that wakes. */
-    default boolean givesWay() {
-        return false;
-    }
 }

@@ -19,13 +19,16 @@ public final class Packer {
     private final int node;
     private final int pieces;
     private final Codec codec = new Codec();
-    private final Hasher hasher = new Hasher();
+    private final Hasher hasher;
+    private final Runnable giveWay;
     private final Batch batch = new Batch();
     private final UnsafeBuffer stride;
 
     private UnsafeBuffer object;
 
-    public Packer(Store store, StreamReader reader, Memory memory, int node) {
+    public Packer(Store store, StreamReader reader, Memory memory, int node, Runnable giveWay) {
+        this.giveWay = giveWay;
+        this.hasher = new Hasher(giveWay);
         this.store = store;
         this.reader = reader;
         this.geometry = reader.geometry();
@@ -61,7 +64,9 @@ public final class Packer {
             if (reader.read(position, stride) != stride.capacity()) {
                 throw failure("position " + position + " cannot be read on this node");
             }
+            giveWay.run();
             int length = codec.compress(stride, object, at);
+            giveWay.run();
             ends[piece] = at + length;
             checksums[piece] = codec.checksum(object, at, length);
         }

@@ -28,6 +28,11 @@ public record ForwardingNetwork(Network network, LongFunction<Socket> opener) im
     }
 
     @Override
+    public void giveWay() {
+        network.giveWay();
+    }
+
+    @Override
     public void wake() {
         network.wake();
     }

@@ -64,6 +64,11 @@ public final class ImpairedNetwork implements Network {
     }
 
     @Override
+    public void giveWay() {
+        network.giveWay();
+    }
+
+    @Override
     public void wake() {
         network.wake();
     }

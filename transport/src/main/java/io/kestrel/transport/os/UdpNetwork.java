@@ -15,6 +15,7 @@ public final class UdpNetwork implements Network {
     private ReceiveBatch receiveBatch;
     private SendBatch sendBatch;
     private Epoll epoll;
+    private long givesWayFromNs = Long.MIN_VALUE;
     private boolean closed;
 
     public UdpNetwork() {}
@@ -53,6 +54,17 @@ public final class UdpNetwork implements Network {
         flush();
         if (doorbell.sleep(timeoutNs) && epoll != null) {
             epoll.markReadySockets();
+        }
+    }
+
+    /** It then keeps the core for as long as it went without, so that it does not starve on a busy host. */
+    @Override
+    public void giveWay() {
+        long beforeNs = System.nanoTime();
+        if (beforeNs >= givesWayFromNs) {
+            Thread.yield();
+            long afterNs = System.nanoTime();
+            givesWayFromNs = afterNs + (afterNs - beforeNs);
         }
     }
 

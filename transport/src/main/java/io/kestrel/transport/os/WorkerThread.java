@@ -1,16 +1,10 @@
 package io.kestrel.transport.os;
 
-import io.kestrel.log.os.LibcFunction;
 import io.kestrel.transport.Worker;
-import java.lang.ref.Reference;
-import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Runs one {@link Worker} on a thread of its own. The worker's network stays open when the thread ends. */
 public final class WorkerThread implements AutoCloseable {
-    private static final int SCHED_IDLE = 5;
-
     private final Worker worker;
     private final long spinNs;
     private final Consumer<Throwable> onFailure;
@@ -55,21 +49,8 @@ public final class WorkerThread implements AutoCloseable {
         }
     }
 
-    /** Only where cores are to spare, or the thread could starve. If the kernel refuses, it merely runs as any other. */
-    private void giveWayIfAsked() {
-        if (worker.givesWay() && spinNs > 0) {
-            UnsafeBuffer priority = new UnsafeBuffer(ByteBuffer.allocateDirect(Integer.BYTES));
-            try {
-                LibcFunction.named("sched_setscheduler").call(0, SCHED_IDLE, priority.addressOffset());
-            } finally {
-                Reference.reachabilityFence(priority);
-            }
-        }
-    }
-
     private void run() {
         try {
-            giveWayIfAsked();
             boolean worked = false;
             long spinEndNs = System.nanoTime();
             while (running) {
