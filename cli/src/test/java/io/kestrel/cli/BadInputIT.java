@@ -155,6 +155,7 @@ class BadInputIT {
             cluster.start(2);
         }
 
+        cluster.awaitHealthy();
         assertThat(cluster.replay("--node=2", "--client=0")).isEqualTo(earlier);
     }
 

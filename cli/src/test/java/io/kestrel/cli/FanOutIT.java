@@ -36,7 +36,13 @@ class FanOutIT {
         JsonNode result = run("--rate 2000 --seconds 3 --subscribers 100 --subscriber-sources follower --logs " + folder
                 + " --fault 100ms:nak-without-end --fault 1s:drop-for-all-subscribers");
 
-        int sender = (result.get("first_leader").asInt() + 1) % 3;
+        int sender = result.get("nodes")
+                .valueStream()
+                .filter(node -> node.get("readers_at_start").asInt() >= 100)
+                .findFirst()
+                .orElseThrow()
+                .get("id")
+                .asInt();
         JsonNode nagger = result.at("/faults/0");
         assertThat(result.at("/faults/1/subscribers_repaired").asInt()).isEqualTo(100);
         assertThat(total(result.get("nodes"), "nakers_throttled")).isOne();

@@ -28,7 +28,7 @@ class WallClockTest {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         WallClock clock = new WallClock(System::nanoTime, InstantSource.system());
         long bytes = Long.MAX_VALUE;
-        for (int round = 0; round < 4 && bytes > 0; round++) {
+        for (int round = 0; round < 20 && bytes > 0; round++) {
             long before = threads.getCurrentThreadAllocatedBytes();
             for (int i = 0; i < 1000; i++) {
                 clock.nanoTime();

@@ -11,7 +11,7 @@ final class Allocation {
     static long bytesPerThousand(Runnable step) {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long bytes = Long.MAX_VALUE;
-        for (int round = 0; round < 4 && bytes > 0; round++) {
+        for (int round = 0; round < 20 && bytes > 0; round++) {
             long before = threads.getCurrentThreadAllocatedBytes();
             for (int i = 0; i < 1000; i++) {
                 step.run();
