@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.log.os.LentMemory;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -25,6 +26,7 @@ final class Dispatcher implements Worker {
 
     private final NanoClock clock;
     private final Network network;
+    private final LentMemory memory;
     private final Connection connection;
     private final long timeoutNs;
     /** Fair, so that parcels wait in the order of their deadlines. */
@@ -48,8 +50,13 @@ final class Dispatcher implements Worker {
         this.network = host.networks().get();
         this.timeoutNs = options.timeoutNs();
         int outboxBytes = Connection.Options.DEFAULTS.outboxBytes();
+        this.memory = new LentMemory(host.memory());
         this.connection = new Connection(
-                host, network, cluster, key, new Connection.Options(options.via(), Long.MAX_VALUE, outboxBytes));
+                host.with(memory),
+                network,
+                cluster,
+                key,
+                new Connection.Options(options.via(), Long.MAX_VALUE, outboxBytes));
     }
 
     /** Any thread. */
@@ -105,6 +112,7 @@ final class Dispatcher implements Worker {
             failWaiting();
             connection.close();
             network.close();
+            memory.close();
         }
     }
 

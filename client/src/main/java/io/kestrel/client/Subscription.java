@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.log.From;
+import io.kestrel.log.os.LentMemory;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -35,6 +36,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
 
     private final NanoClock clock;
     private final Network network;
+    private final LentMemory memory;
     private final Subscriber subscriber;
     private final long timeoutNs;
     private final Queue<Delivery> ready = new ArrayDeque<>();
@@ -49,9 +51,10 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         this.clock = host.clock();
         this.timeoutNs = options.timeoutNs();
         this.network = host.networks().get();
+        this.memory = new LentMemory(host.memory());
         try {
-            this.subscriber =
-                    new Subscriber(host, network, cluster, key, from, new Subscriber.Options(options.via(), List.of()));
+            this.subscriber = new Subscriber(
+                    host.with(memory), network, cluster, key, from, new Subscriber.Options(options.via(), List.of()));
         } catch (RuntimeException e) {
             network.close();
             throw e;
@@ -96,6 +99,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         try {
             subscriber.close();
             network.close();
+            memory.close();
         } finally {
             reading.unlock();
         }

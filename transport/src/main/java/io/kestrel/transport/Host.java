@@ -13,4 +13,8 @@ import org.agrona.concurrent.NanoClock;
  * @param networks makes a new {@link Network} for each thread
  */
 public record Host(
-        NanoClock clock, EpochNanoClock wallClock, RandomGenerator random, Memory memory, Supplier<Network> networks) {}
+        NanoClock clock, EpochNanoClock wallClock, RandomGenerator random, Memory memory, Supplier<Network> networks) {
+    public Host with(Memory other) {
+        return new Host(clock, wallClock, random, other, networks);
+    }
+}

@@ -2,6 +2,7 @@ package io.kestrel.log.os;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Memory mapped by hand: closing a shared {@link Arena} would stop every thread of the process for a handshake. */
@@ -15,6 +16,7 @@ public final class Pages {
     private static final int MAP_SHARED = 1;
     private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
     private static final int MAP_POPULATE = 0x8000;
+    private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
     private static final int MADV_NOHUGEPAGE = 15;
     private static final LibcFunction MMAP = LibcFunction.named("mmap");
@@ -26,6 +28,15 @@ public final class Pages {
     /** Zeroed memory that takes up only the pages that get used, and is freed by the collector. */
     public static UnsafeBuffer sparse(int bytes) {
         return anonymous(bytes, PAGE_BYTES, MADV_NOHUGEPAGE);
+    }
+
+    /** Gives the pages of a {@link #sparse} buffer back now. It reads as zeros from then on. */
+    public static void discard(UnsafeBuffer sparse) {
+        try {
+            MADVISE.call(sparse.addressOffset(), sparse.capacity(), MADV_DONTNEED);
+        } finally {
+            Reference.reachabilityFence(sparse);
+        }
     }
 
     /** Direct I/O pins a buffer page by page, so it is cheaper from huge pages. */

@@ -48,6 +48,11 @@ final class ReceiveBatch {
         return datagrams;
     }
 
+    /** Nothing may be received afterwards. */
+    void discard() {
+        Pages.discard(memory);
+    }
+
     /** Whether the last call may have left datagrams behind. */
     boolean wasFull() {
         return used == SLOTS;

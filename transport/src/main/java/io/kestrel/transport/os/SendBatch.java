@@ -82,6 +82,11 @@ final class SendBatch {
         tail = DATA;
     }
 
+    /** Nothing may be added afterwards. */
+    void discard() {
+        Pages.discard(memory);
+    }
+
     private void startRun(long to, int length) {
         int run = runs++;
         Structs.putAddress(memory, detail(run), to);

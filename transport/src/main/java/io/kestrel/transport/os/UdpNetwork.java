@@ -85,6 +85,10 @@ public final class UdpNetwork implements Network {
         if (epoll != null) {
             epoll.close();
         }
+        if (sendBatch != null) {
+            sendBatch.discard();
+            receiveBatch.discard();
+        }
         doorbell.close();
     }
 

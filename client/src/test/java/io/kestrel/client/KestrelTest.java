@@ -1,0 +1,59 @@
+package io.kestrel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.os.ClusterFile;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.log.From;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KestrelTest {
+    private static final int CLIENTS = 200;
+
+    /** Less than the 2 MiB that a gateway's buffers take, or a subscription's 1 MiB. */
+    private static final long ALLOWED_KIB_EACH = 700;
+
+    @Test
+    void closedClientsHoldNoBuffersThoughTheCollectorCannotTakeThem(@TempDir Path folder) throws IOException {
+        Key root = Key.found(7, new SecureRandom());
+        Key key = root.issue(new Grant(1, Grant.Role.ADMIN, 0, 1));
+        Path file = folder.resolve(ClusterFile.NAME);
+        List<String> nobody = List.of("127.0.0.3:16000", "127.0.0.3:16020", "127.0.0.3:16040");
+        ClusterFile.write(file, root.clusterId(), nobody, List.of(), Map.of("shared_memory", folder.toString()));
+        Cluster cluster = ClusterFile.read(file);
+        List<Kestrel> closed = new ArrayList<>();
+        List<Subscription> left = new ArrayList<>();
+        Kestrel.Options options = new Kestrel.Options(Via.UDP, Duration.ZERO);
+
+        long beforeKib = residentKib();
+        for (int i = 0; i < CLIENTS; i++) {
+            try (Kestrel kestrel = Kestrel.connect(cluster, key, options);
+                    Subscription subscription = new Subscription(Hosts.of(cluster), cluster, key, From.LIVE, options)) {
+                kestrel.gateway(1);
+                closed.add(kestrel);
+                left.add(subscription);
+            }
+        }
+
+        assertThat(residentKib() - beforeKib).isLessThan(CLIENTS * ALLOWED_KIB_EACH);
+        assertThat(closed).hasSameSizeAs(left);
+    }
+
+    private static long residentKib() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                .filter(line -> line.startsWith("RssAnon:"))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+                .sum();
+    }
+}
