@@ -9,6 +9,7 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
 import io.kestrel.sim.check.Entry;
 import io.kestrel.sim.world.Mark;
 import java.time.Instant;
@@ -191,6 +192,29 @@ class ArchiveScenarioTest {
         Reader reader = read(wiped, From.START);
         stage.await("it has served the whole stream", reader::isFinished);
         assertThat(wiped.count(Counter.COLD_READS)).isPositive();
+        stage.finish();
+    }
+
+    @Test
+    void nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(60);
+        Member member = stage.followers().getLast();
+        long oldest = member.state().oldest();
+        member.kill();
+        member.drive.folder().lose("start");
+        member.start();
+        stage.await("it is back", member::hasStanding);
+        stage.gateway.finish();
+
+        stage.await(
+                "it has given up what it had recycled before",
+                () -> member.state().oldest() >= oldest);
+
+        Geometry geometry = stage.venue.plan.settings().geometry();
+        assertThat(member.count(Counter.DAMAGED_STRIDES)).isPositive();
+        assertThat(member.count(Counter.REPAIRED_STRIDES) * geometry.strideBytes())
+                .isLessThan(oldest / 10);
         stage.finish();
     }
 
