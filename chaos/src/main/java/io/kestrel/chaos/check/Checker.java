@@ -39,8 +39,13 @@ public final class Checker {
         switch (event) {
             case Event.Began began -> run = began;
             case Event.Ended _ -> ended = true;
-            case Event.Opening _, Event.Opened _, Event.Offered _, Event.Acked _, Event.Failed _, Event.Closed _ ->
-                publishing.add(file, event);
+            case Event.Opening _,
+                    Event.Opened _,
+                    Event.Offered _,
+                    Event.Acked _,
+                    Event.Failed _,
+                    Event.Welcomed _,
+                    Event.Closed _ -> publishing.add(file, event);
             case Event.Subscribed start -> readings.add(new Reading(verdict, file, start));
             case Event.Delivered message -> {
                 canon.add(message);
@@ -48,7 +53,11 @@ public final class Checker {
             }
             case Event.Located _, Event.Lapped _, Event.FellBehind _, Event.CaughtUp _, Event.Left _ ->
                 readings.getLast().add(event);
-            case Event.Confirmed _, Event.Demand _, Event.Outage _ -> timeline.add(event);
+            case Event.Confirmed leader -> {
+                publishing.add(leader);
+                timeline.add(leader);
+            }
+            case Event.Demand _, Event.Outage _ -> timeline.add(event);
             case Event.Breach breach -> verdict.require(false, breach.promise(), "seen during the run", breach);
             case Event.Stored stored -> {
                 Event.Stored first = segments.computeIfAbsent(stored.segment(), _ -> stored);

@@ -23,6 +23,11 @@ final class Publishing {
     private final Map<Integer, List<Tenure>> byClient = new TreeMap<>();
     private final Map<Name, List<Attempt>> byName = new HashMap<>();
 
+    private final Map<Integer, Reign> reigns = new HashMap<>();
+
+    /** A time all through which one epoch's leader was confirmed. */
+    private record Reign(long fromNs, long toNs) {}
+
     Publishing(Verdict verdict, Canon canon) {
         this.verdict = verdict;
         this.canon = canon;
@@ -51,6 +56,8 @@ final class Publishing {
             }
             case Event.Acked ack -> answer(tenures.get(ack.publisher()), ack.seq(), ack);
             case Event.Failed failed -> answer(tenures.get(failed.publisher()), failed.seq(), failed);
+            case Event.Welcomed welcome ->
+                tenures.get(welcome.publisher()).welcomedNs.add(welcome.atNs());
             case Event.Closed closed -> {
                 Tenure tenure = tenures.get(closed.publisher());
                 tenure.closedNs = closed.atNs();
@@ -59,6 +66,13 @@ final class Publishing {
             }
             default -> throw new IllegalArgumentException(event.toString());
         }
+    }
+
+    void add(Event.Confirmed leader) {
+        reigns.merge(
+                leader.epoch(),
+                new Reign(leader.answeredNs(), leader.atNs()),
+                (one, other) -> new Reign(Math.min(one.fromNs, other.fromNs), Math.max(one.toNs, other.toNs)));
     }
 
     Stream<Tenure> tenures() {
@@ -156,13 +170,30 @@ final class Publishing {
                     "an acknowledged message is at its position",
                     attempt,
                     message);
-            // A twin's connection may have resent it unseen, and cannot tell that copy from the other twin's.
-            boolean mayBeOwnCopy = attempt.tenure.opening.habit() == Event.Habit.TWIN;
             boolean truthful = ack.duplicate()
-                    ? mayBeOwnCopy || others(attempt).anyMatch(other -> other.offer.atNs() < ack.atNs())
+                    ? hasEarlierCopy(attempt)
                     : others(attempt).noneMatch(other -> other.ackedNs() < attempt.offer.atNs());
             verdict.require(truthful, 3, "a duplicate is called one", attempt, byName.get(attempt.name()));
         }
+    }
+
+    /** One of a message's offers put it in. Twins can all be told otherwise only if that one was sent twice. */
+    private boolean hasEarlierCopy(Attempt attempt) {
+        Stream<Attempt> earlier =
+                byName.get(attempt.name()).stream().filter(other -> other.offer.atNs() < attempt.ackedNs());
+        if (attempt.tenure.opening.habit() != Event.Habit.TWIN) {
+            return earlier.anyMatch(other -> other != attempt);
+        }
+        return earlier.anyMatch(
+                other -> !(other.outcome instanceof Event.Acked ack && ack.duplicate()) || mayHaveBeenResent(other));
+    }
+
+    /** To another leader, or in another session. */
+    private boolean mayHaveBeenResent(Attempt attempt) {
+        long fromNs = attempt.offer.atNs();
+        long toNs = attempt.ackedNs();
+        return !attempt.tenure.welcomedNs.subSet(fromNs, true, toNs, true).isEmpty()
+                || reigns.values().stream().noneMatch(reign -> reign.fromNs < fromNs && toNs < reign.toNs);
     }
 
     private void checkFailure(Attempt attempt, Event.Failed failed, Delivered message, boolean isIn) {

@@ -4,7 +4,9 @@ import io.kestrel.chaos.history.Event;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.TreeSet;
 
 /** One publisher's hold on a client ID. */
 final class Tenure {
@@ -14,6 +16,7 @@ final class Tenure {
     final Event.Opening opening;
     final Queue<Attempt> unanswered = new ArrayDeque<>();
     final List<Attempt> attempts = new ArrayList<>();
+    final NavigableSet<Long> welcomedNs = new TreeSet<>();
     long openedNs = NEVER;
     long lastSeqAtOpening;
     long closedNs = NEVER;

@@ -1,9 +1,14 @@
 package io.kestrel.chaos.clients;
 
 import io.kestrel.chaos.history.Diary;
+import io.kestrel.chaos.history.Event;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Via;
 import io.kestrel.transport.Network;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.os.ForwardingNetwork;
+import io.kestrel.transport.os.ForwardingSocket;
+import io.kestrel.transport.wire.WelcomeDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -46,7 +51,11 @@ final class Floor implements AutoCloseable {
 
     Desk open(Via via, List<Account> accounts, double perSecond) {
         Connection.Options options = new Connection.Options(via, Venue.TIMEOUT_NS, OUTBOX_BYTES);
-        Desk desk = new Desk(new Connection(venue.host, network, venue.cluster, venue.key, options), perSecond);
+        boolean twin = accounts.getFirst().habit == Event.Habit.TWIN;
+        Desk desk = new Desk(
+                new Connection(
+                        venue.host, twin ? notingWelcomes(publishers) : network, venue.cluster, venue.key, options),
+                perSecond);
         for (Account account : accounts) {
             desk.senders.add(new Sender(venue, diary, random, publishers++, account, desk.connection));
         }
@@ -89,6 +98,22 @@ final class Floor implements AutoCloseable {
             cycle(false);
         }
         List.copyOf(desks).forEach(this::close);
+    }
+
+    /** A new session has all that is unanswered sent again, which is the one thing besides a new leader that does. */
+    private Network notingWelcomes(int publisher) {
+        Wire wire = new Wire(venue.cluster.settings().datagramBytes());
+        return ForwardingNetwork.wrapping(network, socket -> new ForwardingSocket(socket) {
+            @Override
+            public int receive(Listener listener) {
+                return super.receive((from, buffer, offset, length) -> {
+                    if (wire.open(buffer, offset, length) == WelcomeDecoder.TEMPLATE_ID) {
+                        diary.write(new Event.Welcomed(System.nanoTime(), publisher));
+                    }
+                    listener.onDatagram(from, buffer, offset, length);
+                });
+            }
+        });
     }
 
     private int offerWhatIsDue(Desk desk, long nowNs) {

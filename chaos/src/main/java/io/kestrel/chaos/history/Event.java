@@ -39,6 +39,9 @@ public sealed interface Event {
 
     record Failed(long atNs, int publisher, long seq, Failure failure) implements Event {}
 
+    /** A node has opened a session with a twin's connection, as seen on its socket. */
+    record Welcomed(long atNs, int publisher) implements Event {}
+
     /** A killed publisher has none. */
     record Closed(long atNs, int publisher, long pushedBack) implements Event {}
 

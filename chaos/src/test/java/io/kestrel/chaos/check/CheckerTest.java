@@ -73,6 +73,10 @@ class CheckerTest {
             replay Left 316 600 600 -
             """;
 
+    private static final String TWIN_TOLD_DUPLICATE =
+            HONEST.replace("STEADY", "TWIN").replace("200 false", "200 true");
+    private static final String SAME_LEADER = "trial Confirmed 80 81 0 1 500\n";
+
     @TempDir
     Path folder;
 
@@ -149,10 +153,32 @@ class CheckerTest {
     }
 
     @Test
-    void aTwinMayCallItsOwnMessageADuplicate() throws IOException {
-        assertThat(check(HONEST.replace("STEADY", "TWIN").replace("200 false", "200 true"))
+    void aTwinMayCallItsOwnMessageADuplicateIfTheLeaderMayHaveChanged() throws IOException {
+        assertThat(check(TWIN_TOLD_DUPLICATE).violations()).isEmpty();
+    }
+
+    @Test
+    void aTwinMayCallItsOwnMessageADuplicateAfterANewSession() throws IOException {
+        assertThat(check(TWIN_TOLD_DUPLICATE + SAME_LEADER + "gateway Welcomed 35 0\n")
                         .violations())
                 .isEmpty();
+    }
+
+    @Test
+    void aTwinMayNotCallItsOwnMessageADuplicateOtherwise() throws IOException {
+        assertThat(check(TWIN_TOLD_DUPLICATE + SAME_LEADER + "gateway Welcomed 29 0\n")
+                        .violations())
+                .extracting(Verdict.Violation::rule)
+                .containsExactly("a duplicate is called one");
+    }
+
+    @Test
+    void twinsMayNotBothBeToldDuplicateUnderOneLeader() throws IOException {
+        String other = "other Opening 1 0 7 TWIN\nother Offered 31 0 2 702\nother Acked 40 0 2 200 true\n";
+
+        assertThat(check(TWIN_TOLD_DUPLICATE + SAME_LEADER + other).violations())
+                .extracting(Verdict.Violation::rule)
+                .containsOnly("a duplicate is called one");
     }
 
     @Test
