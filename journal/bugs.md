@@ -49,6 +49,9 @@ soon after. The process tests and the benchmark found none of them.
 | After an outage of the cold tier, publishes were refused for want of room while the leader's own metric showed room: uploads had resumed, but the thread that checks them was still resting | `ArchiveIT`, in about one run of five | an upload counts as progress in `Retention`, and wakes the `Steward` |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
 
+Seeds drift as the code changes, so 709 and 5991 are held by `followerThatIsCutOffFromTheLeaderAloneDoesNotKeepTheOtherFromUploading`
+and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with its fix taken out.
+
 ## In the simulator itself
 
 | bug | found by | fix |

@@ -24,3 +24,8 @@ and a publisher that is not open, is fenced or is a twin, it is unknown.
 **Numbers in `pub --seq`.** A line's number depends only on the input: empty and oversized lines take none, and every
 other line takes the next whatever its outcome. So running the same command again is always safe. Giving an invalid
 line a number would have left a hole that every later line skips over.
+
+**Closing gives memory back at once.** A gateway's buffers are 2 MiB and a subscription's 1 MiB, off the heap, and a process
+that makes no garbage may never collect them: 200 closed pairs held 613 MiB. Unmapping them on close would turn any late
+access into a crash, so `LentMemory` only discards their pages (`MADV_DONTNEED`) and leaves the addresses to the collector.
+The same 200 now add 33 MiB to the process.

@@ -1,6 +1,7 @@
 package io.kestrel.archive;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -21,10 +22,10 @@ public record Hash(long first, long second, long third, long fourth) {
 
     static Hash read(DirectBuffer buffer, int at) {
         return new Hash(
-                buffer.getLong(at, java.nio.ByteOrder.BIG_ENDIAN),
-                buffer.getLong(at + 8, java.nio.ByteOrder.BIG_ENDIAN),
-                buffer.getLong(at + 16, java.nio.ByteOrder.BIG_ENDIAN),
-                buffer.getLong(at + 24, java.nio.ByteOrder.BIG_ENDIAN));
+                buffer.getLong(at, ByteOrder.BIG_ENDIAN),
+                buffer.getLong(at + 8, ByteOrder.BIG_ENDIAN),
+                buffer.getLong(at + 16, ByteOrder.BIG_ENDIAN),
+                buffer.getLong(at + 24, ByteOrder.BIG_ENDIAN));
     }
 
     byte[] bytes() {

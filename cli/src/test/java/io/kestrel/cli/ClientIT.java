@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -108,7 +109,7 @@ class ClientIT {
 
     @Test
     void fourHundredGatewaysShareOneConnectionFromManyThreads() {
-        Map<Long, String> acknowledged = new java.util.concurrent.ConcurrentHashMap<>();
+        Map<Long, String> acknowledged = new ConcurrentHashMap<>();
         try (Kestrel kestrel = cluster.connect(Via.UDP)) {
             Subscription live = kestrel.subscribe(From.LIVE);
             try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -7,8 +7,10 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.soupbintcp.Users;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,7 +113,7 @@ class SoupBinTcpIT {
     @Test
     void aLoginDoesOnlyWhatItsKeyAllows() throws IOException {
         Files.copy(cluster.folder.resolve(KeyFile.NODE), users.resolve("node.key"));
-        PASSWORDS.put("node", io.kestrel.soupbintcp.Users.password(KeyFile.read(users.resolve("node.key"))));
+        PASSWORDS.put("node", Users.password(KeyFile.read(users.resolve("node.key"))));
 
         assertThat(rejection("feed", PASSWORDS.get("gw"), "", 1)).isEqualTo('A');
         assertThat(rejection("nobody", "", "", 1)).isEqualTo('A');
@@ -183,10 +185,10 @@ class SoupBinTcpIT {
 
     @Test
     void strangersThatSayNothingAreFewAtATimeAndLockNobodyOut() throws IOException {
-        List<java.net.Socket> strangers = new ArrayList<>();
+        List<Socket> strangers = new ArrayList<>();
         try {
             for (int i = 0; i < 300; i++) {
-                strangers.add(new java.net.Socket(InetAddress.getLoopbackAddress(), port + 1));
+                strangers.add(new Socket(InetAddress.getLoopbackAddress(), port + 1));
             }
             try (SoupClient reader = logIn("feed", "", 0)) {
                 assertThat(reader.session).isNotNull();
@@ -194,7 +196,7 @@ class SoupBinTcpIT {
             Path threads = Path.of("/proc/" + relay.process.pid() + "/task");
             assertThat(threads.toFile().list()).hasSizeLessThan(150);
         } finally {
-            for (java.net.Socket stranger : strangers) {
+            for (Socket stranger : strangers) {
                 stranger.close();
             }
         }

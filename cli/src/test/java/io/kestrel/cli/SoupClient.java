@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import com.paritytrading.nassau.soupbintcp.SoupBinTCP;
 import com.paritytrading.nassau.soupbintcp.SoupBinTCPClient;
 import com.paritytrading.nassau.soupbintcp.SoupBinTCPClientStatusListener;
+import com.paritytrading.nassau.soupbintcp.SoupBinTCPException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -122,7 +123,7 @@ final class SoupClient implements SoupBinTCPClientStatusListener, AutoCloseable 
             if (!disconnected && session != null) {
                 nassau.keepAlive();
             }
-        } catch (com.paritytrading.nassau.soupbintcp.SoupBinTCPException e) {
+        } catch (SoupBinTCPException e) {
             throw new AssertionError("the relay broke the protocol", e);
         } catch (IOException e) {
             disconnected = true;

@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -24,7 +25,7 @@ final class Tampering {
 
     /** Doing it twice undoes it. */
     static void flipBit(Path file, long offset, int bit) throws IOException {
-        try (java.io.RandomAccessFile bytes = new java.io.RandomAccessFile(file.toFile(), "rw")) {
+        try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
             bytes.seek(offset);
             int old = bytes.read();
             bytes.seek(offset);

@@ -10,6 +10,7 @@ import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.InquiryEncoder;
 import io.kestrel.transport.wire.StateDecoder;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -90,7 +91,7 @@ public final class Survey implements AutoCloseable {
         if (!knownRole || decoder.node() < 0 || decoder.node() >= states.length) {
             return;
         }
-        Map<Counter, Long> counters = new java.util.EnumMap<>(Counter.class);
+        Map<Counter, Long> counters = new EnumMap<>(Counter.class);
         for (Counter counter : Counter.values()) {
             if (wire.restBytes() >= Long.BYTES) {
                 counters.put(counter, wire.in().getLong(wire.restOffset()));

@@ -1,6 +1,7 @@
 package io.kestrel.log;
 
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 
 /** Where in the stream to start reading. */
 public record From(Kind kind, long value) {
@@ -26,7 +27,7 @@ public record From(Kind kind, long value) {
 
     /** The first message stamped at or after that time. */
     public static From time(Instant time) {
-        return new From(Kind.TIME, Instant.EPOCH.until(time, java.time.temporal.ChronoUnit.NANOS));
+        return new From(Kind.TIME, Instant.EPOCH.until(time, ChronoUnit.NANOS));
     }
 
     /** The stream's n-th message, counted from 1. */

@@ -5,6 +5,7 @@ import io.kestrel.client.NodeState;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Election;
 import io.kestrel.log.Counter;
+import java.util.EnumMap;
 import java.util.Map;
 
 /** What the core tells the other threads, and the operator, of the node's state. */
@@ -47,7 +48,7 @@ final class Vitals {
     }
 
     NodeState state(boolean confirmed) {
-        Map<Counter, Long> counters = new java.util.EnumMap<>(Counter.class);
+        Map<Counter, Long> counters = new EnumMap<>(Counter.class);
         for (Counter counter : Counter.values()) {
             counters.put(counter, node.counters().get(counter));
         }

@@ -1,5 +1,6 @@
 package io.kestrel.soupbintcp;
 
+import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.ProtocolException;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 
@@ -31,12 +33,12 @@ final class Link implements AutoCloseable {
 
     record Packet(int type, byte[] payload) {}
 
-    private final java.net.Socket socket;
+    private final Socket socket;
     private DataInputStream in;
     private DataOutputStream out;
     private long sentNs;
 
-    Link(java.net.Socket socket) throws IOException {
+    Link(Socket socket) throws IOException {
         this.socket = socket;
         this.in = new DataInputStream(socket.getInputStream());
         this.out = new DataOutputStream(socket.getOutputStream());
@@ -45,7 +47,7 @@ final class Link implements AutoCloseable {
     }
 
     void admit() {
-        in = new DataInputStream(new java.io.BufferedInputStream(in, BUFFER_BYTES));
+        in = new DataInputStream(new BufferedInputStream(in, BUFFER_BYTES));
         out = new DataOutputStream(new BufferedOutputStream(out, BUFFER_BYTES));
     }
 

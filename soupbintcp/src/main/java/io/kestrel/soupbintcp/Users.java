@@ -2,6 +2,7 @@ package io.kestrel.soupbintcp;
 
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.transport.Key;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,8 +19,7 @@ public record Users(Path folder) {
 
     /** About 51 bits, derived one way: it reveals nothing of the key. */
     public static String password(Key key) {
-        String digits =
-                new java.math.BigInteger(key.write().derive("soupbintcp").toHex(), 16).toString(RADIX);
+        String digits = new BigInteger(key.write().derive("soupbintcp").toHex(), 16).toString(RADIX);
         return digits.substring(digits.length() - PASSWORD_CHARACTERS);
     }
 

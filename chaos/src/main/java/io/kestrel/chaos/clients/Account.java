@@ -4,13 +4,14 @@ import io.kestrel.chaos.history.Event;
 import io.kestrel.log.Geometry;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.agrona.collections.Long2LongHashMap;
 
 /** A client ID, and what its publishers remember of its messages, as a gateway's own journal would. */
 final class Account {
     final int client;
     final Event.Habit habit;
     /** For each number that was offered, what its bytes were made from. */
-    private final org.agrona.collections.Long2LongHashMap salts = new org.agrona.collections.Long2LongHashMap(0);
+    private final Long2LongHashMap salts = new Long2LongHashMap(0);
 
     private final int fixedBytes;
     /** When the latest message to be acknowledged was offered. */

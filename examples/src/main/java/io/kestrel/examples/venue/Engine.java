@@ -6,6 +6,7 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.Subscription;
 import io.kestrel.log.From;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +63,7 @@ public final class Engine {
 
     private static void exitAtEndOfInput() {
         try {
-            System.in.transferTo(java.io.OutputStream.nullOutputStream());
+            System.in.transferTo(OutputStream.nullOutputStream());
         } catch (IOException e) {
             System.err.println("stdin failed: " + e.getMessage());
         }

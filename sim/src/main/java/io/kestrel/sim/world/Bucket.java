@@ -4,6 +4,7 @@ import io.kestrel.archive.cold.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -36,7 +37,7 @@ public final class Bucket {
     }
 
     /** The objects by name. The caller must not change their bytes. */
-    public java.util.NavigableMap<String, byte[]> objects() {
+    public NavigableMap<String, byte[]> objects() {
         return objects;
     }
 

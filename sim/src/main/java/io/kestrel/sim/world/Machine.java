@@ -58,10 +58,6 @@ public final class Machine {
         return regions.containsKey(name);
     }
 
-    public void removeRegion(String name) {
-        regions.remove(name);
-    }
-
     long nanoTime() {
         return world.nowNs() + clockOffsetNs;
     }
