@@ -5,7 +5,6 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
-import io.kestrel.log.Trial;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -103,53 +102,7 @@ public final class DiskWriter implements AutoCloseable {
         orders.add(order);
     }
 
-    private static final boolean OVERLAPS = Trial.of("two-writes");
-    private final AtomicInteger inFlight = new AtomicInteger();
-    private long issued;
-
-    /** Two threads take turns to write, so that one's sync overlaps the other's write. */
-    private int overlap() {
-        long from;
-        long to;
-        long sinceNs;
-        Disk.File syncing;
-        synchronized (this) {
-            boolean alone = inFlight.get() == 0;
-            from = alone ? durable.get() : issued;
-            if (!orders.isEmpty()) {
-                return alone ? step() : 1;
-            }
-            if (target.get() <= from) {
-                return 0;
-            }
-            if (!alone && geometry.segmentStart(from) != fileSegment) {
-                return 1;
-            }
-            write(from, target.get());
-            to = written;
-            issued = to;
-            written = NOTHING;
-            syncing = file;
-            sinceNs = startedNs;
-            inFlight.incrementAndGet();
-        }
-        syncing.sync();
-        while (durable.get() != from) {
-            Thread.onSpinWait();
-        }
-        durable.set(to);
-        inFlight.decrementAndGet();
-        onProgress.run();
-        counters.increment(Counter.SYNCS);
-        counters.add(Counter.SYNC_NS, clock.nanoTime() - sinceNs);
-        return 1;
-    }
-
     public int doWork() {
-        return OVERLAPS ? overlap() : step();
-    }
-
-    private int step() {
         if (written != NOTHING) {
             sync();
             return 1;

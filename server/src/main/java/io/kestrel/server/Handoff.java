@@ -35,9 +35,6 @@ final class Handoff {
     /** Set by the core; null unless this node leads. */
     volatile Reign reign;
 
-    /** If set, the lane sequences its own requests with this. */
-    volatile Runnable append;
-
     Handoff(Memory memory, Settings settings, Network laneNetwork) {
         int ringBytes = 2 * settings.sessionWindowBytes();
         UnsafeBuffer region = memory.allocate(MemoryPipe.regionBytes(ringBytes, ringBytes));

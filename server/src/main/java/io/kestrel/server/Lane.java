@@ -3,7 +3,6 @@ package io.kestrel.server;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Ring;
-import io.kestrel.log.Trial;
 import io.kestrel.transport.Gate;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -83,36 +82,8 @@ final class Lane implements Worker, AutoCloseable {
         return handoff.laneNetwork;
     }
 
-    static final boolean ONE_ACKER = Trial.of("one-acker");
-    private final java.util.concurrent.atomic.AtomicBoolean taken = new java.util.concurrent.atomic.AtomicBoolean();
-    private volatile boolean ackerWaits;
-
-    int acknowledge() {
-        ackerWaits = true;
-        while (!taken.compareAndSet(false, true)) {
-            Thread.onSpinWait();
-        }
-        int work = releaseAnswers();
-        flush();
-        ackerWaits = false;
-        taken.set(false);
-        return work;
-    }
-
     @Override
     public int doWork() {
-        if (!ONE_ACKER) {
-            return cycle();
-        }
-        while (ackerWaits || !taken.compareAndSet(false, true)) {
-            Thread.onSpinWait();
-        }
-        int work = cycle();
-        taken.set(false);
-        return work;
-    }
-
-    private int cycle() {
         nowNs = node.nowNs();
         if (handoff.reign != reign) {
             reign = handoff.reign;
@@ -130,7 +101,7 @@ final class Lane implements Worker, AutoCloseable {
             datagrams += more;
             work += forward();
         }
-        work += ONE_ACKER ? 0 : releaseAnswers();
+        work += releaseAnswers();
         flush();
         pace.onCycle(datagrams, work > 0, nowNs);
         if (nowNs >= sweepDueNs) {
@@ -227,12 +198,7 @@ final class Lane implements Worker, AutoCloseable {
             }
         }
         if (handoff.lane.flush(nowNs)) {
-            Runnable append = handoff.append;
-            if (append != null) {
-                append.run();
-            } else {
-                coreNetwork.wake();
-            }
+            coreNetwork.wake();
         }
         return moved;
     }

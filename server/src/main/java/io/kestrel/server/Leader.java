@@ -5,7 +5,6 @@ import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Counter;
-import io.kestrel.log.Trial;
 import io.kestrel.transport.wire.HeartbeatEncoder;
 import io.kestrel.transport.wire.MatchEncoder;
 import io.kestrel.transport.wire.ProbeDecoder;
@@ -99,45 +98,6 @@ final class Leader {
 
     /** Answers come first, as they have waited longest. */
     int doWork(long nowNs) {
-        if (!LANES_APPEND) {
-            return lead(nowNs);
-        }
-        if (nowNs < leadDueNs && quorum.commit() == reign.commit()) {
-            return 1;
-        }
-        leadDueNs = nowNs + 50_000;
-        take();
-        int work = lead(nowNs);
-        taken.set(false);
-        return work;
-    }
-
-    private static final boolean LANES_APPEND = Trial.of("lanes-append");
-    private final java.util.concurrent.atomic.AtomicBoolean taken = new java.util.concurrent.atomic.AtomicBoolean();
-    private long leadDueNs;
-
-    private void take() {
-        while (taken.get() || !taken.compareAndSet(false, true)) {
-            Thread.onSpinWait();
-        }
-    }
-
-    /** On a lane's thread. */
-    private void append(int lane) {
-        take();
-        if (handoffs[lane].reign == reign
-                && !handover.isUnderWay()
-                && replica.ledger.epochs().last() == reign.epoch) {
-            sequencer.sequenceOnly(lane, node.nowNs());
-            reign.onAppended(replica.end());
-            for (Replicator replicator : replicators) {
-                replicator.network().wake();
-            }
-        }
-        taken.set(false);
-    }
-
-    private int lead(long nowNs) {
         int work = advanceCommit(nowNs);
         boolean committed = work > 0;
         if (quorum.needsMarker() && sequencer.appendMarker()) {
@@ -237,10 +197,6 @@ final class Leader {
     private void announce(Reign current) {
         for (Replicator replicator : replicators) {
             replicator.announce(current);
-        }
-        for (int i = 0; LANES_APPEND && i < handoffs.length; i++) {
-            int lane = i;
-            handoffs[i].append = current == null ? null : () -> append(lane);
         }
         for (Handoff handoff : handoffs) {
             handoff.reign = current;

@@ -16,7 +16,6 @@ import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
-import io.kestrel.log.Trial;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -137,16 +136,7 @@ public final class Node implements AutoCloseable {
                 counters,
                 coreNetwork::wake);
         resources.add(writer::close);
-        Runnable wakeWriter = writerNetwork::wake;
-        if (Trial.of("two-writes")) {
-            Network second = resources.network();
-            workers.add(new Scribe(writer, storage.witness, second));
-            wakeWriter = () -> {
-                writerNetwork.wake();
-                second.wake();
-            };
-        }
-        Replica replica = new Replica(storage, writer, counters, wakeWriter, () -> {
+        Replica replica = new Replica(storage, writer, counters, writerNetwork::wake, () -> {
             for (Feed feed : feeds) {
                 feed.onPublished();
             }
@@ -202,10 +192,6 @@ public final class Node implements AutoCloseable {
             Lane lane = new Lane(node, index, handoffs[index], coreNetwork, ledger, cookies);
             resources.add(lane::close);
             workers.add(lane);
-        }
-        if (Lane.ONE_ACKER) {
-            workers.add(new Acker(
-                    workers.stream().filter(Lane.class::isInstance).toArray(Lane[]::new), resources.network()));
         }
         return handoffs;
     }

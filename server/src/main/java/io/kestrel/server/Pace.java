@@ -2,7 +2,6 @@ package io.kestrel.server;
 
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
-import io.kestrel.log.Trial;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,9 +10,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class Pace {
     private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final double TOO_BUSY = Trial.of("busier") ? 0.90 : Trial.of("busiest") ? 0.97 : 0.80;
-    private static final double EASY = Trial.of("busier") ? 0.85 : Trial.of("busiest") ? 0.93 : 0.70;
-    private static final int FIXED_US = Trial.of("unpaced") ? 0 : Trial.of("pace100") ? 100 : -1;
+    private static final double TOO_BUSY = 0.80;
+    private static final double EASY = 0.70;
     private static final int STEP_US = 10;
     private static final int MAX_US = 500;
     /** Below this, pacing would merge next to nothing, and whatever keeps the lane busy is not packets. */
@@ -34,7 +32,7 @@ final class Pace {
     }
 
     int micros() {
-        return FIXED_US < 0 ? micros : FIXED_US;
+        return micros;
     }
 
     /** A cycle that worked is followed at once by the next, whose start therefore says how long it took. */

@@ -124,7 +124,7 @@ final class Sequencer {
         int envelopes = 0;
         firstLane = firstLane + 1 == handoffs.length ? 0 : firstLane + 1;
         for (int i = 0, lane = firstLane; i < handoffs.length; i++, lane = lane + 1 == handoffs.length ? 0 : lane + 1) {
-            envelopes += onlyLane < 0 || onlyLane == lane ? drain(lane, limit) : 0;
+            envelopes += drain(lane, limit);
         }
         appender.flush();
         if (replica.end() > before) {
@@ -134,15 +134,6 @@ final class Sequencer {
             sequenced = 0;
         }
         return envelopes;
-    }
-
-    private int onlyLane = -1;
-
-    void sequenceOnly(int lane, long atNs) {
-        onlyLane = lane;
-        restUntilNs = Long.MIN_VALUE;
-        sequence(atNs);
-        onlyLane = -1;
     }
 
     /** Wakes the lanes that hold answers beyond the commit position that they last saw. */

@@ -1,17 +1,10 @@
 package io.kestrel.transport.os;
 
-import io.kestrel.log.Trial;
-import io.kestrel.log.os.LibcFunction;
 import io.kestrel.transport.Worker;
-import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Runs one {@link Worker} on a thread of its own. The worker's network stays open when the thread ends. */
 public final class WorkerThread implements AutoCloseable {
-    private static final boolean YIELDS = Trial.of("yield");
-    private static final int SYS_SCHED_SETATTR = LibcFunction.AARCH64 ? 274 : 314;
-
     private final Worker worker;
     private final long spinNs;
     private final Consumer<Throwable> onFailure;
@@ -58,13 +51,6 @@ public final class WorkerThread implements AutoCloseable {
 
     private void run() {
         try {
-            if (Trial.of("slice") && worker.latencyMatters()) {
-                UnsafeBuffer attributes = new UnsafeBuffer(ByteBuffer.allocateDirect(48));
-                attributes.putInt(0, 48);
-                attributes.putLong(24, 100_000);
-                LibcFunction.named("syscall").call(SYS_SCHED_SETATTR, 0, attributes.addressOffset(), 0, 0, 0);
-                java.lang.ref.Reference.reachabilityFence(attributes);
-            }
             boolean worked = false;
             long spinEndNs = System.nanoTime();
             while (running) {
@@ -78,11 +64,7 @@ public final class WorkerThread implements AutoCloseable {
                     spinEndNs = nowNs + spinNs;
                 }
                 if (nowNs - spinEndNs < 0 && worker.latencyMatters()) {
-                    if (YIELDS) {
-                        worker.network().giveWay();
-                    } else {
-                        Thread.onSpinWait();
-                    }
+                    Thread.onSpinWait();
                 } else if (running) { // the cycle itself may have slept, and used up the wake-up from close()
                     worker.network().await(worker.patienceNs());
                 }
