@@ -44,6 +44,7 @@ import picocli.CommandLine.Option;
             "  kestrel bench --fault 10s:kill-leader:5s --report failover.html --json"
         })
 final class BenchCommand implements Callable<Integer> {
+    private static final double RECYCLES_SOON_BYTES_PER_SECOND = 240e6;
     private static final double DEFAULT_SECONDS = 30;
     private static final double MAX_SECONDS = 6 * 3600;
 
@@ -86,8 +87,8 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--warmup",
             paramLabel = "TIME",
-            defaultValue = "5s",
-            description = "Checked but unmeasured traffic beforehand. Default: ${DEFAULT-VALUE}.")
+            description = "Checked but unmeasured traffic beforehand. Default: 5s; from 240 MB/s, 10s, by when the"
+                    + " bench's own cluster is recycling its segments.")
     Duration warmup;
 
     @Option(
@@ -283,13 +284,18 @@ final class BenchCommand implements Callable<Integer> {
                 "Give --seconds above 0, up to six hours.");
         if (schedule != null) {
             long limitNs = (long) (Objects.requireNonNullElse(seconds, MAX_SECONDS) * 1e9);
-            return new Schedule(schedule, limitNs, warmup.toNanos(), Objects.requireNonNullElse(rate, 0.0));
+            return new Schedule(schedule, limitNs, warmupNs(0), Objects.requireNonNullElse(rate, 0.0));
         }
         require(gateways >= 1, "Give --gateways 1 or more.");
         require(bytes >= 1 && bytes <= Geometry.MAX_PAYLOAD_BYTES, "Give --bytes from 1 to 64KiB.");
         long durationNs = (long) (Objects.requireNonNullElse(seconds, DEFAULT_SECONDS) * 1e9);
         double perSecond = rate == null ? (double) Traffic.comfortableRate() : rate;
-        return new PoissonTraffic(perSecond, gateways, (int) bytes, warmup.toNanos(), durationNs);
+        return new PoissonTraffic(perSecond, gateways, (int) bytes, warmupNs(perSecond * bytes), durationNs);
+    }
+
+    private long warmupNs(double bytesPerSecond) {
+        Duration usual = Duration.ofSeconds(bytesPerSecond >= RECYCLES_SOON_BYTES_PER_SECOND ? 10 : 5);
+        return Objects.requireNonNullElse(warmup, usual).toNanos();
     }
 
     private Plan.Target ownCluster() {
