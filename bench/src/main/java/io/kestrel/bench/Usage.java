@@ -24,6 +24,7 @@ final class Usage {
         this.startCpuNs = cpuNs().orElse(0L);
         sample();
         this.firstResidentMb = residentMb;
+        this.cores = Double.NaN; // no time has passed yet
     }
 
     void sample() {
