@@ -15,7 +15,7 @@ import org.agrona.DirectBuffer;
 /** One thread's subscribers, polled in turn. Each has its own cursor, copy and {@link Audit}. */
 final class Reader implements Worker {
     /** With more deliveries than this, only a share is timed: the clock would cost more than the rest. */
-    private static final double TIMINGS_PER_SECOND = 500_000;
+    private static final double TIMINGS_PER_SECOND = 125_000;
 
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long STALL_NAP_NS = TimeUnit.MICROSECONDS.toNanos(200);

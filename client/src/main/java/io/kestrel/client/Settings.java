@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  * @param diskBudgetBytes how much of a node's disk its segments may fill
  * @param expireBySize whether the oldest segment goes when the budget is reached, however young it is
  * @param spareSegments how many segments are pre-written ahead of the log
- * @param replayBytesPerSecond how fast one node reads its archive for subscribers and peers, in all
+ * @param replayBytesPerSecond how fast one node reads its archive for all subscribers and relays, and again for peers
  * @param scrubBytesPerSecond how fast a node re-reads its archive to find rot
  * @param cold where segments go before the disk is full
  * @param sharedMemory the folder under which shared memory is kept

@@ -49,8 +49,13 @@ final class Feed implements Worker, Gate.Sessions {
 
     private static final long REPAIR_BYTES_PER_SECOND = 128 << 20;
     private static final int BURST_BYTES = 1 << 20;
-    /** About twice what a short turn costs, so that gathering leaves the thread half free. */
-    private static final int SPREAD_US_PER_READER = 8;
+    /** Several times what a short turn costs here and at the reader, so that both have time for the bytes. */
+    private static final int SPREAD_US_PER_READER = 20;
+
+    /** What a crowd may have on its way, in all. A repair waits behind that, so any backlog is better kept here. */
+    private static final int CROWD_WINDOW_BYTES = 16 << 20;
+
+    private static final int MIN_WINDOW_BYTES = 128 << 10;
 
     /** So few readers are sent whatever there is, at once. */
     private static final int PROMPT_READERS = 16;
@@ -99,7 +104,7 @@ final class Feed implements Worker, Gate.Sessions {
     private long movingUntilNs = Long.MIN_VALUE;
     private int readers;
     private int readersBehind;
-    private long gatherNs;
+    private volatile long gatherNs;
 
     /** The socket comes bound, so that a port in use is found before anything else is touched. */
     Feed(
@@ -130,6 +135,11 @@ final class Feed implements Worker, Gate.Sessions {
         this.switchboard = station.switchboard;
         Key key = station.key;
         this.gate = new Gate(key.clusterId(), key::readProof, switchboard.cookies, host.random(), wire, socket, this);
+    }
+
+    /** For any thread: whether it has so many readers that it gathers, and gains nothing by hearing of bytes at once. */
+    boolean gathers() {
+        return gatherNs > 0;
     }
 
     /** For the thread that publishes the commit position. */
@@ -275,6 +285,16 @@ final class Feed implements Worker, Gate.Sessions {
         return type == SeekDecoder.TEMPLATE_ID && onSeek(outlet);
     }
 
+    /** The most that this reader may have on its way. */
+    int windowBytesFor(Session session) {
+        boolean inCrowd = readers > PROMPT_READERS && !session.grant().keepsCopy();
+        return inCrowd ? Math.max(MIN_WINDOW_BYTES, CROWD_WINDOW_BYTES / readers) : Integer.MAX_VALUE;
+    }
+
+    boolean leads() {
+        return station.leads.getAsBoolean();
+    }
+
     /** A peer is never offered the cold tier: it needs no copy of it, and must not come to wait for the store. */
     long oldestFor(Session session) {
         return session.grant().role() == Grant.Role.NODE ? reader.oldest() : librarian.oldest();
@@ -282,7 +302,7 @@ final class Feed implements Worker, Gate.Sessions {
 
     private void sendOffer(Outlet outlet) {
         int flags = (terms.isCurrent(nowNs) ? Feeds.CURRENT : 0)
-                | (station.leads.getAsBoolean() ? Feeds.LEADING : 0)
+                | (leads() ? Feeds.LEADING : 0)
                 | (outlet.isStuck() ? Feeds.STUCK : 0)
                 | (nowNs < movingUntilNs ? Feeds.MOVING : 0)
                 | (isRelay() ? Feeds.RELAY : 0);

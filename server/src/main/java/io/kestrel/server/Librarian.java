@@ -7,6 +7,8 @@ import io.kestrel.log.Place;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +28,8 @@ final class Librarian implements Worker {
     private final UnsafeBuffer stride;
     private final Queue<Errand<?>> errands;
     private final Annex annex;
+    /** Where all those sleep that take from {@link #errands}. */
+    private final List<Network> staff = new ArrayList<>();
 
     /** {@code annex} is null if there is no cold tier. */
     Librarian(Host host, Network network, StreamReader reader, Annex annex) {
@@ -38,6 +42,7 @@ final class Librarian implements Worker {
         this.network = network;
         this.reader = reader;
         this.annex = annex;
+        this.staff.add(network);
         this.errands = errands;
         this.seeker = new Seeker(reader, host.memory());
         this.stride = host.memory().allocate(reader.geometry().strideBytes());
@@ -47,13 +52,23 @@ final class Librarian implements Worker {
         return new Librarian(host, network, reader, null, errands, "disk-cold-" + index);
     }
 
+    /**
+     * Before the threads start: one more that takes the same errands. A single one leaves the disk idle while it
+     * verifies, and reads far less than the disk can.
+     */
+    Librarian hire(Host host, Network own, StreamReader ownReader) {
+        staff.add(own);
+        return new Librarian(host, own, ownReader, annex, errands, name + "-" + staff.size());
+    }
+
     /** For any thread: the oldest position in any tier. */
     long oldest() {
         return annex == null ? reader.oldest() : Math.min(reader.oldest(), annex.oldest());
     }
 
     Errand<Place> find(From from, Network asker) {
-        return submit(new Errand<>(by -> by == this ? findHere(from) : by.findInCold(from), UNAVAILABLE, asker));
+        return submit(new Errand<>(
+                by -> by.errands == errands ? by.findHere(from) : by.findInCold(from), UNAVAILABLE, asker));
     }
 
     /** Its result is as {@link StreamReader#read} returns. */
@@ -128,7 +143,7 @@ final class Librarian implements Worker {
 
     private <T> Errand<T> submit(Errand<T> errand) {
         errands.add(errand);
-        network.wake();
+        staff.forEach(Network::wake);
         return errand;
     }
 }

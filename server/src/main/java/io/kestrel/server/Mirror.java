@@ -77,6 +77,11 @@ final class Mirror implements Worker {
     }
 
     @Override
+    public boolean latencyMatters() {
+        return !feed.gathers();
+    }
+
+    @Override
     public long patienceNs() {
         long dueNs = Math.min(upstream.dueNs(), nowNs + MAX_SLEEP_NS);
         return dueNs <= nowNs ? 0 : dueNs - nowNs;

@@ -36,6 +36,8 @@ import java.util.stream.IntStream;
  * the process if any of them throws.
  */
 public final class Node implements AutoCloseable {
+    private static final int LIBRARIANS = 3;
+
     private final Counters counters = new Counters();
     private final List<Worker> workers = new ArrayList<>();
     private final Resources resources;
@@ -114,6 +116,9 @@ public final class Node implements AutoCloseable {
         Keeping keeping = new Keeping(node, resources, storage, disk, store);
         Librarian librarian = new Librarian(
                 host, resources.network(), new StreamReader(terms, segments, node.geometry()), keeping.annex);
+        for (int hired = 1; hired < LIBRARIANS; hired++) {
+            workers.add(librarian.hire(host, resources.network(), new StreamReader(terms, segments, node.geometry())));
+        }
         Feed.Station station = new Feed.Station(
                 node.key(),
                 new Switchboard(host, settings, feedAddresses),

@@ -98,7 +98,7 @@ final class Outlet implements Outflow.Source {
         }
         if (demand.flow() == flow && flowing) {
             borrows = demand.borrows() != 0;
-            outflow.onStatus(demand.received(), demand.window());
+            outflow.onStatus(demand.received(), Math.min(demand.window(), feed.windowBytesFor(session)));
             if (feed.wire.restBytes() > 0) {
                 feed.counters.increment(Counter.NAKS_RECEIVED);
                 outflow.onGaps(feed.wire, Integer.MAX_VALUE);
@@ -161,7 +161,7 @@ final class Outlet implements Outflow.Source {
 
     /** Sends as much of one stride as is wanted, in many datagrams or as one loan. */
     private int replay(long position, int wanted) {
-        if (position < feed.oldestFor(session) || !feed.switchboard.mayReplay(nowNs)) {
+        if (position < feed.oldestFor(session) || !feed.switchboard.mayReplay(session.grant(), nowNs)) {
             return 0;
         }
         long stride = feed.reader.geometry().strideStart(position);
@@ -183,7 +183,7 @@ final class Outlet implements Outflow.Source {
             supply(slot, stride, offset, end);
         }
         slot.spent |= end == slot.bytes.capacity();
-        feed.switchboard.onReplayed(end - offset);
+        feed.switchboard.onReplayed(session.grant(), end - offset, feed.leads(), nowNs);
         return end - offset;
     }
 

@@ -14,7 +14,7 @@ record Replays(StrideCache ofSubscribers, StrideCache ofCopies, StrideCache cold
     }
 
     StrideCache warm(Grant grant) {
-        return grant.role() == Grant.Role.NODE || grant.role() == Grant.Role.RELAY ? ofCopies : ofSubscribers;
+        return grant.keepsCopy() ? ofCopies : ofSubscribers;
     }
 
     void serve(long nowNs) {

@@ -19,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class StrideCache {
     private static final int SLOTS = Loans.SLOTS;
-    private static final int READ_AHEAD = 3;
+    private static final int READ_AHEAD = 4;
     /** Time enough to hear that some of its last bytes were lost. */
     private static final long SPENT_NS = TimeUnit.MILLISECONDS.toNanos(5);
 

@@ -7,6 +7,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Secret;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * What the feeds of one node or relay share. The first has the well-known port and deals new readers out, as one
@@ -17,22 +18,28 @@ final class Switchboard {
     private static final int PLACES_FOR_PEERS = 64;
     private static final int REPLAY_BURST_BYTES = 1 << 20;
 
+    /** While a peer catches up from the leader, what others replay there counts this many times. */
+    private static final int YIELD_FACTOR = 32;
+
+    private static final long YIELD_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
     final Secret cookies;
 
     private final List<Long> addresses;
     private final int maxSessions;
     private final Budget replays;
+    private final Budget catchUps;
     private int sessions;
     private long dealt;
+    private long yieldUntilNs = Long.MIN_VALUE;
 
     Switchboard(Host host, Settings settings, List<Long> addresses) {
         this.cookies = Secret.random(host.random());
         this.addresses = addresses;
         this.maxSessions = settings.maxSessions();
-        this.replays = new Budget(
-                settings.replayBytesPerSecond(),
-                REPLAY_BURST_BYTES,
-                host.clock().nanoTime());
+        long nowNs = host.clock().nanoTime();
+        this.replays = new Budget(settings.replayBytesPerSecond(), REPLAY_BURST_BYTES, nowNs);
+        this.catchUps = new Budget(settings.replayBytesPerSecond(), REPLAY_BURST_BYTES, nowNs);
     }
 
     /** It counts challenges, not sessions: readers that come all at once are challenged before any has a session. */
@@ -51,11 +58,17 @@ final class Switchboard {
         sessions--;
     }
 
-    synchronized boolean mayReplay(long nowNs) {
-        return replays.available(nowNs) > 0;
+    synchronized boolean mayReplay(Grant grant, long nowNs) {
+        return (grant.role() == Grant.Role.NODE ? catchUps : replays).available(nowNs) > 0;
     }
 
-    synchronized void onReplayed(int bytes) {
-        replays.spend(bytes);
+    /** A peer comes to the leader only if no follower can serve it, and then the publishers may be waiting for it. */
+    synchronized void onReplayed(Grant grant, int bytes, boolean leads, long nowNs) {
+        if (grant.role() == Grant.Role.NODE) {
+            catchUps.spend(bytes);
+            yieldUntilNs = leads ? nowNs + YIELD_NS : yieldUntilNs;
+        } else {
+            replays.spend(nowNs < yieldUntilNs ? (long) bytes * YIELD_FACTOR : bytes);
+        }
     }
 }

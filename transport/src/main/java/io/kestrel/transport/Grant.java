@@ -26,6 +26,11 @@ public record Grant(long keyId, Role role, int firstClient, int lastClient) {
         return (role == Role.PUBLISH || role == Role.ADMIN) && client >= firstClient && client <= lastClient;
     }
 
+    /** Whether its holder keeps a copy of the stream for others. */
+    public boolean keepsCopy() {
+        return role == Role.NODE || role == Role.RELAY;
+    }
+
     public boolean maySubscribe() {
         return role != Role.PUBLISH;
     }
