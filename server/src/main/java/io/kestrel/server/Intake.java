@@ -97,7 +97,7 @@ final class Intake {
                 break;
             }
             boolean serving = reign != null && reign.epoch == epoch;
-            boolean overShare = serving && unansweredBytes > 0 && unansweredBytes + bytes > lane.shareBytes();
+            boolean overShare = serving && unansweredBytes > 0 && unansweredBytes + bytes > windowBytes;
             if (taken + bytes > room
                     || answerRoom < 2
                     || overShare

@@ -128,11 +128,6 @@ final class Lane implements Worker, AutoCloseable {
         intakes.closeAll();
     }
 
-    /** How much one session may have between here and its answers. */
-    int shareBytes() {
-        return node.settings().sessionWindowBytes();
-    }
-
     int nextTicket() {
         tickets = tickets == Integer.MAX_VALUE ? 1 : tickets + 1;
         return tickets;

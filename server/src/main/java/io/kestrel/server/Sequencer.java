@@ -265,20 +265,9 @@ final class Sequencer {
             offset = recall.offsetOf(seq);
             value = recall.positionOf(seq);
         }
-        boolean same = samePayload(first, offset, in, at);
+        boolean same = Request.hasPayloadOf(in, at, first, offset);
         counters.increment(same ? Counter.DUPLICATES : Counter.CONFLICTS);
         return same ? Answer.DUPLICATE : Answer.CONFLICT;
-    }
-
-    private static boolean samePayload(DirectBuffer frames, int frame, Ring in, long request) {
-        int bytes = Request.payloadBytes(in, request);
-        boolean same = Frame.payloadBytes(frames, frame) == bytes;
-        for (int i = 0; same && i < bytes; i += Long.BYTES) {
-            long difference =
-                    frames.getLong(frame + Frame.HEADER_BYTES + i) ^ in.getLong(request + Request.HEADER_BYTES + i);
-            same = difference << Byte.SIZE * Math.max(0, i + Long.BYTES - bytes) == 0;
-        }
-        return same;
     }
 
     /** Even a repeated request appends a fence, because only its commit shows that the last number is final. */

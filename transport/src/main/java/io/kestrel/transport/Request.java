@@ -3,6 +3,7 @@ package io.kestrel.transport;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Ring;
 import org.agrona.BitUtil;
+import org.agrona.DirectBuffer;
 
 /**
  * The layout of what a connection writes into its pipe: a frame's header, the publisher's token, and the payload padded
@@ -46,6 +47,17 @@ public final class Request {
 
     public static int payloadBytes(Ring ring, long at) {
         return Frame.payloadBytesOf(ring.getInt(at));
+    }
+
+    /** Whether the request carries the same bytes as that frame. */
+    public static boolean hasPayloadOf(Ring in, long request, DirectBuffer frames, int frame) {
+        int bytes = payloadBytes(in, request);
+        boolean same = Frame.payloadBytes(frames, frame) == bytes;
+        for (int i = 0; same && i < bytes; i += Long.BYTES) {
+            long difference = frames.getLong(frame + Frame.HEADER_BYTES + i) ^ in.getLong(request + HEADER_BYTES + i);
+            same = difference << Byte.SIZE * Math.max(0, i + Long.BYTES - bytes) == 0;
+        }
+        return same;
     }
 
     public static int client(Ring ring, long at) {
