@@ -53,9 +53,9 @@ final class Feed implements Worker, Gate.Sessions {
     private static final int SPREAD_US_PER_READER = 20;
 
     /** What a crowd may have on its way, in all. A repair waits behind that, so any backlog is better kept here. */
-    private static final int CROWD_WINDOW_BYTES = 16 << 20;
+    private static final int CROWD_WINDOW_BYTES = 8 << 20;
 
-    private static final int MIN_WINDOW_BYTES = 128 << 10;
+    private static final int MIN_WINDOW_BYTES = 64 << 10;
 
     /** So few readers are sent whatever there is, at once. */
     private static final int PROMPT_READERS = 16;
@@ -286,8 +286,8 @@ final class Feed implements Worker, Gate.Sessions {
     }
 
     /** The most that this reader may have on its way. */
-    int windowBytesFor(Session session) {
-        boolean inCrowd = readers > PROMPT_READERS && !session.grant().keepsCopy();
+    int windowBytesFor(Outlet outlet) {
+        boolean inCrowd = readers > PROMPT_READERS && !outlet.session.grant().keepsCopy() && !outlet.isBehind();
         return inCrowd ? Math.max(MIN_WINDOW_BYTES, CROWD_WINDOW_BYTES / readers) : Integer.MAX_VALUE;
     }
 

@@ -98,7 +98,7 @@ final class Outlet implements Outflow.Source {
         }
         if (demand.flow() == flow && flowing) {
             borrows = demand.borrows() != 0;
-            outflow.onStatus(demand.received(), Math.min(demand.window(), feed.windowBytesFor(session)));
+            outflow.onStatus(demand.received(), Math.min(demand.window(), feed.windowBytesFor(this)));
             if (feed.wire.restBytes() > 0) {
                 feed.counters.increment(Counter.NAKS_RECEIVED);
                 outflow.onGaps(feed.wire, Integer.MAX_VALUE);
