@@ -10,8 +10,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class Pace {
     private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final double TOO_BUSY = 0.80;
-    private static final double EASY = 0.70;
+    private static final double TOO_BUSY = 0.90;
+    private static final double EASY = 0.85;
     private static final int STEP_US = 10;
     private static final int MAX_US = 500;
     /** Below this, pacing would merge next to nothing, and whatever keeps the lane busy is not packets. */

@@ -19,7 +19,7 @@ public interface Network extends AutoCloseable {
     void await(long timeoutNs);
 
     /**
-     * For a thread that computes for long, to call many times a millisecond: lets whatever waits for this core run. The
+     * For a thread that spins, or computes for long, to call many times a millisecond: lets whatever waits for this core run. The
      * kernel may otherwise leave a thread that has just woken, such as the disk's writer, behind it until its next tick.
      */
     default void giveWay() {}

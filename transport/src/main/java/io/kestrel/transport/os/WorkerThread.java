@@ -51,6 +51,9 @@ public final class WorkerThread implements AutoCloseable {
 
     private void run() {
         try {
+            if (spinNs > 0 && worker.latencyMatters()) {
+                TimeSlice.shorten();
+            }
             boolean worked = false;
             long spinEndNs = System.nanoTime();
             while (running) {
@@ -64,7 +67,7 @@ public final class WorkerThread implements AutoCloseable {
                     spinEndNs = nowNs + spinNs;
                 }
                 if (nowNs - spinEndNs < 0 && worker.latencyMatters()) {
-                    Thread.onSpinWait();
+                    worker.network().giveWay();
                 } else if (running) { // the cycle itself may have slept, and used up the wake-up from close()
                     worker.network().await(worker.patienceNs());
                 }
