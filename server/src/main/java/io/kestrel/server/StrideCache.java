@@ -69,10 +69,15 @@ final class StrideCache {
     final class Ticket {
         private long wanted = NONE;
         private boolean queued;
+        private boolean hasAsked;
         private Slot last;
 
         /** Null until the stride has been read, or has failed to be. */
         Slot get(long stride, long nowNs) {
+            if (!hasAsked) {
+                hasAsked = true;
+                forgetIdle(nowNs);
+            }
             Slot slot = last != null && last.stride == stride ? last : find(stride);
             last = slot;
             if (slot == null) {
@@ -133,6 +138,16 @@ final class StrideCache {
             first.wanted = NONE;
             first.queued = false;
             queue.remove();
+        }
+    }
+
+    /** An audit is a reader like any other, and must be shown the disk as it is, not as an earlier reader left it here. */
+    private void forgetIdle(long nowNs) {
+        for (int i = 0; i < slots.size(); i++) {
+            Slot slot = slots.get(i);
+            if (slot.isFree(false, nowNs) && nowNs - slot.askedNs >= TURN_NS) {
+                slot.stride = NONE;
+            }
         }
     }
 
