@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
-import io.kestrel.sim.world.Task;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Address;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -25,7 +24,7 @@ class OldRetryTest {
 
     @Test
     void retryThatTimesOutStopsHoldingUpItsConnection() {
-        archiveReader().hold(3600 * World.SECOND);
+        holdArchiveReaders(3600 * World.SECOND);
         retry(1);
         retry(2);
         rig.await("both have timed out", () -> sender.failures.size() == 2);
@@ -41,7 +40,7 @@ class OldRetryTest {
         long[] bytes = {0};
         rig.tap(datagram -> bytes[0] +=
                 Address.withPort(datagram.from(), 0) == rig.outside.address(0) ? datagram.bytes().length : 0);
-        archiveReader().hold(World.SECOND);
+        holdArchiveReaders(World.SECOND);
         long first = sender.positions.remove(1L);
         retry(1);
         for (int i = 0; i < 20; i++) {
@@ -60,10 +59,9 @@ class OldRetryTest {
         assertThat(sender.publisher.offer(seq, same, 0, same.capacity())).isEqualTo(Publisher.Offer.ACCEPTED);
     }
 
-    private Task archiveReader() {
-        return rig.programs[rig.leader()].tasks().stream()
-                .filter(task -> task.name().equals("disk-reader"))
-                .findFirst()
-                .orElseThrow();
+    private void holdArchiveReaders(long durationNs) {
+        rig.programs[rig.leader()].tasks().stream()
+                .filter(task -> task.name().startsWith("disk-reader"))
+                .forEach(task -> task.hold(durationNs));
     }
 }
