@@ -5,7 +5,8 @@ only the documents, the client API and the command line listed the promises ([do
 built `./kestrel chaos`. Clients write what they sent and got back to files; a checker reads nothing else.
 
 **The result.** No record showed a sequenced message lost, moved, doubled or altered. Three ways to stall were found
-and fixed, and one claim of the API was narrowed. [The repeat](#the-repeat-after-the-last-fixes) found a fourth, which is open.
+and fixed, and one claim of the API was narrowed. [The repeat](#the-repeat-after-the-last-fixes) found a fourth,
+and [a third check](#the-third-check) did not meet it again after its fix.
 
 ## Choices
 
@@ -91,7 +92,7 @@ After a change to the protocol, run `./kestrel chaos --seconds 900` on 3 and on 
 ## The repeat, after the last fixes
 
 A second check, which wrote none of the system or its tests, ran 824082c, and then 5a36006. **No safety rule broke. On
-each, the run at 30,000 a second on an overloaded host broke a rule of progress (finding 7, open).** Every run is listed.
+each, the run at 30,000 a second on an overloaded host broke a rule of progress (finding 7, since fixed).** Every run is listed.
 
 824082c on one machine, all seven at once, at a load of 80 to 110 on 32 cores:
 
@@ -122,7 +123,7 @@ The new machines had caught up on about 570 MB 4.0 s and 5.3 s after they had re
    12,000 to 25,000 messages a second, 47 steady publishers were served. The last had 995 offers in 20 s, and all timed
    out; its messages got in in spurts, up to 15 s late. The first connection had 0.3% of timeouts. The leader did 46
    look-ups a second, and about 75 old retries were offered. The likely cause, by reading: `Recalls` has 8 places and no
-   queue, so a free one goes to whoever asks next, while one old retry holds up its whole connection. **Only partly fixed.**
+   queue, so a free one goes to whoever asks next, while one old retry holds up its whole connection. **That was only part of it.**
 
 5a36006 added the queue, and this is what followed. All of these are on one machine; `taskset` chose the cores.
 
@@ -137,9 +138,9 @@ The new machines had caught up on about 570 MB 4.0 s and 5.3 s after they had re
 
 The queue removed the bias. In the first failing run the 24 connections had 12,000 to 47,000 acknowledgments each, fewer the
 later they came; in the second, 20,000 to 38,000 in no order. But there about half of everybody's offers timed out, and one
-publisher's 3,368 offers in the last 20 s all did. A guess, not tested: a connection whose backlog is older than the timeout
+publisher's 3,368 offers in the last 20 s all did. The guess, which [proved right](old-retries.md): a connection whose backlog is older than the timeout
 spends all its turns on messages that it has already reported as unknown. The host was loaded harder than the first time.
-5a36006 has not run on separate machines, and no test holds the queue's order.
+5a36006 itself did not run on separate machines, and no test held the queue's order.
 
 ### Tests that were changed
 
@@ -152,7 +153,7 @@ that right; it was read too, and loosens nothing.
 | 11c0681, whose copy counts | Wrong: it could pick a deposed leader's batch. | As strict. It changes which batch is picked, not whether a majority is needed. |
 | 11c0681, the probe retries | **Right.** It had found the bug that 7ab2df1 fixed. | **Weaker:** any refusal of new clients for up to 5 s passed. Restored in 824082c. With 7ab2df1 undone, 8,000 seeds did not meet that bug under either rule. |
 | 94aaab3, progress | Not wrong, but lax. | Stricter (5 s for 15 s, and half-connected nodes), but **weaker** in that the new client never ran on a node's host. Restored in 824082c, except beside half-connected nodes. |
-| 46decd6, a twin's flag | Wrong: it asked what a twin cannot know. | **Wider than the Javadoc:** a client altered to tell every twin "duplicate" passed `chaos`. The rule stays, and since 824082c `ClientIT` holds that case. |
+| 46decd6, a twin's flag | Wrong: it asked what a twin cannot know. | **Wider than the Javadoc:** a client altered to tell every twin "duplicate" passed `chaos`. Since 824082c `ClientIT` holds that case, and 05d7ce7 narrowed the rule. |
 | 33ed9fa, nested disk calls | Wrong. On 097c305, seed 8446 had 21 s of load for 2, and its reader had got to 16 of 18 MB. With only this change, it passes. | As strict, and a limit can no longer be overrun by seconds. Such a stall is now at most 51 ms while a test waits for something. |
 | 1aad156, `QuorumTest` | It no longer compiled, as the method returns nothing. | As strict: an old life's report that was taken would commit 300. |
 | 1e3ff92, the cold tier | It knew no cold tier. | A copy there now excuses the disks, as designed, even if they had no need to drop it. |
@@ -168,8 +169,71 @@ more than a guard: 8446 already passed on the commit before its fix.
 - **That the real disk is synced before an acknowledgment.** The simulator holds the order, on its own disk. Under `strace`,
   five publishes made 11 `fdatasync` calls on each node's segment; no test counts them.
 - **Bounded memory** outside the heap, which the launcher caps only at 64 GiB.
-- **That `Connection`, `Publisher` and `Subscriber` allocate nothing** (README). Tests measure only sockets, files and the clock.
 - **The promises at peak rate, or on an old cluster.** These records stop at 30,000 a second and a few minutes.
 
 docs/promises.md said that the simulator checks the whole stream after every step, and left out the cold tier's one
 copy and the vote in a unanimous election. It is corrected.
+
+## The third check
+
+Again by someone who wrote none of the code, against the eight promises of the README and docs/promises.md. It ran 7602716,
+and then 1707f7e, which reads the archive on three threads. **No rule broke in 53 minutes on one machine, or in 30 on separate
+machines. Finding 7 did not return.** Every run is listed. *Fast* is `--seconds 60 --rate 30000`; a *round* is `--seconds 120`.
+
+| commit | `./kestrel chaos` | cores | faults | messages | longest wait for service |
+|---|---|---|---|---|---|
+| 7602716 | fast, seed 7300, beside the next six | 18 | 9 | 1,160,849 | 6.8 s |
+| | rounds 7130, 7140, 7150 on 3 nodes; 7230, 7240, 7250 on 5 | the same 18 | 139 | 2,648,142 | 9.6 s |
+| | fast, seed 7300, alone | 2 | 6 | 1,291,512 | 5.9 s |
+| | fast, seed 8300, beside the next six | 18 | 8 | 1,285,895 | 8.1 s |
+| | rounds 8130, 8140, 8150 on 3 nodes; 8230, 8240, 8250 on 5 | the same 18 | 121 | 2,599,057 | 12.1 s |
+| | fast, seeds 8310 to 8313 | 2 each | 28 | 5,315,678 | 12.8 s |
+| | rounds 8401 on 3 nodes, 8400 on 5 | 6 | 53 | 935,685 | 6.6 s |
+| 1707f7e | fast, seed 7300, beside the next six | 18 | 7 | 1,199,118 | 10.0 s |
+| | rounds 7130 to 7250, as above | the same 18 | 138 | 2,651,448 | 11.4 s |
+| | fast, seed 7300 | 2 | 6 | 1,484,142 | 5.7 s |
+| | rounds 8501 on 3 nodes, 8500 on 5 | 8 | 70 | 923,349 | 3.7 s |
+
+Each of the 29 faults came at least 15 times, and no answer took over 1,316 ms. In the fast runs 3 to 9% of the offers timed
+out, where half had. The same seven commands made a load of 70 to 80 this time, not 118.
+
+So the fix was also undone, to see what these runs prove. **No rule broke then either**, and the pass alone proves little; the
+time-outs say more. On 7602716 without the fix, seed 7300 had 32% of them beside six rounds (a load of 88) and 37% on 2 cores,
+against 9% and 6% with it; service took 11.7 and 15.0 s, and up to 16.6 s in those rounds. On 1707f7e without the fix, two runs
+on 2 cores had 3%, and took 6.1 and 9.7 s.
+
+On separate machines (2 cores each, an MTU of 1,500, segments of 2 MiB), a cluster of 3 and one of 5 ran side by side. Each kept
+its stream through all four runs, to 4.3M messages. Every power loss also emptied the host's shared memory.
+
+| commit | seconds | a second | messages on 3; on 5 | faults |
+|---|---|---|---|---|
+| 7602716 | 330 | 4,000 | 1,232,497; 1,224,816 | power loss on the leader (2) and on all (2, one during a partition); two-way, one-way (each way), partial and total partitions; pauses of the leader (2) and of all; a slow follower's and leader's disk; 84 s of 1% loss, duplication and reordering |
+| | 240 | 4,000 | 929,188; 926,222 | the leader's machine destroyed and replaced; power loss on all while it caught up, on a follower, and on the new machine once it led |
+| | 130 | 12,000 | 1,437,848; 1,391,478 | power loss on the leader and on all; a pause of all; a two-way partition |
+| 1707f7e | 200 | 4,000 | 764,756; 764,153 | power loss on the leader, which came back empty, and on all; two-way, one-way and partial partitions; pauses of the leader and of all; a slow leader's disk |
+
+By the runs' notes, service stopped for over a second only with no majority, and for up to 2.3 s after a leader was back. But
+at 12,000 a second the cluster of 5 was slow to work off the pause: for 50 s, with a power loss among them, some publisher
+was again and again a second behind. The cluster of 3 was not. The cause was not traced.
+
+**The fix itself** was read, and tried in the simulator's world with a throwaway client: 381 seeds of retries, twins, fences,
+conflicts, full disks, listeners that throw or offer, stalled look-ups and killed leaders. No outcome was wrong, missing, doubled
+or out of order, and no connection stayed stuck. Two bugs planted in the fix were each caught within seconds.
+
+8. **The fix bounds less than was claimed.** A retry is passed over only if its own publisher knows that the number is in the
+   stream. A twin that is far behind does not, nor a publisher whose answer was lost with the leader. With the leader's
+   look-ups stalled, either held up its whole connection for the 20 s that was tried. Passing over those too could leave a
+   gap, so the documents were corrected.
+9. **`ArchiveIT`'s S3 case fails on a crowded host**: 6 of 20 runs of 1707f7e, ten at once on 16 cores. Its first publishes are
+   refused for want of room though the store is up, most likely because the first upload takes over 3 s, which is a documented
+   limit. It passed 12 of 12 on 32 cores, and 3 of 3 on 2 cores each.
+
+| commit | the old test | the new one |
+|---|---|---|
+| a894098, `ArchiveIT` waits for the leader's room | Wrong: one node's room could satisfy the sum, while a majority was rightly full. | Asserts the same. But it is no guard for that commit's fix: with the fix undone it passed 27 of 27, and the old test did not meet the fault in 15 either. `RetentionTest` holds one half of the fix; nothing holds the `Steward`'s waking. |
+| b9046c6, revocation | Wrong: a lane may act 100 ms after the feed. | Fails if a lane never ends the session, but would allow it a minute. |
+| b9046c6, `BadInputIT`, `FanOutIT` | Each raced: with a starting JVM, with an election. | As strict. |
+| b9046c6, allocation | It could blame the JIT. | 20 rounds for 4. Whatever allocates once in 1,000 steps still fails. |
+| b4b62c6, ports | Two runs could share a port. | No limit, timing, workload or seed changed. |
+| 05d7ce7, a twin's flag | Too wide. | Stricter, and every run above passed it. |
+| a2d8bf9, `OldRetryTest` | It held one reader of what had become three. | As strict: it holds all. |

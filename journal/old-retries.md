@@ -23,4 +23,4 @@ whole window again every 2 ms, all of which the leader ignored; that took the pr
 | after, two runs | 5.4 s, 6.1 s | none broken |
 
 It also bounds the wait behind a retry whose first copy is in a cold tier that is down, which before lasted as long as
-the outage. `OldRetryTest` holds both rules.
+the outage; but only if the publisher knows that its number is in the stream. `OldRetryTest` holds both rules.
