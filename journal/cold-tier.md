@@ -62,10 +62,11 @@ sealed, the scrub kept its 16 MiB/s, and the followers' average rose from 1.1–
 These say only that the machine was saturated. **What off-loading costs the p99 is still unknown,** and needs a quiet one.
 At its default pace the scrub reads a sixteenth of what peak writes, so it cannot visit every segment at constant peak.
 
-## Replay from disk falls short
+## Replay from disk fell short
 
 The aim is 8M msg/s, as the disk gave 1.7 GB/s to `dd`. `./kestrel sub --from start --to-end --node 1 --client 7` read
 2.96 GB in 4.5, 4.9 and 6.0 s, of which 1.0 s is its start: about 4.3M to 6.2M msg/s. The feed's thread was the limit, at
 1.3 s of CPU a GB; the disk's reader used 0.4. We guessed at the search of the stride cache for each datagram, but
 skipping it gained nothing (5.1 to 6.1 s). An MTU of 9,000 gave 3.6 to 5.6 s, so most of the cost is by the byte, and the
 next suspect is the datagrams' tags. The default `replay_per_second` would itself cap a replay at 7.9M msg/s.
+[lending-replays.md](lending-replays.md) goes on from here.
