@@ -21,3 +21,17 @@ The three changes went in together, so we do not know each one's share. On disk 
 **The runaway gateway needed nothing more.** We sketched a token bucket for each client, and then measured first. A
 session may have 256 KiB unanswered and gets one quantum a turn; with that alone the others' p99 was 2.3–3.4 ms, against
 1.8–2.4 without it. A fixed rate would also have capped a gateway that is legitimately busy, so it was not built.
+
+**How busy a lane should be.** Later we tried other aims, and no pace at all (6236a6b), at 2M msg/s on disk. The disk drifts
+between runs, so this is p50 less one and a half syncs, then p99, in µs. The first of each three was on a noisy host.
+
+| | run 1 | run 2 | run 3 | datagrams in, thousands a second |
+|---|---|---|---|---|
+| busy 70–80% | 741 / 8,413 | 478 / 2,605 | 414 / 2,256 | 360 |
+| 85–90% | 492 / 2,826 | 418 / 2,075 | 392 / 2,046 | 450 |
+| 93–97% | 590 / 4,792 | 413 / 2,082 | 397 / 1,970 | 550 |
+| a fixed 100 µs | 554 / 3,076 | 356 / 2,021 | 442 / 2,302 | 500 |
+| no pace | 566 / 134,348 | 415 / 2,134 | 524 / 2,250 | 600 |
+
+It matters less than we thought while all is well: a gateway's own loop gathers too. But with no pace there is nothing in
+hand, and one run of three fell behind. Lanes now aim at 85–90%.

@@ -17,8 +17,3 @@ one and a half times the log's rate, in 64 KiB. That gave 552–561 against 387�
 
 **The archive's size matters on this disk.** With a budget of 512 MiB, near the floor's 256, a sync at peak took 351–422 µs;
 with 2 GiB, in the same sitting, 423–494. Probably the host's cache. The benchmark keeps 2 GiB as its default.
-
-**One write in flight, not several: not settled.** Only one was built. The floor's probe has three writers on this disk
-each take twice as long as one, so a second write for each node looked like more queueing and no gain; and two writes
-share a block, so they would need padding or ordering. On disks of their own the answer may differ. The writer is
-already split into "write" and "sync" so that it can be tried.

@@ -16,7 +16,11 @@ public final class Retention {
     /** Recovery starts up to this many segments before the end. */
     private static final int SEGMENTS_ALWAYS_KEPT = 4;
 
-    private static final long COLD_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
+    private static final long FAILING_COLD_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** A store that has not failed may be only starting, or in the middle of a long upload. */
+    private static final long SILENT_COLD_PATIENCE_NS = TimeUnit.SECONDS.toNanos(20);
+
     private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
 
     /**
@@ -55,6 +59,7 @@ public final class Retention {
     private long usableBytes;
     private long hadRoomNs;
     private long furthestStored;
+    private long failuresWhileThereWasRoom;
 
     public Retention(
             Segments segments,
@@ -127,10 +132,7 @@ public final class Retention {
         long needed = Math.max(segments.oldest(), custody.heldEnd());
         long end = needed + geometry.segmentStart(usableBytes) - geometry.segmentBytes() / 2;
         long storedEnd = custody.storedEnd();
-        // An upload is as good a sign as room, which follows once this node has checked it.
-        hadRoomNs = durable < end || end != roomEnd || storedEnd > furthestStored ? nowNs : hadRoomNs;
-        furthestStored = Math.max(furthestStored, storedEnd);
-        makingRoom = custody.heldEnd() >= 0 && nowNs - hadRoomNs < COLD_PATIENCE_NS;
+        makingRoom = custody.heldEnd() >= 0 && isWorthWaiting(durable < end || end != roomEnd, storedEnd, nowNs);
         roomEnd = end;
         measuredNs = nowNs;
         long roomBytes = Math.max(0, roomEnd + Math.max(0, storedEnd - needed) - durable);
@@ -144,6 +146,18 @@ public final class Retention {
         }
         counters.set(Counter.ARCHIVE_ROOM_BYTES, roomBytes);
         counters.set(Counter.ARCHIVE_ROOM_SECONDS, TimeUnit.NANOSECONDS.toSeconds(forecast.timeLeftNs()));
+    }
+
+    /** An upload is as good a sign as room, which follows once this node has checked it. */
+    private boolean isWorthWaiting(boolean hasRoom, long storedEnd, long nowNs) {
+        long failures = counters.get(Counter.COLD_FAILURES);
+        if (hasRoom || storedEnd > furthestStored) {
+            hadRoomNs = nowNs;
+            furthestStored = Math.max(furthestStored, storedEnd);
+            failuresWhileThereWasRoom = failures;
+        }
+        return nowNs - hadRoomNs
+                < (failures > failuresWhileThereWasRoom ? FAILING_COLD_PATIENCE_NS : SILENT_COLD_PATIENCE_NS);
     }
 
     private long bytes(int segmentCount) {

@@ -3,6 +3,7 @@ package io.kestrel.archive;
 import static io.kestrel.archive.Archive.SEGMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.Counter;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -125,6 +126,18 @@ class RetentionTest {
         assertThat(retention.isMakingRoom()).isTrue();
 
         retention.review(archive.writer.durable(), 2 * minuteNs);
+        assertThat(retention.isMakingRoom()).isFalse();
+    }
+
+    @Test
+    void publishersWaitLongerForAStoreThatIsSilentThanForOneThatFails() {
+        custody = new Custody(9L * SEGMENT, 0, 0);
+        Retention retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
+        retention.review(archive.writer.durable(), 10_000_000_000L);
+        assertThat(retention.isMakingRoom()).isTrue();
+
+        archive.counters.increment(Counter.COLD_FAILURES);
+        retention.review(archive.writer.durable(), 10_000_000_001L);
         assertThat(retention.isMakingRoom()).isFalse();
     }
 

@@ -40,9 +40,6 @@ final class Steward implements Worker {
     private final int segmentBytes;
 
     private long dueNs = Long.MIN_VALUE;
-    /** If uploads get past this, the store is back, and the publishers may be waiting for room. */
-    private long storedEndInTrouble;
-
     private long reviewDueNs = Long.MIN_VALUE;
     private long repairDueNs = Long.MIN_VALUE;
     private long startOnPeers;
@@ -73,7 +70,7 @@ final class Steward implements Worker {
 
     @Override
     public int doWork() {
-        if (node.nowNs() < dueNs && tier.storedEnd() <= storedEndInTrouble) {
+        if (node.nowNs() < dueNs) {
             return 0;
         }
         try {
@@ -83,7 +80,7 @@ final class Steward implements Worker {
         } catch (UncheckedIOException e) {
             tier.onFailure(e.getMessage());
             tier.doubtStart();
-            rest();
+            dueNs = retryNs();
             return 0;
         }
     }
@@ -199,7 +196,7 @@ final class Steward implements Worker {
                 tier.onFailure(
                         Index.name(segment) + " has another hash than this node's segment; run `kestrel verify`");
             }
-            rest();
+            dueNs = retryNs();
             return false;
         }
         tier.setHeldEnd(segment + segmentBytes);
@@ -241,11 +238,6 @@ final class Steward implements Worker {
             segments.expireBefore(kept, resets);
         }
         return gone;
-    }
-
-    private void rest() {
-        dueNs = retryNs();
-        storedEndInTrouble = tier.storedEnd();
     }
 
     private long windowBytes() {
