@@ -49,10 +49,6 @@ final class Outbox {
         return head < sent;
     }
 
-    boolean hasUnsent() {
-        return sent < tail;
-    }
-
     boolean hasRoomForControl() {
         return tail + ENTRY_HEADER_BYTES + Request.bytes(0) - head <= ring.capacity();
     }
