@@ -33,7 +33,7 @@ Peak therefore needs about two cores, so one thread would not do; `cold_streams`
 
 **A slow store pushes back; only a stuck one refuses.** The first version refused as soon as the room was gone. In 5 of
 500 simulated runs that turned a client away when the store was healthy and a few segments behind, as just after a start.
-Now the sequencer stops taking messages, and refuses only when no room has come for 3 s.
+Now the sequencer stops taking messages, and refuses only when no room has come for 20 s, or for 3 s if a call has failed.
 
 **Cold reads have their own threads, queue and cache,** and peers are never offered them, so no catch-up waits for the
 store. Until the store has answered, a node claims everything from position 0: calling a position expired is worse than
@@ -41,8 +41,8 @@ making its reader wait.
 
 **The S3 client runs in a child process,** behind a Unix socket, so that its garbage and its classes stay out of the node.
 We did not measure it inside one. What is left is not zero. Over about 24 segments, by `jcmd Thread.print -e`, each cost
-11 KB to seal, and on the uploader 55 KB more; housekeeping allocates 60 KB/s besides. At peak that works out to a young
-collection every 3 to 8 minutes. The one that we saw took 7 ms.
+11 KB to seal, and on the uploader 55 KB more; housekeeping allocates 60 KB/s besides. At peak that worked out to a young
+collection every 3 to 8 minutes, so the young space is now three times as large. The one that we saw took 7 ms.
 
 ## Off-loading at peak
 
@@ -59,7 +59,19 @@ sealed, the scrub kept its 16 MiB/s, and the followers' average rose from 1.1–
 | in memory | 2,678 ms, 5,675 ms, 1,240 ms | 7,768 ms, 121 ms, 2,791 ms |
 | in memory, with S3Proxy on loopback | | 17,968 ms, at 1.43M msg/s and a load of 55 |
 
-These say only that the machine was saturated. **What off-loading costs the p99 is still unknown,** and needs a quiet one.
+These say only that the machine was saturated. On an idle one (32 cores, AMD EPYC, d17a48b), alternating, with the nodes on
+disk and the store in memory; p50 / p99 in µs:
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| neither, 10 s | 1,181 / 2,236 | 875 / 1,679 | 1,089 / 2,273 |
+| the scrub, 10 s | 1,019 / 2,306 | 1,065 / 1,930 | 1,047 / 2,024 |
+| the scrub and the cold tier, 20 s (`bench/table venue`) | 1,104 / 3,168 | 1,002 / 2,038 | 1,051 / 2,265 |
+| MiB waiting to be off-loaded, at the start and the end | 362, 193 | 231, 130 | 164, 190 |
+
+The median p99 is 1.01 times that with neither, against an aim of 1.25; the three pairs give 1.42, 1.21 and 1.00. Off-loading
+kept up, and took two to three more cores on one follower. It costs this little only since
+[hashing gives way](cost-of-sealing.md).
 At its default pace the scrub reads a sixteenth of what peak writes, so it cannot visit every segment at constant peak.
 
 ## Replay from disk fell short

@@ -25,3 +25,7 @@ Secrets are still derived with HMAC-SHA256.
 
 **Wrong guess.** We expected the change to lift the leader over 2M msg/s. It did not: in three alternating runs both
 versions still fell behind once (1.87M). The same thread had other work to lose (replicator-threads.md).
+
+**What keys cost the peak.** Against a throw-away build of d17a48b in which `Wire` neither makes nor checks a tag, alternating
+at 2M msg/s on disk (32 cores, AMD EPYC): p50 was 1,019, 1,065 and 1,047 µs with tags, and 1,095, 1,050 and 943 without. The
+medians are the same, and the pairs differ by −7%, +1% and +11%, which is the disk's own drift.
