@@ -48,6 +48,14 @@ class OverloadTest {
         rig.await("the fastest has read a good deal", () -> read.get().getMax() >= 256 << 10);
 
         assertThat(read.get().getMin()).isGreaterThan(read.get().getMax() / 4);
+        long last = sender.positions.get(8_000L);
+        while (crowd.stream().anyMatch(reader -> reader.position() <= last)) {
+            List<Long> marks = crowd.stream().map(Subscriber::position).toList();
+            rig.await(
+                    "every unfinished replay advances",
+                    () -> IntStream.range(0, CROWD)
+                            .allMatch(i -> marks.get(i) > last || crowd.get(i).position() > marks.get(i)));
+        }
     }
 
     @Test
