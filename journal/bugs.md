@@ -49,6 +49,7 @@ soon after. The process tests and the benchmark found none of them.
 | With more old retries than the archive could look up, the same connections always won the free places, and the last got nothing for 20 s | independent check, at 30,000 msg/s on an overloaded host | `Recalls` serves them in turn, which ended only the bias; then [old-retries.md](old-retries.md) |
 | After an outage of the cold tier, publishes were refused for want of room while the leader's own metric showed room: uploads had resumed, but the thread that checks them was still resting | `ArchiveIT`, in 2 runs of 16 | an upload counts as progress in `Retention` |
 | On a busy host the first upload, with the S3 client still starting, took over 3 s, so publishes were refused though the store had never failed | independent check: `ArchiveIT` ten at once on 16 cores, 6 runs of 20 | 3 s only once a call has failed, and otherwise 20 s |
+| If the sync of a late node's first imprint failed, the imprint could still be read, so the node took it for agreed and never joined its chain to it; it sealed nothing more, and so recycled nothing, until restarted | simulator, seeds 20527 and 44497 | `Agreement.onAccount` |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
 
 Seeds drift as the code changes, so 709 and 5991 are held by `followerThatIsCutOffFromTheLeaderAloneDoesNotKeepTheOtherFromUploading`
@@ -58,6 +59,7 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 
 | bug | found by | fix |
 |---|---|---|
+| A bit flipped between a write and its sync was in no record of what the disk held before the damage, so the node was blamed for a batch that it had synced | seed 7573 | `Folder.copyBeforeDamage`: that write counts once it is synced, and not before |
 | The world goes on inside a disk call, and other workers' calls nest in it. At 26 deep one call lasted 16 s, so 2 s of load became 21 s, more than the replay budget could serve within the limit; and a wait of 5.7 s passed a limit of 5 s | seed 8446 | `World.interleave`: the same stalls within a run, but they add no time from 50 ms after its end |
 
 ## Left as limits

@@ -40,12 +40,16 @@ final class Agreement {
             return;
         }
         Imprint ours = sealer.get(theirs.segment());
+        boolean anchors = !sealer.isAnchored() && theirs.segment() >= sealer.frontier();
         if (ours == null) {
-            boolean anchors = !sealer.isAnchored() && theirs.segment() >= sealer.frontier();
             if (anchors || (theirs.segment() == account.asked() && theirs.end() <= sealer.sealedEnd())) {
                 sealer.record(theirs);
             }
         } else if (ours.equals(theirs)) {
+            if (anchors) {
+                // A failed sync or read can leave in the catalog an imprint that the chain has not been joined to.
+                sealer.record(theirs);
+            }
             onAgreed(account.node(), theirs.end());
         } else {
             onDisputed(account.node(), theirs);

@@ -23,7 +23,7 @@ public final class Holder {
 
     /** To be called just before any damage is done. */
     public void willBeDamaged() {
-        beforeDamage.add(drive.folder().copy());
+        beforeDamage.add(drive.folder().copyBeforeDamage());
     }
 
     /** Whether the node, in its present life, has acted as one in good standing. */

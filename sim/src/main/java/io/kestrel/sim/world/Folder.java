@@ -55,6 +55,13 @@ public final class Folder {
         return copy;
     }
 
+    /** As {@link #copy}, but a write under way joins it on being synced, without any damage done to it meanwhile. */
+    public Folder copyBeforeDamage() {
+        Folder copy = copy();
+        synced.forEach((name, file) -> file.passOnAtSync(copy.synced.get(name)));
+        return copy;
+    }
+
     public void losePower() {
         for (Change change : unsynced) {
             if (world.chance(0.5)) {

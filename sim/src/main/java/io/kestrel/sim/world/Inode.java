@@ -13,6 +13,9 @@ final class Inode {
 
     private final List<Write> unsynced = new ArrayList<>();
 
+    /** The same writes as some of those above, for copies that are to have them once this file has synced them. */
+    private final List<Runnable> owedToCopies = new ArrayList<>();
+
     private record Write(int offset, byte[] bytes) {}
 
     Inode(byte[] content) {
@@ -29,6 +32,19 @@ final class Inode {
     void sync() {
         unsynced.forEach(write -> synced = apply(synced, write, 0, write.bytes.length));
         unsynced.clear();
+        owedToCopies.forEach(Runnable::run);
+        owedToCopies.clear();
+    }
+
+    /** The copy gets the writes that are now unsynced, as they now are, if and when a sync of this file succeeds. */
+    void passOnAtSync(Inode copy) {
+        for (Write write : unsynced) {
+            byte[] bytes = write.bytes.clone();
+            owedToCopies.add(() -> {
+                copy.write(write.offset, bytes);
+                copy.sync();
+            });
+        }
     }
 
     /** Each unsynced write of each sector lands or does not. */
@@ -47,6 +63,7 @@ final class Inode {
             }
         }
         unsynced.clear();
+        owedToCopies.clear();
         live = synced.clone();
     }
 
