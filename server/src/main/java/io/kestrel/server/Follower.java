@@ -124,6 +124,12 @@ final class Follower {
 
     /** Each round drops the epochs that the leader lacks, until both logs end in one that they share. */
     void onMatch(MatchDecoder match, long nowNs) {
+        if (stage == Stage.CATCHING_UP && match.token() == probeToken && match.oldest() > replica.end()) {
+            // Recycling has overtaken the copy. Starting afresh at once leaves it a whole segment's time to get ahead.
+            probeToken++;
+            probeOwed = true;
+            enter(Stage.MATCHING, nowNs);
+        }
         if (stage != Stage.MATCHING || match.token() != probeToken || !replica.isSettled()) {
             return;
         }
@@ -207,6 +213,7 @@ final class Follower {
     }
 
     private void pull(long nowNs) {
+        probe();
         if (!catchUp.poll(limit(), behindBytes(), nowNs)) {
             enter(Stage.MATCHING, nowNs);
         } else if (replica.end() >= leaderFloor && behindBytes() <= windowBytes / 2) {

@@ -42,6 +42,7 @@ final class Intakes implements Gate.Sessions {
     private final Long2ObjectHashMap<Intake> byId = new Long2ObjectHashMap<>();
     private final Queue<UnsafeBuffer> spareRings = new ArrayDeque<>();
 
+    private Set<Long> sweptFor = Set.of();
     private int assigned;
 
     Intakes(Context node, Lane lane, Ledger ledger) {
@@ -116,8 +117,17 @@ final class Intakes implements Gate.Sessions {
         sweep(nowNs, Feeds.SESSION_TIMEOUT_NS);
     }
 
+    /** Before anything is received, so that nothing gets in that was sent after a revocation was confirmed. */
+    @SuppressWarnings("ReferenceEquality")
+    void heedRevocations(long nowNs) {
+        if (ledger.revokedKeys() != sweptFor) {
+            sweep(nowNs);
+        }
+    }
+
     private void sweep(long nowNs, long timeoutNs) {
         Set<Long> revoked = ledger.revokedKeys();
+        sweptFor = revoked;
         for (int slot = 0; slot < slots.size(); slot++) {
             Intake intake = slots.get(slot);
             if (intake != null

@@ -91,6 +91,7 @@ final class Lane implements Worker, AutoCloseable {
             intakes.sweep(nowNs);
             callEveryone();
         }
+        intakes.heedRevocations(nowNs);
         int work = 0;
         int datagrams = 0;
         // A backlog is taken in before any answer goes out, so that the answers to it can share datagrams.
