@@ -15,5 +15,9 @@ peer had those bytes, and then began again at some point in the next segment's s
    The copy then has a segment's whole life to get ahead, and nothing is left out.
 
 **Choice.** The third. At peak on a busy machine, with `--fault 1s:wipe-follower`, a node began three times in 0.5 s, and was in
-good standing 6 s later. It must still copy faster than the stream grows, the first segment included. No test in
-`mvn verify` holds this; it needs the rates of a real run.
+good standing 6 s later. No test in `mvn verify` holds this.
+
+**It is not enough.** The independent check's own run, with a cold tier and a relay on the same busy machine, still failed: 50
+starts in 13 s, and good standing only when the load had ended. Its earlier run had copied at about 190 MB/s, against 275 live,
+at which no start could win. But on separate machines at 300k msg/s it also took 6 and 3 starts, and 7 and 4 s (8 and 9 before).
+Next: the first option, but only as far as the leader has seen the cold tier hold, and only for a node that must start afresh anyway.
