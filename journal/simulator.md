@@ -37,7 +37,7 @@ call but a read. Races inside one cycle, and memory ordering, are out of reach.
 | damage stayed | Not scrubbed in the unfinished last stride; a repair left unsynced by a kill; expired on the peers but too recent to give up; given up at one segment a second (four bugs). |
 | an archive stayed short | With the start file and the oldest segment both lost, the next file was taken for the start. |
 | no service, for ever | The leader's copy of a stride is damaged, a follower needs it, and the only whole copy is on a recovering node, which serves nothing and cannot be admitted without those two. 2 seeds in 40,000. The cure is a unanimous election (standing.md). |
-| a committed position was "past the end" | **Open.** 1 seed in 43,000, with no majority and a 100 ms election timeout. Probably the subscriber's 1 s wait is shorter than the leases from leader to follower to relay. |
+| a committed position was "past the end" | 1 seed in 43,000, with no majority and a 100 ms election timeout. Probably the subscriber's 1 s wait is shorter than the leases from leader to follower to relay. `Locator` now asks a confirmed leader instead. |
 
 The first row is the lesson. It first showed after some 100,000 runs, because independent faults seldom leave three layers of
 uncommitted tails. A fault that silences several new leaders in a row raised that to 15 in 3,000. More seeds are a poor
