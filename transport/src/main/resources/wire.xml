@@ -147,7 +147,9 @@
     <field name="token" id="3" type="int64"/>
     <field name="sharedEnd" id="4" type="int64"/>
     <field name="oldest" id="5" type="int64"/>
-    <field name="sharedEpoch" id="6" type="int32"/>
+    <field name="freshStart" id="6" type="int64"/>
+    <field name="sharedEpoch" id="7" type="int32"/>
+    <field name="anchored" id="8" type="int8"/>
   </sbe:message>
   <sbe:message name="Canvass" id="35">
     <field name="sender" id="1" type="int32"/>
@@ -212,7 +214,7 @@
     <field name="oldest" id="3" type="int64"/>
     <field name="commit" id="4" type="int64"/>
     <field name="agreedEnd" id="5" type="int64"/>
-    <field name="coldStart" id="6" type="int64"/>
+    <field name="agedEnd" id="6" type="int64"/>
     <field name="storedEnd" id="7" type="int64"/>
     <field name="busyEnd" id="8" type="int64"/>
     <field name="wallTimeNs" id="9" type="int64"/>

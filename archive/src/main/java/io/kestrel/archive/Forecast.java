@@ -47,6 +47,12 @@ final class Forecast {
         return false;
     }
 
+    /** How the room has shrunk so far says nothing of the stream's rate. */
+    void restart() {
+        older = null;
+        timeLeftNs = NEVER;
+    }
+
     long timeLeftNs() {
         return timeLeftNs;
     }

@@ -108,7 +108,10 @@ public final class Retention {
                 && next <= custody.sealedEnd()
                 && (makesRoom || startedLongAgo(next));
         if (expires) {
+            segments.onAged(makesRoom ? 0 : next);
             segments.expireBefore(next, resets);
+        } else if (segments.agedEnd() > segments.recordedAgedEnd()) {
+            segments.recordAgedEnd();
         }
         return expires;
     }
@@ -137,7 +140,9 @@ public final class Retention {
         measuredNs = nowNs;
         long roomBytes = Math.max(0, roomEnd + Math.max(0, storedEnd - needed) - durable);
         boolean knowsColdTier = custody.heldEnd() < 0 || storedEnd >= 0 || !makingRoom;
-        if (knowsColdTier && forecast.update(roomBytes, usableBytes, nowNs)) {
+        if (!reader.isCurrent(nowNs)) {
+            forecast.restart();
+        } else if (knowsColdTier && forecast.update(roomBytes, usableBytes, nowNs)) {
             LOG.warn(
                     "The archive has room for {} more bytes, so publishes must stop {}; {}",
                     roomBytes,

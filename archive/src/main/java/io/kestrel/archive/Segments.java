@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,8 @@ public final class Segments implements Shelf {
 
     private final boolean startWasRecorded;
 
+    private final AtomicLong agedEnd = new AtomicLong();
+    private volatile long recordedAgedEnd;
     private volatile long oldest;
     private volatile int resets;
     private volatile long lastDamaged = -1;
@@ -56,11 +59,13 @@ public final class Segments implements Shelf {
         long[] start = startFile.read();
         this.startWasRecorded = start != null;
         this.oldest = start != null ? start[0] : files.isEmpty() ? 0 : files.first();
+        this.recordedAgedEnd = start != null ? start[1] : 0;
+        this.agedEnd.set(recordedAgedEnd);
     }
 
-    /** Holds the oldest position that is kept. */
+    /** Holds the oldest position that is kept, and the {@link #agedEnd}. */
     public static Slots startFile(Disk disk, Memory memory) {
-        return new Slots(disk, memory, "start", 1);
+        return new Slots(disk, memory, "start", 2);
     }
 
     public static String name(long segment) {
@@ -163,11 +168,25 @@ public final class Segments implements Shelf {
         }
     }
 
+    /** Some node has found all before this too old to keep, in any tier. That stands even if the clocks then go back. */
+    public long agedEnd() {
+        return agedEnd.get();
+    }
+
+    /** As much of {@link #agedEnd} as would survive a restart. */
+    public long recordedAgedEnd() {
+        return recordedAgedEnd;
+    }
+
+    /** It does not block. */
+    public void onAged(long end) {
+        agedEnd.accumulateAndGet(end, Math::max);
+    }
+
     /** Gives up everything before that segment. */
     public synchronized void expireBefore(long segment, int expectedResets) {
         if (resets == expectedResets && segment > oldest) {
-            startFile.write(segment);
-            oldest = segment;
+            moveStartTo(segment);
             damaged.headSet(segment).clear();
             forged.headSet(segment).clear();
         }
@@ -177,8 +196,7 @@ public final class Segments implements Shelf {
     synchronized void reset(long segment) {
         resets++;
         deleteAll(List.copyOf(files.descendingSet()));
-        startFile.write(segment);
-        oldest = segment;
+        moveStartTo(segment);
         damaged.clear();
         forged.clear();
     }
@@ -255,11 +273,21 @@ public final class Segments implements Shelf {
 
     /** The oldest file may have been lost with the record, so all is claimed until the peers show what has expired. */
     synchronized void recordStart() {
-        startFile.write(0);
-        oldest = 0;
+        moveStartTo(0);
+    }
+
+    synchronized void recordAgedEnd() {
+        moveStartTo(oldest);
     }
 
     Disk disk() {
         return disk;
+    }
+
+    private void moveStartTo(long segment) {
+        long aged = agedEnd.get();
+        startFile.write(segment, aged);
+        recordedAgedEnd = aged;
+        oldest = segment;
     }
 }

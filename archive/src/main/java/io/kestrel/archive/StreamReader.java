@@ -40,6 +40,11 @@ public final class StreamReader {
         return terms.commit();
     }
 
+    /** False while this node catches up, or has no leader. */
+    public boolean isCurrent(long nowNs) {
+        return terms.isCurrent(nowNs);
+    }
+
     /** Returns how many of the stride's bytes are committed and now in the buffer, or a negative constant. */
     public int read(long stride, UnsafeBuffer into) {
         int bytes = (int) Math.min(geometry.strideBytes(), terms.commit() - stride);

@@ -25,6 +25,14 @@ class ForecastTest {
     }
 
     @Test
+    void speedOfACatchUpIsNotTakenForTheStreams() {
+        forecast.update(USABLE, USABLE, 0);
+        forecast.restart();
+        assertThat(forecast.update(USABLE / 4, USABLE, MINUTE_NS)).isFalse();
+        assertThat(forecast.timeLeftNs()).isEqualTo(Forecast.NEVER);
+    }
+
+    @Test
     void roomThatExpiryKeepsGivingBackIsNoCauseForWarning() {
         for (int minute = 0; minute < 1000; minute++) {
             assertThat(forecast.update(USABLE * 3 / 4 - minute % 7 * 100L, USABLE, minute * MINUTE_NS))

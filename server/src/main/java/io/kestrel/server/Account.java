@@ -8,6 +8,7 @@ import io.kestrel.archive.Imprint;
  * @param troubled its last upload failed, not long ago
  * @param oldest the start of its own disk's segments
  * @param agreedEnd how far it has segments that a majority has sealed alike, and so could upload
+ * @param agedEnd all before this is too old for the cold tier
  * @param storedEnd the first segment that it does not know to be in the cold tier; negative if it cannot tell
  * @param busyEnd the end of what it is uploading, or 0
  * @param damageCount how many damaged strides it has found since it started
@@ -20,7 +21,7 @@ public record Account(
         long oldest,
         long commit,
         long agreedEnd,
-        long coldStart,
+        long agedEnd,
         long storedEnd,
         long busyEnd,
         long wallTimeNs,

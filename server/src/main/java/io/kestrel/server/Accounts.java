@@ -83,7 +83,7 @@ public final class Accounts {
                 account.oldest(),
                 account.commit(),
                 account.agreedEnd(),
-                account.coldStart(),
+                account.agedEnd(),
                 account.storedEnd(),
                 account.busyEnd(),
                 account.wallTimeNs(),

@@ -37,8 +37,7 @@ final class CatchUp {
         sampledBehindBytes = 0;
     }
 
-    /** Returns false if no node has what comes next any more. */
-    boolean poll(long limit, long behindBytes, long nowNs) {
+    void poll(long limit, long behindBytes, long nowNs) {
         replica.terms.reserve(limit);
         upstream.poll(limit, nowNs);
         if (replica.absorb(upstream.received()) == Chain.Link.BROKEN) {
@@ -54,7 +53,6 @@ final class CatchUp {
                 upstream.rejection().ifPresent(why -> LOG.warn("A peer will not supply this node: {}", why.advice()));
             }
         }
-        return upstream.expiredBefore() < 0;
     }
 
     /** 0 if it is not catching up, or not gaining. */

@@ -38,6 +38,7 @@ final class Core implements Worker, Election.Member {
             Replicator[] replicators,
             Recalls recalls,
             Retention retention,
+            Retention.Custody custody,
             Vitals vitals) {}
 
     private final Context node;

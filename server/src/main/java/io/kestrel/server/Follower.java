@@ -40,6 +40,7 @@ final class Follower {
     private final Context node;
     private final Replica replica;
     private final Retention retention;
+    private final Retention.Custody custody;
     private final Peers peers;
     private final Election election;
     private final CatchUp catchUp;
@@ -60,6 +61,7 @@ final class Follower {
     private long awaitedCommit;
     private long leaderFloor;
     private long admitAt = Quorum.UNSET;
+    private boolean leaderIsAnchored;
     private boolean reportOwed;
     private boolean wantOwed;
     private long toldDurable;
@@ -70,6 +72,7 @@ final class Follower {
         this.node = node;
         this.replica = parts.replica();
         this.retention = parts.retention();
+        this.custody = parts.custody();
         this.peers = peers;
         this.election = election;
         this.catchUp = catchUp;
@@ -125,7 +128,7 @@ final class Follower {
     /** Each round drops the epochs that the leader lacks, until both logs end in one that they share. */
     void onMatch(MatchDecoder match, long nowNs) {
         if (stage == Stage.CATCHING_UP && match.token() == probeToken && match.oldest() > replica.end()) {
-            // Recycling has overtaken the copy. Starting afresh at once leaves it a whole segment's time to get ahead.
+            // Recycling has overtaken the copy.
             probeToken++;
             probeOwed = true;
             enter(Stage.MATCHING, nowNs);
@@ -138,8 +141,10 @@ final class Follower {
         LogEnd own = replica.ledger.epochs().through(match.sharedEpoch(), replica.end());
         long shared = Math.min(own.position(), match.sharedEnd());
         boolean empty = replica.logEnd().equals(LogEnd.EMPTY);
-        if (empty ? replica.end() != match.oldest() : own.equals(LogEnd.EMPTY) || shared < match.oldest()) {
-            replica.restartAt(match.oldest());
+        leaderIsAnchored = match.anchored() != 0;
+        boolean startsWell = replica.end() >= match.oldest() && replica.end() <= match.freshStart();
+        if (empty ? !startsWell : own.equals(LogEnd.EMPTY) || shared < match.oldest()) {
+            replica.restartAt(match.freshStart());
             enter(Stage.LIVE, nowNs);
         } else if (!empty && shared < replica.end()) {
             // The leader's end is a batch's end in this log too only if both mean the same epoch.
@@ -212,11 +217,11 @@ final class Follower {
         }
     }
 
+    /** It goes on probing, to hear at once if the leader recycles what is needed next. */
     private void pull(long nowNs) {
         probe();
-        if (!catchUp.poll(limit(), behindBytes(), nowNs)) {
-            enter(Stage.MATCHING, nowNs);
-        } else if (replica.end() >= leaderFloor && behindBytes() <= windowBytes / 2) {
+        catchUp.poll(limit(), behindBytes(), nowNs);
+        if (replica.end() >= leaderFloor && behindBytes() <= windowBytes / 2) {
             enter(Stage.LIVE, nowNs);
         }
     }
@@ -234,8 +239,12 @@ final class Follower {
         }
     }
 
+    /** The chain of seals is part of what it must have, or wiping one node after another could lose that. */
     private void seekStanding() {
-        if (!replica.hasStanding() && replica.durable() >= admitAt && replica.durable() > replica.oldest()) {
+        if (!replica.hasStanding()
+                && replica.durable() >= admitAt
+                && replica.durable() > replica.oldest()
+                && (!leaderIsAnchored || custody.sealedEnd() >= replica.oldest())) {
             LOG.info("Node {} has caught up, and is in good standing", node.id());
             node.counters().increment(Counter.RECOVERIES);
             replica.gainStanding();

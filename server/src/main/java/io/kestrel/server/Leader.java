@@ -1,10 +1,12 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Retention;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Counter;
+import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.HeartbeatEncoder;
 import io.kestrel.transport.wire.MatchEncoder;
 import io.kestrel.transport.wire.ProbeDecoder;
@@ -23,6 +25,7 @@ final class Leader {
 
     private final Context node;
     private final Replica replica;
+    private final Retention.Custody custody;
     private final Peers peers;
     private final Election election;
     private final Handoff[] handoffs;
@@ -42,6 +45,7 @@ final class Leader {
     Leader(Context node, Core.Parts parts, Peers peers, Election election, long[] unanimous, long nowNs) {
         this.node = node;
         this.replica = parts.replica();
+        this.custody = parts.custody();
         this.handoffs = parts.handoffs();
         this.peers = peers;
         this.election = election;
@@ -83,7 +87,9 @@ final class Leader {
         handover.onRoom(report.sender(), report.roomEnd());
     }
 
+    /** The oldest segment is the next to be recycled, so a fresh copy starts past all that could be recycled at once. */
     void onProbe(ProbeDecoder probe) {
+        long oldest = replica.oldest();
         LogEnd shared = replica.ledger.epochs().through(probe.lastEpoch(), replica.end());
         peers.wire
                 .begin(new MatchEncoder())
@@ -91,8 +97,10 @@ final class Leader {
                 .epoch(reign.epoch)
                 .token(probe.token())
                 .sharedEnd(shared.position())
-                .oldest(replica.oldest())
-                .sharedEpoch(shared.epoch());
+                .oldest(oldest)
+                .freshStart(oldest > 0 ? Math.max(oldest, custody.heldEnd()) : 0)
+                .sharedEpoch(shared.epoch())
+                .anchored(Wire.flag(custody.sealedEnd() >= oldest));
         peers.send(probe.sender());
     }
 

@@ -151,7 +151,13 @@ public final class Node implements AutoCloseable {
         workers.addAll(keeping.workers(writer, roster));
         Handoff[] handoffs = addLanes(node, coreNetwork, storage.ledger);
         Core.Parts parts = new Core.Parts(
-                replica, handoffs, addReplicators(node, terms), new Recalls(librarian, counters), retention, vitals);
+                replica,
+                handoffs,
+                addReplicators(node, terms),
+                new Recalls(librarian, counters),
+                retention,
+                keeping,
+                vitals);
         core = new Core(node, coreNetwork, peers, parts, storage);
         workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), librarian, core));
         Collections.addAll(workers, feeds);

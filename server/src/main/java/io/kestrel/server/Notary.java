@@ -119,6 +119,7 @@ final class Notary implements Worker {
     }
 
     private void onAccount(Account heard) {
+        parts.storage.segments.onAged(heard.agedEnd());
         parts.roster.onAccount(heard, parts.agreedEnd());
         try {
             parts.agreement.onAccount(heard);
@@ -167,7 +168,7 @@ final class Notary implements Worker {
                 .oldest(parts.storage.segments.oldest())
                 .commit(parts.storage.terms.commit())
                 .agreedEnd(parts.agreedEnd())
-                .coldStart(tier == null ? 0 : tier.start())
+                .agedEnd(tier == null ? 0 : parts.storage.segments.agedEnd())
                 .storedEnd(tier == null ? -1 : tier.storedEnd())
                 .busyEnd(tier == null ? 0 : tier.busyEnd())
                 .wallTimeNs(node.host().wallClock().nanoTime())

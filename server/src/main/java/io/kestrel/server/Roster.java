@@ -73,16 +73,6 @@ final class Roster {
         return false;
     }
 
-    /** The latest start of the cold tier that a peer knows of. */
-    long coldStart() {
-        long start = 0;
-        for (int id = 0; id < peers.length(); id++) {
-            Account peer = live(id);
-            start = peer == null ? start : Math.max(start, peer.coldStart());
-        }
-        return start;
-    }
-
     /** Some peer has found all before this in the store. */
     long storedEndOnPeers() {
         long end = 0;

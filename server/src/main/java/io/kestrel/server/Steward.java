@@ -9,7 +9,6 @@ import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
-import io.kestrel.log.Batch;
 import io.kestrel.log.Memory;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
@@ -42,10 +41,7 @@ final class Steward implements Worker {
     private long dueNs = Long.MIN_VALUE;
     private long reviewDueNs = Long.MIN_VALUE;
     private long repairDueNs = Long.MIN_VALUE;
-    private long startOnPeers;
-    /** All before this is too old to keep, though the store may still have some of it. */
-    private long agedEnd;
-
+    private long reviewedAgedEnd;
     private long repaired = -1;
 
     Steward(Context node, Network network, Notary.Parts parts, Store store, Disk disk) {
@@ -100,63 +96,48 @@ final class Steward implements Worker {
         return false;
     }
 
-    /** Returns whether it deleted anything. The disk's start is read first: all before it was in the store by then. */
+    /**
+     * Returns whether it deleted anything. The disk's start is read first: all before it was in the store by then, or
+     * had grown too old. The latter leaves a gap in the store, and a reader there must be told without waiting for what
+     * precedes the gap to be deleted.
+     */
     private boolean review() {
-        long onPeers = parts.roster().coldStart();
-        if (!tier.takeDoubt() && onPeers <= startOnPeers && node.nowNs() < reviewDueNs) {
+        long agedEnd = segments.recordedAgedEnd();
+        if (!tier.takeDoubt() && agedEnd == reviewedAgedEnd && node.nowNs() < reviewDueNs) {
             return false;
         }
-        startOnPeers = onPeers;
+        reviewedAgedEnd = agedEnd;
         long oldest = segments.oldest();
         long first = cold.first();
-        passGap(tier.takeMissed(), first, oldest);
         tier.setStart(Math.min(oldest, Math.max(first, agedEnd)));
-        boolean deleted = expire(first, Math.min(oldest, parts.roster().oldestOnPeers()));
+        long limit = Math.min(oldest, parts.roster().oldestOnPeers());
+        boolean deleted = first < limit && expire(limit, agedEnd);
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
         reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
         return deleted;
     }
 
-    /**
-     * What grows too old before its upload leaves a gap in the store. A peer can hold up the deletion of what precedes
-     * the gap for any time, and a reader in the gap must not wait for that to be told.
-     */
-    private void passGap(long missed, long first, long oldest) {
-        if (missed < Math.max(first, agedEnd) || missed >= oldest) {
-            return;
-        }
-        long next = node.geometry().segmentStart(missed) + segmentBytes;
-        while (next < oldest && !cold.read(next, stride)) {
-            next += segmentBytes;
-        }
-        if (next < oldest || reader.read(next, stride) > 0) {
-            long ageNs = parts.roster().majorityTimeNs()
-                    - new Batch().wrap(stride, 0).timeNs();
-            agedEnd = ageNs > node.settings().retentionNs() ? next : agedEnd;
-        }
-    }
-
-    /** Oldest first. What has no index goes once a later index shows that it is too old. */
-    private boolean expire(long first, long limit) {
+    /** Oldest first. What is found too old now is deleted by a later review, once that finding is on disk. */
+    private boolean expire(long limit, long agedEnd) {
         long timeNs = parts.roster().timeForExpiryNs();
-        if (timeNs < 0 || first >= limit) {
-            return false;
-        }
-        List<String> names = store.list(NAMES_PER_SWEEP).stream()
-                .filter(name -> Index.segmentOf(name) >= 0)
-                .toList();
-        int deleted = 0;
-        for (int i = 0; i < names.size() && Index.segmentOf(names.get(i)) < limit; i++) {
-            long segment = Index.segmentOf(names.get(i));
-            Index index = names.get(i).equals(Index.name(segment)) ? cold.index(segment) : null;
-            if (index != null && timeNs - index.endTimeNs() <= node.settings().retentionNs()) {
+        boolean deleted = false;
+        for (String name : timeNs < 0 ? List.<String>of() : store.list(NAMES_PER_SWEEP)) {
+            long segment = Index.segmentOf(name);
+            if (segment >= limit) {
                 break;
             }
-            for (; index != null && deleted <= i; deleted++) {
-                store.delete(names.get(deleted));
+            Index index = segment >= agedEnd && name.equals(Index.name(segment)) ? cold.index(segment) : null;
+            if (segment >= 0 && segment < agedEnd) {
+                store.delete(name);
+                deleted = true;
+            } else if (index != null) {
+                if (timeNs - index.endTimeNs() <= node.settings().retentionNs()) {
+                    break;
+                }
+                segments.onAged(segment + segmentBytes);
             }
         }
-        return deleted > 0;
+        return deleted;
     }
 
     /** Bisects once after a start, and steps back for the holes that parallel uploads may have left. */
@@ -180,6 +161,7 @@ final class Steward implements Worker {
     /** A local copy goes only if this node has itself found the store's copy, lately, under its own imprint. */
     private boolean vouch() {
         long oldest = segments.oldest();
+        tier.setHeldEnd(Math.max(tier.heldEnd(), segments.recordedAgedEnd()));
         long segment = Math.max(tier.heldEnd(), oldest);
         if (segment >= Math.min(tier.storedEnd(), oldest + windowBytes())) {
             return false;

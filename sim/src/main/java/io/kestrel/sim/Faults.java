@@ -8,6 +8,7 @@ import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.Weather;
 import io.kestrel.sim.world.World;
+import io.kestrel.transport.Address;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -53,6 +54,12 @@ final class Faults {
     void partition(List<Machine> side, List<Machine> otherSide, long durationNs) {
         cut(side, otherSide, durationNs);
         cut(otherSide, side, durationNs);
+    }
+
+    void block(long address, long durationNs) {
+        world.note("nothing reaches %s for %d ms", Address.toString(address), durationNs / MS);
+        venue.fabric.setBlocked(address, true);
+        undoAfter(durationNs, () -> venue.fabric.setBlocked(address, false));
     }
 
     void isolate(Member member, long durationNs) {

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk of 16 segments with a cold tier behind it, and 30 days of retention. All times are virtual. */
 class ArchiveScenarioTest {
@@ -196,6 +198,56 @@ class ArchiveScenarioTest {
     }
 
     @Test
+    void freshCopyStartsPastWhatTheLeaderIsAboutToRecycle() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(40);
+        Member wiped = stage.followers().getFirst();
+        stage.damage.wipe(wiped, true);
+        stage.venue.members.forEach(
+                member -> stage.faults.block(stage.venue.cluster.feedAddress(member.id), 60 * SECOND));
+        wiped.start();
+        stage.await("it has chosen a start", () -> wiped.count(Counter.RESETS) > 0);
+
+        stage.awaitSegments(4);
+        assertThat(wiped.count(Counter.RESETS)).isOne();
+        stage.finish();
+    }
+
+    @Test
+    void copyThatRecyclingOvertakesStartsAfreshOnTheLeadersWordAlone() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(40);
+        Member behind = stage.followers().getFirst();
+        behind.kill();
+        stage.awaitSegments(6);
+        stage.venue.members.forEach(
+                member -> stage.faults.block(stage.venue.cluster.feedAddress(member.id), 60 * SECOND));
+        behind.start();
+        stage.await("it is catching up", () -> behind.count(Counter.CATCH_UPS) > 0);
+        assertThat(behind.count(Counter.RESETS)).isZero();
+
+        stage.await("it starts afresh", () -> behind.count(Counter.RESETS) > 0);
+        stage.finish();
+    }
+
+    @Test
+    void wipedNodeHasNoStandingUntilItHasTheChainOfSeals() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(40);
+        stage.gateway.finish();
+        Member wiped = stage.followers().getFirst();
+        stage.damage.wipe(wiped, true);
+        stage.venue.members.forEach(
+                member -> stage.faults.block(stage.venue.cluster.notaryAddress(member.id), 60 * SECOND));
+        wiped.start();
+        stage.world.runFor(SECOND);
+
+        assertThat(wiped.state().durable()).isEqualTo(stage.leader().state().commit());
+        assertThat(wiped.hasStanding()).isFalse();
+        stage.finish();
+    }
+
+    @Test
     void nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold() {
         stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
         stage.awaitSegments(60);
@@ -233,8 +285,9 @@ class ArchiveScenarioTest {
         stage.finish();
     }
 
-    @Test
-    void readerOfWhatExpiredBeforeItsUploadIsToldThoughAStrandedNodeHoldsUpDeletion() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readerOfWhatExpiredBeforeItsUploadIsToldThoughAStrandedNodeHoldsUpDeletion(boolean clocksGoBack) {
         stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
         stage.awaitSegments(30);
         Member leader = stage.leader();
@@ -248,6 +301,11 @@ class ArchiveScenarioTest {
         stage.gateway.finish();
         stage.await("it has left the disk", () -> leader.state().oldest() > neverUploaded);
         stage.world.runFor(6 * SECOND);
+        if (clocksGoBack) {
+            stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(-31 * DAY_NS));
+            leader.losePower();
+            leader.start();
+        }
 
         Reader reader = read(leader, From.position(neverUploaded));
 

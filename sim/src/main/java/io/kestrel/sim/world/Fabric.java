@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 
 /** The hosts, and everything between their sockets. */
 public final class Fabric {
@@ -22,6 +23,7 @@ public final class Fabric {
     private final List<Machine> machines = new ArrayList<>();
     private final Link[] links = new Link[MAX_MACHINES * MAX_MACHINES];
     private final Long2ObjectHashMap<SimSocket> sockets = new Long2ObjectHashMap<>();
+    private final LongHashSet blocked = new LongHashSet();
     private Weather weather = Weather.CALM;
     private Consumer<Datagram> tap = datagram -> {};
 
@@ -56,6 +58,15 @@ public final class Fabric {
 
     public void mend(Machine from, Machine to) {
         link(from.index, to.index).cuts--;
+    }
+
+    /** As a firewall would: nothing from another host reaches that port. */
+    public void setBlocked(long address, boolean isBlocked) {
+        if (isBlocked) {
+            blocked.add(address);
+        } else {
+            blocked.remove(address);
+        }
     }
 
     /** A rate of 0 lifts the limit. */
@@ -94,7 +105,7 @@ public final class Fabric {
         int to = Machine.indexOf(datagram.to());
         if (from == to) {
             deliver(datagram, LOOPBACK_NS);
-        } else if (link(from, to).cuts == 0) {
+        } else if (link(from, to).cuts == 0 && !blocked.contains(datagram.to())) {
             long waitNs = link(from, to).enqueue(bytes.length, world.nowNs());
             if (waitNs < 0) {
                 world.mark(Mark.LINK_QUEUE_OVERFLOWED);
