@@ -8,6 +8,7 @@ import io.kestrel.transport.Worker;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +59,34 @@ class SimDiskTest {
     }
 
     @Test
+    void copyBeforeDamageGetsAWriteUnderWayOnceThatIsSyncedButNeitherTheDamageNorLaterWrites() {
+        Drive drive = new Drive(world, 1, 0);
+        Disk.File file = writeWithoutSync(drive);
+
+        Folder copy = drive.folder().copyBeforeDamage();
+        drive.folder().flipBit("a", 0, 7);
+        drive.folder().flipBit("a", SECTOR, 7);
+        file.write(2 * SECTOR, filled(3), 0, SECTOR);
+        assertThat(sectors(copy)).containsExactly(1, 1, 1);
+        file.sync();
+
+        assertThat(sectors(copy)).containsExactly(1, 2, 1);
+        assertThat(sectors(drive.folder())).containsExactly(0x81, 0x82, 3);
+    }
+
+    @Test
+    void copyBeforeDamageNeverGetsAWriteThatAPowerLossCutShort() {
+        Drive drive = new Drive(world, 1, 0);
+        Disk.File file = writeWithoutSync(drive);
+
+        Folder copy = drive.folder().copyBeforeDamage();
+        drive.folder().losePower();
+        file.sync();
+
+        assertThat(sectors(copy)).containsExactly(1, 1, 1);
+    }
+
+    @Test
     void callsThatNestInOneAnotherDoNotKeepARunFromEnding() {
         Machine machine = program.machine();
         for (int i = 0; i < 6; i++) {
@@ -90,6 +119,24 @@ class SimDiskTest {
         public long patienceNs() {
             return 0;
         }
+    }
+
+    /** Three synced sectors of ones, and twos on their way to the second. */
+    private Disk.File writeWithoutSync(Drive drive) {
+        Disk disk = drive.mount(program);
+        Disk.File file = disk.create("a", 3 * SECTOR);
+        disk.syncFolder();
+        file.write(0, filled(1), 0, 3 * SECTOR);
+        file.sync();
+        file.write(SECTOR, filled(2), 0, SECTOR);
+        return file;
+    }
+
+    private static List<Integer> sectors(Folder folder) {
+        byte[] bytes = folder.syncedBytes("a");
+        return Stream.of(0, SECTOR, 2 * SECTOR)
+                .map(at -> Byte.toUnsignedInt(bytes[at]))
+                .toList();
     }
 
     private static UnsafeBuffer filled(int value) {
