@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import static io.kestrel.cli.Tampering.SEGMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.archive.os.FolderDisk;
@@ -20,7 +21,9 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,7 +52,7 @@ class ArchiveIT {
 
             int wiped = cluster.leader();
             cluster.kill(List.of(wiped));
-            org.agrona.IoUtil.delete(cluster.data(wiped).toFile(), false);
+            IoUtil.delete(cluster.data(wiped).toFile(), false);
             s3.start();
             cluster.start(wiped);
             cluster.awaitHealthy();
@@ -98,12 +101,7 @@ class ArchiveIT {
     void flippedBitInAnyFileOfAStoppedNodeIsFoundAtItsBatch() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             publish(cluster, 1, 3);
-            long last = cluster.pub("the last word\n", "--client=2")
-                    .succeeds()
-                    .json()
-                    .getFirst()
-                    .get("position")
-                    .asLong();
+            long last = publishLine(cluster, 2, "the last word");
             awaitSealed(cluster, 3);
             int id = cluster.leader();
             Run.until(
@@ -119,7 +117,7 @@ class ArchiveIT {
             RandomGenerator random = new SplittableRandom(1);
             for (long position : Stream.concat(
                             random.longs(200, 0, end).boxed(),
-                            java.util.stream.LongStream.range(lastBatch, end).boxed())
+                            LongStream.range(lastBatch, end).boxed())
                     .toList()) {
                 long found =
                         findInFolder(data, Tampering.segment(data, position), position % SEGMENT, random.nextInt(8));
@@ -139,11 +137,7 @@ class ArchiveIT {
     @Test
     void damageOnARunningNodeIsFoundThroughTheCluster() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3, "scrub_per_second=0")) {
-            long position = publish(cluster, 1, 10)
-                    .get(LINES_PER_SEGMENT * 3 / 2)
-                    .get("position")
-                    .asLong();
-            awaitSealed(cluster, 10);
+            long position = seal(cluster, 10);
 
             Tampering.flipBit(Tampering.segment(cluster.data(1), 2L * SEGMENT), SEGMENT / 2 + 99, 3);
             assertThat(firstBad(cluster)).isEqualTo(2L * SEGMENT + SEGMENT / 2);
@@ -158,11 +152,7 @@ class ArchiveIT {
     @Test
     void segmentRewrittenWithCorrectChecksumsIsFoundAndThenReplacedByTheScrub() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3, "scrub_per_second=256MiB")) {
-            long position = publish(cluster, 1, 8)
-                    .get(LINES_PER_SEGMENT * 3 / 2)
-                    .get("position")
-                    .asLong();
-            awaitSealed(cluster, 8);
+            long position = seal(cluster, 8);
             String head = verify(cluster).get("head").asText();
             Path data = cluster.data(0);
             byte[] original = Files.readAllBytes(Tampering.segment(data, position));
@@ -187,19 +177,13 @@ class ArchiveIT {
         try (ProcessCluster cluster = ProcessCluster.started(3, "scrub_per_second=256MiB")) {
             int id = cluster.leader();
             Path file = Tampering.segment(cluster.data(id), 0);
-            long first = cluster.pub("first\n", "--client=1")
-                    .succeeds()
-                    .json()
-                    .getFirst()
-                    .get("position")
-                    .asLong();
+            long first = publishLine(cluster, 1, "first");
             cluster.await(
                     "it is on every disk",
                     all -> all.nodes().stream()
                             .allMatch(state -> state.isPresent() && state.get().durable() > first));
             byte[] older = Files.readAllBytes(file);
-            publish(cluster, 1, 8);
-            awaitSealed(cluster, 8);
+            seal(cluster, 8);
             byte[] original = Files.readAllBytes(file);
             Tampering.rewrite(cluster.data(id), first);
             System.arraycopy(Files.readAllBytes(file), 0, older, 0, SEGMENT / 2);
@@ -215,6 +199,22 @@ class ArchiveIT {
         return cluster.pub(lines(client, segments), "--client", client, "--timeout=60s")
                 .succeeds()
                 .json();
+    }
+
+    /** Fills that many segments and waits for their seals. Returns the position of a message in the second. */
+    private static long seal(ProcessCluster cluster, int segments) {
+        JsonNode ack = publish(cluster, 1, segments).get(LINES_PER_SEGMENT * 3 / 2);
+        awaitSealed(cluster, segments);
+        return ack.get("position").asLong();
+    }
+
+    private static long publishLine(ProcessCluster cluster, int client, String line) {
+        return cluster.pub(line + "\n", "--client", client)
+                .succeeds()
+                .json()
+                .getFirst()
+                .get("position")
+                .asLong();
     }
 
     /** A little more than that many segments. */
@@ -233,9 +233,7 @@ class ArchiveIT {
     }
 
     private static void awaitContent(Path file, byte[] expected) {
-        org.awaitility.Awaitility.await()
-                .atMost(Run.PATIENCE)
-                .until(() -> Arrays.equals(Files.readAllBytes(file), expected));
+        await().atMost(Run.PATIENCE).until(() -> Arrays.equals(Files.readAllBytes(file), expected));
     }
 
     private static JsonNode verify(ProcessCluster cluster, Object... flags) {
