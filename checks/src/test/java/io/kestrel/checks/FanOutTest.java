@@ -12,14 +12,13 @@ import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
-import io.kestrel.transport.Grant;
-import io.kestrel.transport.Network;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.LoanDecoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -79,15 +78,7 @@ class FanOutTest {
         TermBuffers trailing = TermBuffers.create(region.buffer(), Rig.SEGMENT_BYTES);
         trailing.ring().put(0, whole.ring(), 0, (int) whole.commit());
         trailing.markCurrentUntil(Long.MAX_VALUE);
-        Network network = program.host().networks().get();
-        Subscriber subscriber = new Subscriber(
-                program.host(),
-                network,
-                rig.cluster,
-                rig.key(Grant.Role.SUBSCRIBE, 0),
-                From.LIVE,
-                Subscriber.Options.DEFAULTS);
-        Rig.run(program, network, () -> subscriber.poll(message -> delivered.add(message.position())));
+        Subscriber subscriber = rig.subscribe(program, From.LIVE, Subscriber.Options.DEFAULTS, this::deliver);
         rig.await("it reads shared memory", () -> subscriber.via() == Via.SHM);
 
         for (long end : ends.subList(0, 30)) {
@@ -142,36 +133,31 @@ class FanOutTest {
 
     private void replayBesideAFollower() {
         Program program = rig.hosts.get(rig.follower()).start("subscriber");
-        Network network = program.host().networks().get();
         Subscriber.Options options = new Subscriber.Options(Via.AUTO, List.of(rig.cluster.feedAddress(rig.follower())));
-        Subscriber subscriber = new Subscriber(
-                program.host(), network, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0), From.START, options);
-        Rig.run(program, network, () -> subscriber.poll(message -> delivered.add(message.position())));
+        rig.subscribe(program, From.START, options, this::deliver);
+    }
+
+    private void deliver(Message message) {
+        delivered.add(message.position());
     }
 
     private Program stopsAtTheNotice(From from) {
         Program program = rig.hosts.get(rig.follower()).start("subscriber");
-        Network network = program.host().networks().get();
-        Subscriber subscriber = new Subscriber(
-                program.host(),
-                network,
-                rig.cluster,
-                rig.key(Grant.Role.SUBSCRIBE, 0),
-                from,
-                Subscriber.Options.DEFAULTS);
+        AtomicReference<Subscriber> self = new AtomicReference<>();
         Subscriber.Handler handler = new Subscriber.Handler() {
             @Override
             public void onMessage(Message message) {
-                delivered.add(message.position());
+                deliver(message);
             }
 
             @Override
             public void onFellBehind(long position) {
                 notices.add(position);
-                subscriber.close();
+                self.get().close();
             }
         };
-        Rig.run(program, network, () -> subscriber.poll(handler));
+        Subscriber subscriber = rig.subscribe(program, from, Subscriber.Options.DEFAULTS, handler);
+        self.set(subscriber);
         rig.await(
                 "it has found its place",
                 () -> subscriber.isLocated() && (from.kind() != From.Kind.LIVE || subscriber.via() == Via.SHM));

@@ -12,7 +12,6 @@ import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
-import io.kestrel.transport.Network;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -114,11 +113,7 @@ class OverloadTest {
     }
 
     private Subscriber subscribe(Machine host, Cluster cluster, From from, Subscriber.Options options) {
-        Program program = host.start("subscriber");
-        Network network = program.host().networks().get();
-        Subscriber subscriber =
-                new Subscriber(program.host(), network, cluster, rig.key(Grant.Role.SUBSCRIBE, 0), from, options);
-        Rig.run(program, network, () -> subscriber.poll(_ -> {}));
-        return subscriber;
+        return Rig.subscribe(
+                host.start("subscriber"), cluster, rig.key(Grant.Role.SUBSCRIBE, 0), from, options, _ -> {});
     }
 }

@@ -6,7 +6,6 @@ import io.kestrel.log.From;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.Network;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,9 +23,12 @@ final class Receiver {
     Receiver(Rig rig, List<Long> feeds) {
         this.key = rig.key(Grant.Role.SUBSCRIBE, 0);
         this.program = rig.outside.start("subscriber");
-        Network network = program.host().networks().get();
-        Subscriber subscriber = new Subscriber(
-                program.host(), network, rig.cluster, key, From.START, new Subscriber.Options(Via.AUTO, feeds));
-        Rig.run(program, network, () -> subscriber.poll(message -> positions.put(message.seq(), message.position())));
+        Rig.subscribe(
+                program,
+                rig.cluster,
+                key,
+                From.START,
+                new Subscriber.Options(Via.AUTO, feeds),
+                message -> positions.put(message.seq(), message.position()));
     }
 }

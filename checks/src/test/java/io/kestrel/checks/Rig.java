@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.Settings;
+import io.kestrel.client.Subscriber;
+import io.kestrel.log.From;
 import io.kestrel.log.Memory;
 import io.kestrel.server.Node;
 import io.kestrel.sim.world.Datagram;
@@ -110,6 +112,31 @@ final class Rig {
 
     void await(String what, BooleanSupplier condition) {
         assertThat(world.runUntil(condition, PATIENCE_NS)).as(what).isTrue();
+    }
+
+    Subscriber subscribe(Program program, From from, Subscriber.Options options, Subscriber.Handler handler) {
+        return subscribe(program, cluster, key(Grant.Role.SUBSCRIBE, 0), from, options, handler);
+    }
+
+    /** Keeps the leader's threads whose names start so off the processor. */
+    void holdAtLeader(String thread, long durationNs) {
+        programs[leader()].tasks().stream()
+                .filter(task -> task.name().startsWith(thread))
+                .forEach(task -> task.hold(durationNs));
+    }
+
+    /** With a thread that polls it. */
+    static Subscriber subscribe(
+            Program program,
+            Cluster cluster,
+            Key key,
+            From from,
+            Subscriber.Options options,
+            Subscriber.Handler handler) {
+        Network network = program.host().networks().get();
+        Subscriber subscriber = new Subscriber(program.host(), network, cluster, key, from, options);
+        run(program, network, () -> subscriber.poll(handler));
+        return subscriber;
     }
 
     /** Gives a client a thread that polls it every millisecond, and whenever a datagram comes. */
