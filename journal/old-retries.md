@@ -23,4 +23,7 @@ whole window again every 2 ms, all of which the leader ignored; that took the pr
 | after, two runs | 5.4 s, 6.1 s | none broken |
 
 It also bounds the wait behind a retry whose first copy is in a cold tier that is down, which before lasted as long as
-the outage; but only if the publisher knows that its number is in the stream. `OldRetryTest` holds both rules.
+the outage. A twin that lags does not know that its numbers are in the stream, so at first it still waited for as long as
+the look-up took. Now `AGAIN` carries the client's last number, and like every answer leaves only once that is committed.
+The refusal alone would prove as much for the one number, but a backlog would then cost a round trip for each.
+`OldRetryTest` holds all three rules.

@@ -6,6 +6,7 @@ import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Address;
+import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,21 @@ class OldRetryTest {
     }
 
     @Test
+    void twinThatLagsStopsHoldingUpItsConnectionOnceItsMessagesTimeOut() {
+        Sender lagging = Sender.twin(rig, 2).awaitOpen();
+        Sender.twin(rig, 2).awaitOpen().publish(20);
+        sender.publish(MESSAGES);
+        holdArchiveReaders(3600 * World.SECOND);
+        lagging.publish(20);
+
+        lagging.publish(10);
+
+        assertThat(lagging.failures).hasSize(20).containsOnly(Failure.TIMED_OUT);
+        assertThat(lagging.positions)
+                .containsOnlyKeys(LongStream.rangeClosed(21, 30).boxed().toList());
+    }
+
+    @Test
     void messagesBehindARetryAreNotSentOverAndOverWhileItIsLookedUp() {
         long[] bytes = {0};
         rig.tap(datagram -> bytes[0] +=
@@ -60,8 +76,6 @@ class OldRetryTest {
     }
 
     private void holdArchiveReaders(long durationNs) {
-        rig.programs[rig.leader()].tasks().stream()
-                .filter(task -> task.name().startsWith("disk-reader"))
-                .forEach(task -> task.hold(durationNs));
+        rig.holdAtLeader("disk-reader", durationNs);
     }
 }

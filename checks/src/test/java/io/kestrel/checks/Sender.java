@@ -37,14 +37,22 @@ final class Sender implements Publisher.Listener {
     private final Rig rig;
 
     Sender(Rig rig, Machine machine, int client) {
+        this(rig, machine, client, false);
+    }
+
+    private Sender(Rig rig, Machine machine, int client, boolean twin) {
         this.rig = rig;
         this.key = rig.key(Grant.Role.PUBLISH, client);
         this.program = machine.start("publisher " + client);
         Network network = program.host().networks().get();
         Connection.Options options = new Connection.Options(Via.AUTO, 5 * World.SECOND, 128 << 10);
         this.connection = new Connection(program.host(), network, rig.cluster, key, options);
-        this.publisher = connection.publisher(client, this);
+        this.publisher = twin ? connection.twin(client, this) : connection.publisher(client, this);
         Rig.run(program, network, this::poll);
+    }
+
+    static Sender twin(Rig rig, int client) {
+        return new Sender(rig, rig.outside, client, true);
     }
 
     Sender awaitOpen() {

@@ -245,7 +245,7 @@ public final class Connection implements AutoCloseable {
         if (kind == Answer.BEGUN) {
             begun = value == attempt;
         } else if (begun && kind == Answer.AGAIN) {
-            requests.outbox.awaitLookUp();
+            requests.onLookUp(value);
             beginAgain(nowNs + AGAIN_NS);
         } else if (begun) {
             usualWaitNs += (Math.min(nowNs - waitingSinceNs, MAX_PROBE_GAP_NS) - usualWaitNs) / 8;

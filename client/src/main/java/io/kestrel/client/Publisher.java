@@ -67,6 +67,9 @@ public final class Publisher {
     /** A copy of any number up to this one may still be on its way, though a leader has turned another down. */
     private long highestUnsettled;
 
+    /** The last number that a leader has said is committed. Outcomes may be far behind it, as for a twin that lags. */
+    private long highestAtLeader;
+
     private int unanswered;
     private boolean numberWasRefused;
 
@@ -138,6 +141,15 @@ public final class Publisher {
             lastSequenced = lastSeq;
             highestOffered = lastSeq;
         }
+    }
+
+    void onLeaderHas(long lastSeq) {
+        highestAtLeader = Math.max(highestAtLeader, lastSeq);
+    }
+
+    /** Whether that is known, and so for good. */
+    boolean isInStream(long seq) {
+        return seq <= Math.max(lastSequenced, highestAtLeader);
     }
 
     void end(State why) {

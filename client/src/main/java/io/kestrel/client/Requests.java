@@ -102,6 +102,14 @@ final class Requests {
         }
     }
 
+    /** The leader is looking the oldest request up. If that is a message, it has said how far its client has got. */
+    void onLookUp(long lastSeq) {
+        outbox.awaitLookUp();
+        if (outbox.awaitsAnswer() && Request.type(ring, outbox.first()) == Request.MESSAGE) {
+            publishers.get(outbox.owner(outbox.first())).onLeaderHas(lastSeq);
+        }
+    }
+
     int expire(long nowNs) {
         return giveUpBefore(nowNs, Failure.TIMED_OUT);
     }
@@ -118,7 +126,7 @@ final class Requests {
      */
     private boolean isNeedless(long at) {
         return Request.type(ring, at) == Request.MESSAGE
-                && Request.seq(ring, at) <= publishers.get(outbox.owner(at)).lastSequenced();
+                && publishers.get(outbox.owner(at)).isInStream(Request.seq(ring, at));
     }
 
     private boolean removeSkipped() {

@@ -259,6 +259,7 @@ final class Sequencer {
         if (value < replica.terms.floor()) {
             Recall recall = recalls.find(id, seq);
             if (recall == null || recall.hasExpired(seq)) {
+                value = recall == null ? client.lastSeq() : value;
                 return recall == null ? Answer.AGAIN : Answer.EXPIRED;
             }
             first = recall.frames();

@@ -25,7 +25,7 @@ public enum Answer {
     FULL,
     /** A newer publisher has the client ID. */
     FENCED,
-    /** The leader must look in its archive first: begin again in a moment. */
+    /** The leader must look at its archive first: begin again soon. For a message, the value is its client's last number. */
     AGAIN,
     /** The client ID is this token's, and its last number is in the value. */
     OPENED,
