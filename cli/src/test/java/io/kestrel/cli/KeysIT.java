@@ -80,7 +80,6 @@ class KeysIT {
         cluster.run("key", "revoke", key).succeeds();
 
         sub.failsWith(1, "revoked");
-        cluster.awaitNoPublishers();
         pub.type("after\n").endInput().failsWith(1, "revoked");
         cluster.pub("anew\n", "--client=6", "--timeout=2s", "--key", key).failsWith(1, "revoked");
         assertThat(cluster.replay("--client=6")).map(Entry::payload).containsExactly("before");

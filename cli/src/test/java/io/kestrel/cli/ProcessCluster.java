@@ -197,13 +197,6 @@ final class ProcessCluster implements AutoCloseable {
                 .sum();
     }
 
-    /** Until no publisher has a session with any node. One that lives keeps its sessions unless a node ends them. */
-    void awaitNoPublishers() {
-        Run.until(
-                "every publisher's session has ended",
-                () -> metric("kestrel_sessions_closed_total") == metric("kestrel_sessions_opened_total"));
-    }
-
     /** Fails if a node crashed, even though the others covered for it. */
     @Override
     public void close() {

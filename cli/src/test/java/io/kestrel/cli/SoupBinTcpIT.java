@@ -156,7 +156,6 @@ class SoupBinTcpIT {
             cluster.run("key", "revoke", users.resolve("leaked.key")).succeeds();
 
             reader.awaitEnd();
-            cluster.awaitNoPublishers();
             writer.publish(2, "after");
             assertThat(writer.awaitEnd().received).hasSize(1);
         }

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongHashSet;
 
 /**
  * All that is derived from the log: the client table, the epochs and the revoked keys. Every node applies every batch,
@@ -37,7 +39,7 @@ public final class Ledger implements Appender.Checkpoints {
     private final List<Client> clients = new ArrayList<>();
     private final LongArrayList revoked = new LongArrayList();
 
-    private volatile Set<Long> revokedKeys = Set.of();
+    private volatile LongHashSet revokedKeys = new LongHashSet();
     private Client lastFound;
     private long recentInAll;
     private long commit;
@@ -73,7 +75,12 @@ public final class Ledger implements Appender.Checkpoints {
         return revoked.size() < maxRevoked;
     }
 
-    /** For any thread. A new set takes its place whenever it changes. */
+    /** For any thread. */
+    public boolean isRevoked(long keyId) {
+        return revokedKeys.contains(keyId);
+    }
+
+    /** For any thread. */
     public Set<Long> revokedKeys() {
         return revokedKeys;
     }
@@ -93,7 +100,7 @@ public final class Ledger implements Appender.Checkpoints {
         clients.clear();
         revoked.clear();
         epochs.clear();
-        revokedKeys = Set.of();
+        publishRevoked();
         lastFound = null;
         recentInAll = 0;
         commit = start;
@@ -151,7 +158,7 @@ public final class Ledger implements Appender.Checkpoints {
 
     public void onRevocation(long keyId) {
         revoked.addLong(keyId);
-        revokedKeys = Set.copyOf(revoked);
+        publishRevoked();
     }
 
     /** Takes the batches of a truncated tail, oldest first. The first mention of a client says what it was before. */
@@ -166,7 +173,7 @@ public final class Ledger implements Appender.Checkpoints {
                 undoFence(client, batch);
             } else if (batch.type() == Frame.REVOCATION) {
                 revoked.removeLong(batch.seq());
-                revokedKeys = Set.copyOf(revoked);
+                publishRevoked();
             }
         }
     }
@@ -230,7 +237,14 @@ public final class Ledger implements Appender.Checkpoints {
         for (int left = buffer.getInt(counts + 8); left > 0; left--, at += Long.BYTES) {
             revoked.addLong(buffer.getLong(at));
         }
-        revokedKeys = Set.copyOf(revoked);
+        publishRevoked();
+    }
+
+    /** Other threads read the set, so it is replaced and never changed. */
+    private void publishRevoked() {
+        LongHashSet keys = new LongHashSet(revoked.size(), Hashing.DEFAULT_LOAD_FACTOR, false);
+        revoked.forEachOrderedLong(keys::add);
+        revokedKeys = keys;
     }
 
     private Client add(int id) {

@@ -14,14 +14,17 @@ import org.agrona.concurrent.UnsafeBuffer;
  * sequencer writes replies, each an {@link Answer} with the position that must be committed before it may leave.
  */
 final class Handoff {
-    static final int ENVELOPE_BYTES = 16;
-    static final int REPLY_BYTES = ENVELOPE_BYTES + Answer.BYTES + Long.BYTES;
+    private static final int HEAD_BYTES = 16;
+
+    static final int ENVELOPE_BYTES = HEAD_BYTES + Long.BYTES;
+    static final int REPLY_BYTES = HEAD_BYTES + Answer.BYTES + Long.BYTES;
 
     private static final int SLOT = 0;
     private static final int TICKET = 4;
     private static final int EPOCH = 8;
     private static final int REQUEST_BYTES = 12;
-    private static final int GATE = ENVELOPE_BYTES + Answer.BYTES;
+    private static final int KEY_ID = HEAD_BYTES;
+    private static final int GATE = HEAD_BYTES + Answer.BYTES;
 
     /** The lane's end. */
     final Pipe lane;
@@ -45,8 +48,8 @@ final class Handoff {
         this.laneNetwork = laneNetwork;
     }
 
-    /** {@code slot} and {@code ticket} name a session and its attempt; a reply starts with the same fields. */
-    static void putEnvelope(Ring ring, long at, int slot, int ticket, int epoch, int requestBytes) {
+    /** Of an envelope or a reply. {@code slot} and {@code ticket} name a session and its attempt. */
+    static void putHead(Ring ring, long at, int slot, int ticket, int epoch, int requestBytes) {
         ring.putInt(at + SLOT, slot);
         ring.putInt(at + TICKET, ticket);
         ring.putInt(at + EPOCH, epoch);
@@ -69,8 +72,16 @@ final class Handoff {
         return ring.getInt(at + REQUEST_BYTES);
     }
 
+    static long keyId(Ring ring, long envelope) {
+        return ring.getLong(envelope + KEY_ID);
+    }
+
+    static void putKeyId(Ring ring, long envelope, long keyId) {
+        ring.putLong(envelope + KEY_ID, keyId);
+    }
+
     static long answer(long reply) {
-        return reply + ENVELOPE_BYTES;
+        return reply + HEAD_BYTES;
     }
 
     static long gate(Ring ring, long reply) {

@@ -51,7 +51,7 @@ final class Inquiries {
                         && inquiry.clusterId() == node.cluster().id()
                 ? Grant.decode(inquiry.keyId(), inquiry.role(), inquiry.firstClient(), inquiry.lastClient())
                 : null;
-        if (grant == null || ledger.revokedKeys().contains(grant.keyId())) {
+        if (grant == null || ledger.isRevoked(grant.keyId())) {
             return false;
         }
         if (checks.available(nowNs) == 0) {

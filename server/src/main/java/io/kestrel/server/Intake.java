@@ -66,6 +66,10 @@ final class Intake {
         }
     }
 
+    long keyId() {
+        return session.grant().keyId();
+    }
+
     /** Tells the client, once, that this node leads. Returns whether it did so now. */
     boolean announce(Reign reign) {
         if (reign == null || reign.epoch == announcedEpoch || pipe.writable() < Answer.BYTES) {
@@ -127,7 +131,8 @@ final class Intake {
             }
         }
         if (taken > 0) {
-            Handoff.putEnvelope(to.out(), envelope, slot, ticket, epoch, taken);
+            Handoff.putHead(to.out(), envelope, slot, ticket, epoch, taken);
+            Handoff.putKeyId(to.out(), envelope, keyId());
             to.write(Handoff.ENVELOPE_BYTES + taken);
         }
         return progress;

@@ -16,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -42,7 +41,6 @@ final class Intakes implements Gate.Sessions {
     private final Long2ObjectHashMap<Intake> byId = new Long2ObjectHashMap<>();
     private final Queue<UnsafeBuffer> spareRings = new ArrayDeque<>();
 
-    private Set<Long> sweptFor = Set.of();
     private int assigned;
 
     Intakes(Context node, Lane lane, Ledger ledger) {
@@ -63,7 +61,7 @@ final class Intakes implements Gate.Sessions {
         if (grant.role() != Grant.Role.PUBLISH && grant.role() != Grant.Role.ADMIN) {
             return Rejection.BAD_KEY;
         }
-        return ledger.revokedKeys().contains(grant.keyId()) ? Rejection.REVOKED : null;
+        return ledger.isRevoked(grant.keyId()) ? Rejection.REVOKED : null;
     }
 
     @Override
@@ -112,28 +110,15 @@ final class Intakes implements Gate.Sessions {
         return byId.get(id).region != null;
     }
 
-    /** Lets go of those that have fallen silent, or whose key has been revoked. */
+    /** Lets go of those that have fallen silent, or whose key has been revoked and which the sequencer ignores. */
     void sweep(long nowNs) {
         sweep(nowNs, Feeds.SESSION_TIMEOUT_NS);
     }
 
-    /** Before anything is received, so that nothing gets in that was sent after a revocation was confirmed. */
-    @SuppressWarnings("ReferenceEquality")
-    void heedRevocations(long nowNs) {
-        if (ledger.revokedKeys() != sweptFor) {
-            sweep(nowNs);
-        }
-    }
-
     private void sweep(long nowNs, long timeoutNs) {
-        Set<Long> revoked = ledger.revokedKeys();
-        sweptFor = revoked;
         for (int slot = 0; slot < slots.size(); slot++) {
             Intake intake = slots.get(slot);
-            if (intake != null
-                    && (nowNs - intake.heardNs > timeoutNs
-                            || (!revoked.isEmpty()
-                                    && revoked.contains(intake.session.grant().keyId())))) {
+            if (intake != null && (nowNs - intake.heardNs > timeoutNs || ledger.isRevoked(intake.keyId()))) {
                 close(intake);
             }
         }

@@ -87,11 +87,8 @@ final class Lane implements Worker, AutoCloseable {
         nowNs = node.nowNs();
         if (handoff.reign != reign) {
             reign = handoff.reign;
-            // While it trailed the log, this node may have let in a key that had been revoked.
-            intakes.sweep(nowNs);
             callEveryone();
         }
-        intakes.heedRevocations(nowNs);
         int work = 0;
         int datagrams = 0;
         // A backlog is taken in before any answer goes out, so that the answers to it can share datagrams.

@@ -166,7 +166,9 @@ final class Sequencer {
             int slot = Handoff.slot(pipe.in(), pipe.consumed());
             int ticket = Handoff.ticket(pipe.in(), pipe.consumed());
             boolean current = Handoff.epoch(pipe.in(), pipe.consumed()) == epoch && voided[lane].get(slot) != ticket;
-            if (current && answerEnvelope(pipe, bytes) == Answer.AGAIN) {
+            // Only here is the order known, so only here can it be sure that nothing follows its key's revocation.
+            boolean allowed = !ledger.isRevoked(Handoff.keyId(pipe.in(), pipe.consumed()));
+            if (current && allowed && answerEnvelope(pipe, bytes) == Answer.AGAIN) {
                 voided[lane].put(slot, ticket);
             }
             pipe.consume(Handoff.ENVELOPE_BYTES + bytes);
@@ -218,7 +220,7 @@ final class Sequencer {
             long envelope = pipe.consumed();
             long at = pipe.written();
             int slot = Handoff.slot(pipe.in(), envelope);
-            Handoff.putEnvelope(pipe.out(), at, slot, Handoff.ticket(pipe.in(), envelope), epoch, requestBytes);
+            Handoff.putHead(pipe.out(), at, slot, Handoff.ticket(pipe.in(), envelope), epoch, requestBytes);
             answer.put(pipe.out(), Handoff.answer(at), count, answerValue);
             Handoff.putGate(pipe.out(), at, appender.position());
             pipe.write(Handoff.REPLY_BYTES);
@@ -313,7 +315,7 @@ final class Sequencer {
             if (argument == epoch) {
                 stepDown.to(successor);
             }
-        } else if (!ledger.revokedKeys().contains(argument)) {
+        } else if (!ledger.isRevoked(argument)) {
             if (!ledger.hasRoomForRevocation()) {
                 return Answer.FULL;
             }

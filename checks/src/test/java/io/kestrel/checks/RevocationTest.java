@@ -1,0 +1,85 @@
+package io.kestrel.checks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Connection;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Rejection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nothing that was sent with a key follows its revocation in the stream. All times are virtual. */
+class RevocationTest {
+    private static final int LEAKED = 1;
+    private static final int OTHER = 2;
+
+    private final Rig rig = new Rig();
+    private final Connection operator = connectOperator();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noMessageIsSequencedOnceARevocationHasReturned(boolean sharesMemory) {
+        Sender leaked = publishOnce(sharesMemory);
+        rig.await("it has returned", operator.revoke(leaked.key.grant().keyId())::isDone);
+
+        assertThat(leaked.offer()).isTrue();
+
+        assertThatNothingMoreGetsIn(leaked);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void messageThatALaneHadTakenInDoesNotFollowTheRevocation(boolean sharesMemory) {
+        Sender leaked = publishOnce(sharesMemory);
+        rig.holdAtLeader("core", 15 * World.MS);
+        CompletableFuture<Void> revoked = operator.revoke(leaked.key.grant().keyId());
+        rig.world.runFor(5 * World.MS);
+
+        assertThat(leaked.offer()).isTrue();
+        rig.world.runFor(5 * World.MS);
+
+        assertThat(revoked).isNotDone();
+        assertThatNothingMoreGetsIn(leaked);
+        assertThat(revoked).isCompleted();
+    }
+
+    private Sender publishOnce(boolean sharesMemory) {
+        return new Sender(rig, sharesMemory ? rig.hosts.get(rig.leader()) : rig.outside, LEAKED)
+                .awaitOpen()
+                .publish(1);
+    }
+
+    private void assertThatNothingMoreGetsIn(Sender leaked) {
+        rig.await("it has an outcome", () -> leaked.positions.size() + leaked.failures.size() == 2);
+        new Sender(rig, rig.outside, OTHER).awaitOpen().publish(1);
+        List<Integer> clients = new ArrayList<>();
+        rig.subscribe(
+                rig.outside.start("subscriber"),
+                From.START,
+                Subscriber.Options.DEFAULTS,
+                message -> clients.add(message.client()));
+        rig.await("the stream has been read", () -> clients.contains(OTHER));
+
+        assertThat(clients).containsExactly(LEAKED, OTHER);
+        assertThat(leaked.connection.rejection()).contains(Rejection.REVOKED);
+    }
+
+    private Connection connectOperator() {
+        Program program = rig.outside.start("operator");
+        Network network = program.host().networks().get();
+        Connection connection = new Connection(
+                program.host(), network, rig.cluster, rig.key(Grant.Role.ADMIN, 0), Connection.Options.DEFAULTS);
+        Rig.run(program, network, connection::poll);
+        rig.await("the operator knows the leader", () -> connection.via() != Via.AUTO);
+        return connection;
+    }
+}
