@@ -18,7 +18,9 @@ final class CatchUp {
     private final Network network;
 
     private Upstream upstream;
-    private long sampledNs;
+    private long startedNs;
+private long startedAt;
+private long sampledNs;
     private long sampledBehindBytes;
     private long timeLeftNs;
 
@@ -33,8 +35,7 @@ final class CatchUp {
         node.counters().increment(Counter.CATCH_UPS);
         upstream = node.peerUpstream(network);
         upstream.follow(replica.terms.ring(), replica.end(), nowNs);
-        sampledNs = nowNs;
-        sampledBehindBytes = 0;
+        startedNs = nowNs; startedAt = replica.end(); sampledNs = nowNs; sampledBehindBytes = 0;
     }
 
     void poll(long limit, long behindBytes, long nowNs) {
@@ -66,7 +67,8 @@ final class CatchUp {
 
     void stop() {
         if (upstream != null) {
-            upstream.close();
+LOG.info("Node {} has copied {} MB in {} ms", node.id(), (replica.end() - startedAt) / 1_000_000, TimeUnit.NANOSECONDS.toMillis(node.nowNs() - startedNs));
+upstream.close();
         }
         upstream = null;
         timeLeftNs = 0;
