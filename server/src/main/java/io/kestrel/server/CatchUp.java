@@ -19,8 +19,8 @@ final class CatchUp {
 
     private Upstream upstream;
     private long startedNs;
-private long startedAt;
-private long sampledNs;
+    private long startedAt;
+    private long sampledNs;
     private long sampledBehindBytes;
     private long timeLeftNs;
 
@@ -35,7 +35,10 @@ private long sampledNs;
         node.counters().increment(Counter.CATCH_UPS);
         upstream = node.peerUpstream(network);
         upstream.follow(replica.terms.ring(), replica.end(), nowNs);
-        startedNs = nowNs; startedAt = replica.end(); sampledNs = nowNs; sampledBehindBytes = 0;
+        startedNs = nowNs;
+        startedAt = replica.end();
+        sampledNs = nowNs;
+        sampledBehindBytes = 0;
     }
 
     void poll(long limit, long behindBytes, long nowNs) {
@@ -67,8 +70,12 @@ private long sampledNs;
 
     void stop() {
         if (upstream != null) {
-LOG.info("Node {} has copied {} MB in {} ms", node.id(), (replica.end() - startedAt) / 1_000_000, TimeUnit.NANOSECONDS.toMillis(node.nowNs() - startedNs));
-upstream.close();
+            LOG.info(
+                    "Node {} has copied {} MB in {} ms",
+                    node.id(),
+                    (replica.end() - startedAt) / 1_000_000,
+                    TimeUnit.NANOSECONDS.toMillis(node.nowNs() - startedNs));
+            upstream.close();
         }
         upstream = null;
         timeLeftNs = 0;

@@ -62,6 +62,9 @@ final class Feed implements Worker, Gate.Sessions {
 
     private static final int MAX_SEARCHES = 16;
     private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** About a quarter of what the thread can send. */
+    private static final long BUSY_BYTES_PER_SWEEP = 20 << 20;
+
     private static final long MOVING_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long BUDGET_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
@@ -101,6 +104,7 @@ final class Feed implements Worker, Gate.Sessions {
     private long serial;
     private int lastTurn;
     private long sweptCommit;
+    private long unsweptBytes;
     private long movingUntilNs = Long.MIN_VALUE;
     private int readers;
     private int readersBehind;
@@ -191,6 +195,7 @@ final class Feed implements Worker, Gate.Sessions {
         socket.flush();
         if (bytes > 0) {
             counters.add(Counter.FEED_BYTES_SENT, bytes);
+            unsweptBytes += bytes;
         }
         if (nowNs >= sweepDueNs) {
             sweep();
@@ -368,6 +373,8 @@ final class Feed implements Worker, Gate.Sessions {
         long commit = terms.commit();
         movingUntilNs = commit > sweptCommit ? nowNs + MOVING_NS : movingUntilNs;
         sweptCommit = commit;
+        switchboard.setBusy(socket.address(), unsweptBytes > BUSY_BYTES_PER_SWEEP);
+        unsweptBytes = 0;
         boolean anyRevoked = !station.ledger.revokedKeys().isEmpty();
         int behind = 0;
         int flowing = 0;

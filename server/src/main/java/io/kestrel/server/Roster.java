@@ -16,7 +16,7 @@ final class Roster {
     private static final int TIMEOUTS_UNTIL_SILENT = 20;
     private static final int TIMEOUTS_IN_TROUBLE = 300;
 
-    /** @param keptUpNs when it last had as much to upload as this node, or had gained some */
+    /** @param keptUpNs when it last had as much to upload as this node, or nearly as much and had gained some */
     private record Heard(Account account, long atNs, long keptUpNs) {}
 
     private final Context node;
@@ -42,8 +42,10 @@ final class Roster {
     void onAccount(Account account, long ownAgreedEnd) {
         Heard last = peers.get(account.node());
         long nowNs = node.nowNs();
-        boolean keepsUp =
-                last == null || account.agreedEnd() >= ownAgreedEnd || account.agreedEnd() > last.account.agreedEnd();
+        boolean isNear = ownAgreedEnd - account.agreedEnd() <= windowBytes / 4;
+        boolean keepsUp = last == null
+                || account.agreedEnd() >= ownAgreedEnd
+                || (isNear && account.agreedEnd() > last.account.agreedEnd());
         peers.set(account.node(), new Heard(account, nowNs, keepsUp ? nowNs : last.keptUpNs));
     }
 

@@ -30,6 +30,7 @@ final class Switchboard {
     private final Budget replays;
     private final Budget catchUps;
     private int sessions;
+    private int busyFeeds;
     private long dealt;
     private long yieldUntilNs = Long.MIN_VALUE;
 
@@ -42,9 +43,22 @@ final class Switchboard {
         this.catchUps = new Budget(settings.replayBytesPerSecond(), REPLAY_BURST_BYTES, nowNs);
     }
 
-    /** It counts challenges, not sessions: readers that come all at once are challenged before any has a session. */
+    /**
+     * It counts challenges, not sessions: readers that come all at once are challenged before any has a session. A busy
+     * feed is passed over if there is another, as a catch-up needs most of a thread.
+     */
     synchronized int assignPort() {
-        return Address.port(addresses.get((int) (dealt++ / CROWD % addresses.size())));
+        while (Integer.bitCount(busyFeeds) < addresses.size() && (busyFeeds >> nextFeed() & 1) != 0) {
+            dealt += CROWD - dealt % CROWD;
+        }
+        int feed = nextFeed();
+        dealt++;
+        return Address.port(addresses.get(feed));
+    }
+
+    synchronized void setBusy(long feedAddress, boolean isBusy) {
+        int bit = 1 << addresses.indexOf(feedAddress);
+        busyFeeds = isBusy ? busyFeeds | bit : busyFeeds & ~bit;
     }
 
     /** A peer that must catch up is let in even when subscribers have taken every place. */
@@ -70,5 +84,9 @@ final class Switchboard {
         } else {
             replays.spend(nowNs < yieldUntilNs ? (long) bytes * YIELD_FACTOR : bytes);
         }
+    }
+
+    private int nextFeed() {
+        return (int) (dealt / CROWD % addresses.size());
     }
 }
