@@ -15,8 +15,6 @@ import java.util.random.RandomGenerator;
  * <p>A vote leaves, and a candidate leads, only once {@link #onSaved} has said that the ballot is on disk.
  */
 public final class Election {
-    private static final int MAX_BACKOFF_SHIFT = 6;
-
     /** What the election needs of its node. */
     public interface Member {
         LogEnd logEnd();
@@ -47,7 +45,7 @@ public final class Election {
     private final int size;
     private final long incarnation;
     private final long timeoutNs;
-    private final RandomGenerator random;
+    private final ElectionTimer timer;
     private final Member member;
     private final Counters counters;
     private final Vote[] grants;
@@ -59,12 +57,8 @@ public final class Election {
     private boolean retired;
     private Phase phase = Phase.FOLLOWER;
     private int leader = Ballot.NOBODY;
-    private int lastLeader;
     private long leaderHeardNs;
-    private int epochsWithoutLeader;
-    private long deadlineNs;
     private long canvassDueNs;
-    private boolean hasYielded;
     private boolean insistsOnEveryone;
     private Canvass voteOwed;
 
@@ -79,11 +73,11 @@ public final class Election {
         this.standing = start.standing;
         this.founder = start.founder;
         this.timeoutNs = timeoutNs;
-        this.random = random;
+        this.timer = new ElectionTimer(id, size, timeoutNs, random);
         this.member = member;
         this.counters = counters;
         this.grants = new Vote[size];
-        waitForLeader(nowNs);
+        timer.waitForLeader(nowNs);
     }
 
     public int epoch() {
@@ -120,17 +114,17 @@ public final class Election {
     public long dueNs() {
         return switch (phase) {
             case LEADER -> Long.MAX_VALUE;
-            case FOLLOWER -> deadlineNs;
-            case TRIAL, CANDIDATE -> Math.min(deadlineNs, canvassDueNs);
+            case FOLLOWER -> timer.deadlineNs();
+            case TRIAL, CANDIDATE -> Math.min(timer.deadlineNs(), canvassDueNs);
         };
     }
 
     public void tick(long nowNs) {
-        if (phase != Phase.LEADER && nowNs >= deadlineNs) {
+        if (phase != Phase.LEADER && nowNs >= timer.deadlineNs()) {
             if (saved && mayStand()) {
                 begin(Phase.TRIAL, nowNs);
             } else {
-                deadlineNs = nowNs + timeoutNs;
+                timer.postpone(nowNs);
             }
         }
         if ((phase == Phase.TRIAL || phase == Phase.CANDIDATE) && nowNs >= canvassDueNs) {
@@ -140,7 +134,7 @@ public final class Election {
 
     /** This node was not running for that long, which says nothing about the others. */
     public void onStall(long stallNs) {
-        deadlineNs += Math.min(stallNs, timeoutNs);
+        timer.onStall(stallNs);
     }
 
     /** Any message shows its sender's epoch. */
@@ -149,7 +143,7 @@ public final class Election {
             enter(Ballot.blank(epoch));
             if (phase != Phase.FOLLOWER) {
                 phase = Phase.FOLLOWER;
-                waitForLeader(nowNs);
+                timer.waitForLeader(nowNs);
             }
         }
     }
@@ -161,10 +155,10 @@ public final class Election {
         }
         phase = Phase.FOLLOWER;
         leader = sender;
-        lastLeader = sender;
         leaderHeardNs = nowNs;
-        epochsWithoutLeader = 0;
-        waitForLeader(nowNs);
+        timer.onLeader(sender);
+        timer.onEstablished();
+        timer.waitForLeader(nowNs);
     }
 
     public void onCanvass(Canvass canvass, long nowNs) {
@@ -182,7 +176,7 @@ public final class Election {
         if (!wanted.equals(ballot)) {
             save(wanted);
             phase = Phase.FOLLOWER;
-            waitForLeader(nowNs);
+            timer.waitForLeader(nowNs);
         }
         if (saved) {
             answer(canvass, true);
@@ -218,9 +212,9 @@ public final class Election {
         if (voteOwed != null) {
             answer(voteOwed, true);
             voteOwed = null;
-            waitForLeader(nowNs);
+            timer.waitForLeader(nowNs);
         } else if (phase == Phase.CANDIDATE) {
-            waitForVotes(nowNs);
+            timer.waitForVotes(nowNs);
             tally(nowNs);
         }
     }
@@ -231,23 +225,30 @@ public final class Election {
         insistsOnEveryone = true;
     }
 
+    /** How long things may take at present. */
+    public long patienceNs() {
+        return timer.patienceNs();
+    }
+
+    /** The leader has been confirmed by a majority. */
+    public void onEstablished() {
+        timer.onEstablished();
+    }
+
     /** The leader has lost touch with its majority. */
     public void resign(long nowNs) {
         phase = Phase.FOLLOWER;
         leader = Ballot.NOBODY;
         member.onLeaderless();
-        waitForLeader(nowNs);
+        timer.waitForLeader(nowNs);
     }
 
     private void onTrial(Canvass canvass, boolean upToDate, long nowNs) {
         boolean leaderLives =
                 phase == Phase.LEADER || (leader != Ballot.NOBODY && nowNs - leaderHeardNs < timeoutNs * 3 / 4);
         answer(canvass, upToDate && !leaderLives && canvass.epoch() > epoch());
-        if (phase == Phase.FOLLOWER && !leaderLives && leader != Ballot.NOBODY && !hasYielded) {
-            // Make way for a candidate that can win, or step in for one that cannot; but only once, or a node that
-            // can send but not receive would hold everybody back.
-            hasYielded = true;
-            deadlineNs = upToDate ? Math.max(deadlineNs, nowNs + timeoutNs / 8) : nowNs;
+        if (phase == Phase.FOLLOWER && !leaderLives && leader != Ballot.NOBODY) {
+            timer.onRival(upToDate, nowNs);
         }
     }
 
@@ -263,7 +264,7 @@ public final class Election {
         phase = next;
         insistsOnEveryone = false;
         Arrays.fill(grants, null);
-        waitForVotes(nowNs);
+        timer.waitForVotes(nowNs);
         canvass(nowNs);
     }
 
@@ -301,25 +302,15 @@ public final class Election {
         } else if (saved) {
             phase = Phase.LEADER;
             leader = id;
-            lastLeader = id;
+            timer.onLeader(id);
             counters.increment(Counter.ELECTIONS_WON);
             counters.add(Counter.UNANIMOUS_ELECTIONS, byMajority ? 0 : 1);
             member.onElected(all == size ? everyone : null);
         }
     }
 
-    /** How long things may take at present: longer with each epoch that has failed, as on a slow link. */
-    public long patienceNs() {
-        return timeoutNs << Math.clamp(epochsWithoutLeader - 1, 0, MAX_BACKOFF_SHIFT);
-    }
-
-    /** The leader has been confirmed by a majority. */
-    public void onEstablished() {
-        epochsWithoutLeader = 0;
-    }
-
     private void enter(Ballot next) {
-        epochsWithoutLeader++;
+        timer.onNewEpoch();
         leader = Ballot.NOBODY;
         voteOwed = null;
         member.onLeaderless();
@@ -344,16 +335,5 @@ public final class Election {
                         canvass.epoch(),
                         canvass.trial(),
                         granted));
-    }
-
-    /** Followers fall silent together, so they stand in turn, starting after the leader that they lost. */
-    private void waitForLeader(long nowNs) {
-        int turn = Math.floorMod(id - lastLeader - 1, size);
-        deadlineNs = nowNs + patienceNs() + turn * patienceNs() / 8 + random.nextLong(patienceNs() / 16 + 1);
-        hasYielded = false;
-    }
-
-    private void waitForVotes(long nowNs) {
-        deadlineNs = nowNs + patienceNs() / 2 + random.nextLong(patienceNs() / 2 + 1);
     }
 }
