@@ -2,24 +2,33 @@ package io.kestrel.server;
 
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.SequencedMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.IntArrayQueue;
+import org.agrona.collections.Long2LongHashMap;
 
-/** Looks up retries that are too old for memory, off the core's thread, and remembers the latest answers. */
+/**
+ * Has retries that are too old for memory looked up by a {@link Librarian}, and remembers the latest answers. It belongs
+ * to the core's thread and is asked over and over, so it allocates only to start a search.
+ */
 final class Recalls {
     private static final int MAX_KEPT = 256;
     private static final int MAX_KEPT_BYTES = 8 << 20;
     private static final int MAX_PENDING = 8;
+    private static final long NO_SEQ = 0;
+
+    private record Search(int client, Errand<Recall> errand) {}
 
     private final Librarian librarian;
     private final Counters counters;
-    private final ArrayDeque<Recall> kept = new ArrayDeque<>();
-    private final Map<Integer, Errand<Recall>> pending = new LinkedHashMap<>();
+    /** Oldest first. */
+    private final List<Recall> kept = new ArrayList<>();
 
-    /** Each client's number that has yet to be looked up. First come, first served, or the same few would always win. */
-    private final SequencedMap<Integer, Long> waiting = new LinkedHashMap<>();
+    private final List<Search> pending = new ArrayList<>();
+    /** The clients that wait for a search. First come, first served, or the same few would always win. */
+    private final IntArrayQueue waiting = new IntArrayQueue();
+    /** The number that each of those last asked for. */
+    private final Long2LongHashMap wanted = new Long2LongHashMap(NO_SEQ);
 
     private int keptBytes;
 
@@ -30,30 +39,55 @@ final class Recalls {
 
     /** Null if the answer is not at hand; the caller asks again later. */
     Recall find(int client, long seq) {
-        pending.values().removeIf(search -> search.isDone() && keep(search.result()));
-        for (Recall recall : kept) {
-            if (recall.covers(client, seq)) {
-                return recall;
+        keepFinished();
+        for (int i = kept.size() - 1; i >= 0; i--) {
+            if (kept.get(i).covers(client, seq)) {
+                return kept.get(i);
             }
         }
-        if (!pending.containsKey(client)) {
-            waiting.put(client, seq);
+        if (!isPending(client) && wanted.put(client, seq) == NO_SEQ) {
+            waiting.addInt(client);
         }
-        while (!waiting.isEmpty()
-                && pending.values().stream().filter(search -> !search.isCold()).count() < MAX_PENDING) {
-            Map.Entry<Integer, Long> next = waiting.pollFirstEntry();
+        while (!waiting.isEmpty() && pendingOnDisk() < MAX_PENDING) {
+            int next = waiting.pollInt();
             counters.increment(Counter.ARCHIVE_LOOKUPS);
-            pending.put(next.getKey(), librarian.recall(next.getKey(), next.getValue()));
+            pending.add(new Search(next, librarian.recall(next, wanted.remove(next))));
         }
         return null;
     }
 
-    private boolean keep(Recall recall) {
-        kept.addFirst(recall);
+    private void keepFinished() {
+        for (int i = 0; i < pending.size(); ) {
+            if (pending.get(i).errand.isDone()) {
+                keep(pending.remove(i).errand.result());
+            } else {
+                i++;
+            }
+        }
+    }
+
+    private void keep(Recall recall) {
+        kept.add(recall);
         keptBytes += recall.frames().capacity();
         while (kept.size() > MAX_KEPT || keptBytes > MAX_KEPT_BYTES) {
-            keptBytes -= kept.removeLast().frames().capacity();
+            keptBytes -= kept.removeFirst().frames().capacity();
         }
-        return true;
+    }
+
+    private boolean isPending(int client) {
+        for (int i = 0; i < pending.size(); i++) {
+            if (pending.get(i).client == client) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int pendingOnDisk() {
+        int count = 0;
+        for (int i = 0; i < pending.size(); i++) {
+            count += pending.get(i).errand.isCold() ? 0 : 1;
+        }
+        return count;
     }
 }
