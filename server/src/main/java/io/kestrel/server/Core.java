@@ -12,7 +12,6 @@ import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.CanvassDecoder;
-import io.kestrel.transport.wire.CanvassEncoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.InquiryDecoder;
 import io.kestrel.transport.wire.MatchDecoder;
@@ -21,7 +20,6 @@ import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
 import io.kestrel.transport.wire.TakeOverDecoder;
 import io.kestrel.transport.wire.VoteDecoder;
-import io.kestrel.transport.wire.VoteEncoder;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -138,28 +136,12 @@ final class Core implements Worker, Election.Member {
 
     @Override
     public void send(int to, Canvass canvass) {
-        wire.begin(new CanvassEncoder())
-                .sender(node.id())
-                .epoch(canvass.epoch())
-                .incarnation(canvass.incarnation())
-                .logEnd(canvass.log().position())
-                .lastEpoch(canvass.log().epoch())
-                .trial(Wire.flag(canvass.trial()));
-        peers.send(to);
+        peers.send(to, canvass);
     }
 
     @Override
     public void send(int to, Vote vote) {
-        wire.begin(new VoteEncoder())
-                .sender(node.id())
-                .epoch(vote.epoch())
-                .incarnation(vote.incarnation())
-                .candidateIncarnation(vote.candidateIncarnation())
-                .askedEpoch(vote.askedEpoch())
-                .trial(Wire.flag(vote.trial()))
-                .granted(Wire.flag(vote.granted()))
-                .standing(Wire.flag(vote.standing()));
-        peers.send(to);
+        peers.send(to, vote);
     }
 
     @Override
@@ -276,30 +258,18 @@ final class Core implements Worker, Election.Member {
     }
 
     private boolean onCanvass() {
-        CanvassDecoder in = new CanvassDecoder();
-        boolean understood = wire.read(in);
-        if (understood) {
-            LogEnd log = new LogEnd(in.lastEpoch(), in.logEnd());
-            election.onCanvass(new Canvass(in.sender(), in.incarnation(), in.epoch(), log, in.trial() != 0), nowNs);
+        Canvass canvass = peers.readCanvass();
+        if (canvass != null) {
+            election.onCanvass(canvass, nowNs);
         }
-        return understood;
+        return canvass != null;
     }
 
     private boolean onVote() {
-        VoteDecoder in = new VoteDecoder();
-        boolean understood = wire.read(in);
-        if (understood) {
-            Vote vote = new Vote(
-                    in.sender(),
-                    in.incarnation(),
-                    in.epoch(),
-                    in.standing() != 0,
-                    in.candidateIncarnation(),
-                    in.askedEpoch(),
-                    in.trial() != 0,
-                    in.granted() != 0);
+        Vote vote = peers.readVote();
+        if (vote != null) {
             election.onVote(vote, nowNs);
         }
-        return understood;
+        return vote != null;
     }
 }

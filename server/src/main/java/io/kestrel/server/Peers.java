@@ -1,10 +1,17 @@
 package io.kestrel.server;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.consensus.Canvass;
+import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.Vote;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Seal;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.CanvassDecoder;
+import io.kestrel.transport.wire.CanvassEncoder;
+import io.kestrel.transport.wire.VoteDecoder;
+import io.kestrel.transport.wire.VoteEncoder;
 
 /** The core's socket, and the sealed datagrams that it exchanges with the other nodes. */
 final class Peers {
@@ -12,10 +19,12 @@ final class Peers {
     final Wire wire;
     final Seal seal;
 
+    private final int id;
     private final long[] addresses;
 
     Peers(Context node, Network network) {
         Cluster cluster = node.cluster();
+        this.id = node.id();
         this.addresses = cluster.nodes().stream().mapToLong(Long::longValue).toArray();
         this.socket = network.open(cluster.peerAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
@@ -29,5 +38,56 @@ final class Peers {
     /** Sends the datagram that has been begun. */
     void send(int to) {
         wire.send(socket, addresses[to], seal);
+    }
+
+    void send(int to, Canvass canvass) {
+        wire.begin(new CanvassEncoder())
+                .sender(id)
+                .epoch(canvass.epoch())
+                .incarnation(canvass.incarnation())
+                .logEnd(canvass.log().position())
+                .lastEpoch(canvass.log().epoch())
+                .trial(Wire.flag(canvass.trial()));
+        send(to);
+    }
+
+    void send(int to, Vote vote) {
+        wire.begin(new VoteEncoder())
+                .sender(id)
+                .epoch(vote.epoch())
+                .incarnation(vote.incarnation())
+                .candidateIncarnation(vote.candidateIncarnation())
+                .askedEpoch(vote.askedEpoch())
+                .trial(Wire.flag(vote.trial()))
+                .granted(Wire.flag(vote.granted()))
+                .standing(Wire.flag(vote.standing()));
+        send(to);
+    }
+
+    /** From the open datagram; null if that is too short. */
+    Canvass readCanvass() {
+        CanvassDecoder in = new CanvassDecoder();
+        if (!wire.read(in)) {
+            return null;
+        }
+        LogEnd log = new LogEnd(in.lastEpoch(), in.logEnd());
+        return new Canvass(in.sender(), in.incarnation(), in.epoch(), log, in.trial() != 0);
+    }
+
+    /** From the open datagram; null if that is too short. */
+    Vote readVote() {
+        VoteDecoder in = new VoteDecoder();
+        if (!wire.read(in)) {
+            return null;
+        }
+        return new Vote(
+                in.sender(),
+                in.incarnation(),
+                in.epoch(),
+                in.standing() != 0,
+                in.candidateIncarnation(),
+                in.askedEpoch(),
+                in.trial() != 0,
+                in.granted() != 0);
     }
 }
