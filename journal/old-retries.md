@@ -14,7 +14,7 @@ whole window again every 2 ms, all of which the leader ignored; that took the pr
 | option | |
 |---|---|
 | Cheaper look-ups | Not built. It moves the rate at which this happens, and does nothing while a cold tier is down. |
-| Answers out of order | Not built. The outbox, the lanes' gates and the listener's contract all rest on the order. |
+| Answers out of order | Not built. The outbox, the lanes' held answers and the listener's contract all rest on the order. |
 | Pass over a retry that has timed out, if its number is known to be in the stream; send nothing behind a retry that is being looked up | **Chosen.** Such a retry can change nothing and nobody waits for it, so load is shed exactly where it is useless. No change to the wire or the server. |
 
 | on 2 cores | longest wait for service | |

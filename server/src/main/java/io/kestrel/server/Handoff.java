@@ -11,7 +11,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The pipe between one lane and the sequencer. The lane writes envelopes, each with whole requests of one session. The
- * sequencer writes replies, each an {@link Answer} with the position that must be committed before it may leave.
+ * sequencer writes replies, each an {@link Answer} with its <i>hold</i>: the position that must be committed before it
+ * may leave.
  */
 final class Handoff {
     private static final int HEAD_BYTES = 16;
@@ -24,7 +25,7 @@ final class Handoff {
     private static final int EPOCH = 8;
     private static final int REQUEST_BYTES = 12;
     private static final int KEY_ID = HEAD_BYTES;
-    private static final int GATE = HEAD_BYTES + Answer.BYTES;
+    private static final int HOLD = HEAD_BYTES + Answer.BYTES;
 
     /** The lane's end. */
     final Pipe lane;
@@ -84,11 +85,11 @@ final class Handoff {
         return reply + HEAD_BYTES;
     }
 
-    static long gate(Ring ring, long reply) {
-        return ring.getLong(reply + GATE);
+    static long hold(Ring ring, long reply) {
+        return ring.getLong(reply + HOLD);
     }
 
-    static void putGate(Ring ring, long reply, long gate) {
-        ring.putLong(reply + GATE, gate);
+    static void putHold(Ring ring, long reply, long hold) {
+        ring.putLong(reply + HOLD, hold);
     }
 }

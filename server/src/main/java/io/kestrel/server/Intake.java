@@ -138,7 +138,7 @@ final class Intake {
         return progress;
     }
 
-    /** Passes on a reply whose gate is committed, if it is for the present attempt. */
+    /** Passes on a reply whose hold is committed, if it is for the present attempt. */
     boolean onReply(Ring replies, long reply) {
         if (Handoff.ticket(replies, reply) != ticket) {
             return false;

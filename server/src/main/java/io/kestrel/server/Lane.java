@@ -204,7 +204,7 @@ final class Lane implements Worker, AutoCloseable {
         for (int left = pipe.readable(); left > 0; left -= Handoff.REPLY_BYTES, released++) {
             long reply = pipe.consumed();
             if (reign != null && Handoff.epoch(replies, reply) == reign.epoch) {
-                if (Handoff.gate(replies, reply) > commit) {
+                if (Handoff.hold(replies, reply) > commit) {
                     break;
                 }
                 Intake intake = intakes.slots.get(Handoff.slot(replies, reply));

@@ -1,0 +1,186 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.Retention;
+import io.kestrel.consensus.Client;
+import io.kestrel.consensus.Ledger;
+import io.kestrel.log.Appender;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.log.Frame;
+import io.kestrel.log.Ring;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Answer;
+import io.kestrel.transport.Request;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Rules on one request at a time, and appends what it accepts. It answers from the log as it stands, uncommitted tail
+ * included, so no answer may leave until that tail is committed.
+ */
+final class Registrar {
+    private static final int MAX_TURNED_AWAY = 4096;
+
+    /** Told of an operator's request to hand over. */
+    @FunctionalInterface
+    interface StepDown {
+        void to(int successor);
+    }
+
+    private final Ledger ledger;
+    private final TermBuffers buffers;
+    private final Recalls recalls;
+    private final Retention retention;
+    private final Counters counters;
+    private final StepDown stepDown;
+    private final Appender appender;
+    private final UnsafeBuffer terms;
+    private final int epoch;
+    /** How far fences may go on after messages are refused. Any publisher can cause them, so they too must end. */
+    private final int fenceReserveBytes;
+    /** For each token that has met a full archive, when it first did. */
+    private final Long2LongHashMap turnedAwayNs = new Long2LongHashMap(Long.MIN_VALUE);
+
+    private long nowNs;
+    private long roomMeasuredNs;
+    private long roomEnd;
+    private int sequenced;
+    private long value;
+
+    Registrar(Context node, Core.Parts parts, Appender appender, int epoch, StepDown stepDown) {
+        this.ledger = parts.replica().ledger;
+        this.buffers = parts.replica().terms;
+        this.recalls = parts.recalls();
+        this.retention = parts.retention();
+        this.counters = node.counters();
+        this.stepDown = stepDown;
+        this.appender = appender;
+        this.terms = appender.buffer();
+        this.epoch = epoch;
+        this.fenceReserveBytes = node.geometry().segmentBytes() / 4;
+    }
+
+    /** Returns the position from which requests should wait, rather than be refused, because room is being made. */
+    long beginBatch(long atNs) {
+        nowNs = atNs;
+        sequenced = 0;
+        roomMeasuredNs = retention.measuredNs();
+        long end = retention.roomEnd();
+        boolean makingRoom = retention.isMakingRoom();
+        roomEnd = makingRoom ? Long.MAX_VALUE : end;
+        return makingRoom ? end : Long.MAX_VALUE;
+    }
+
+    /** How many messages it has appended in this batch. */
+    int sequenced() {
+        return sequenced;
+    }
+
+    /** What goes with the last {@link #answer}. */
+    long value() {
+        return value;
+    }
+
+    /** Rules on the request at that place, and sets {@link #value}. */
+    Answer answer(Ring in, long at, int payloadBytes) {
+        int type = Request.type(in, at);
+        int id = Request.client(in, at);
+        long seq = Request.seq(in, at);
+        value = 0;
+        if (type != Request.MESSAGE) {
+            return type == Request.OPEN ? open(id, seq, Request.token(in, at)) : command(type, id, seq);
+        }
+        Client client = ledger.client(id);
+        if (client == null || client.token() != Request.token(in, at)) {
+            counters.increment(Counter.PUBLISHERS_FENCED);
+            return Answer.FENCED;
+        }
+        if (seq != client.lastSeq() + 1) {
+            return seq > client.lastSeq() ? Answer.GAP : retry(client, id, seq, in, at);
+        }
+        if (appender.position() >= roomEnd) {
+            counters.increment(Counter.REFUSED_FOR_ROOM);
+            return Answer.FULL;
+        }
+        value = appender.claim(Frame.MESSAGE, id, seq, payloadBytes);
+        in.get(at + Request.HEADER_BYTES, terms, appender.payloadOffset(value), payloadBytes);
+        ledger.onMessage(client, seq, value);
+        sequenced++;
+        return Answer.SEQUENCED;
+    }
+
+    private Answer retry(Client client, int id, long seq, Ring in, long at) {
+        DirectBuffer first = terms;
+        value = client.positionOf(seq);
+        int offset = buffers.ring().offset(value);
+        if (value < buffers.floor()) {
+            Recall recall = recalls.find(id, seq);
+            if (recall == null) {
+                value = client.lastSeq();
+                return Answer.AGAIN;
+            }
+            if (recall.hasExpired(seq)) {
+                return Answer.EXPIRED;
+            }
+            first = recall.frames();
+            offset = recall.offsetOf(seq);
+            value = recall.positionOf(seq);
+        }
+        boolean same = Request.hasPayloadOf(in, at, first, offset);
+        counters.increment(same ? Counter.DUPLICATES : Counter.CONFLICTS);
+        return same ? Answer.DUPLICATE : Answer.CONFLICT;
+    }
+
+    /** Even a repeated request appends a fence, because only its commit shows that the last number is final. */
+    private Answer open(int id, long expectedGeneration, long token) {
+        Client client = ledger.client(id);
+        int generation = client == null ? 0 : client.generation();
+        long previous = client == null ? 0 : client.token();
+        boolean archiveIsFull = appender.position() - fenceReserveBytes >= roomEnd;
+        if (archiveIsFull && !roomWasMeasuredFor(token)) {
+            return Answer.AGAIN;
+        }
+        if (archiveIsFull || generation == Integer.MAX_VALUE || (client == null && !ledger.hasRoomForClient())) {
+            return Answer.FULL;
+        }
+        if (client != null && previous != token && expectedGeneration != generation) {
+            value = generation;
+            return Answer.RACED;
+        }
+        int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, generation + 1L, Ledger.FENCE_BYTES));
+        terms.putLong(payload, token);
+        terms.putLong(payload + Long.BYTES, previous);
+        counters.increment(Counter.FENCES);
+        value = ledger.onFence(id, token).lastSeq();
+        return Answer.OPENED;
+    }
+
+    /** A refusal ends a publisher, so it must not rest on a measurement from before that publisher asked. */
+    private boolean roomWasMeasuredFor(long token) {
+        if (turnedAwayNs.size() == MAX_TURNED_AWAY) {
+            turnedAwayNs.clear();
+        }
+        turnedAwayNs.putIfAbsent(token, nowNs);
+        boolean measured = roomMeasuredNs > turnedAwayNs.get(token);
+        if (measured) {
+            turnedAwayNs.remove(token);
+        }
+        return measured;
+    }
+
+    private Answer command(int type, int successor, long argument) {
+        if (type == Request.STEP_DOWN) {
+            if (argument == epoch) {
+                stepDown.to(successor);
+            }
+        } else if (!ledger.isRevoked(argument)) {
+            if (!ledger.hasRoomForRevocation()) {
+                return Answer.FULL;
+            }
+            appender.claim(Frame.REVOCATION, 0, argument, 0);
+            ledger.onRevocation(argument);
+        }
+        return Answer.DONE;
+    }
+}
