@@ -256,13 +256,17 @@ public final class Subscriber implements AutoCloseable {
             copied += bytes;
             link = intact ? chain.extendWithCopy(copy, 0, copied) : Chain.Link.BROKEN;
         }
-        boolean joined = link == Chain.Link.JOINED;
-        while (link == Chain.Link.JOINED && !closed) {
-            beginBatch(handler);
-            int offset = (int) (chain.position() - start);
-            link = closed ? link : chain.extendWithCopy(copy, offset, copied - offset);
+        if (link != Chain.Link.JOINED) {
+            return false;
         }
-        return joined;
+        int first = chain.batch().length();
+        long soundEnd = chain.position() + chain.verifyCopies(copy, first, copied - first);
+        beginBatch(handler);
+        while (!closed && chain.position() < soundEnd) {
+            chain.passVerified(copy, (int) (chain.position() - start));
+            beginBatch(handler);
+        }
+        return true;
     }
 
     private void leaveMemory(long nowNs) {

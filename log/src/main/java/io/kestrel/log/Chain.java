@@ -14,6 +14,8 @@ public final class Chain {
     }
 
     private static final int SCRATCH_BYTES = 4096;
+    /** The four bytes whose checksum is zero. Fed a checksum XOR this, CRC32C is back where it starts. */
+    private static final int RESTART = 0x9BE09BAB;
 
     private final Geometry geometry;
     private final CRC32C crc32c = new CRC32C();
@@ -70,6 +72,42 @@ public final class Chain {
         return link;
     }
 
+    /**
+     * Of a private copy of what another chain has passed: how many bytes from that offset are whole batches that follow
+     * this chain's last. It is 0 if any fails its checksum. The caller then moves past each with {@link #passVerified}.
+     *
+     * <p>Starting a checksum costs more than a small batch's bytes do, so one runs through them all. Meanwhile each
+     * batch's own is replaced by the word that restarts the sum if, and only if, all before it was sound.
+     */
+    public int verifyCopies(MutableDirectBuffer copy, int offset, int availableBytes) {
+        int bytes = 0;
+        int lastCrc = crc;
+        while (availableBytes - bytes >= Batch.HEADER_BYTES) {
+            int at = offset + bytes;
+            int length = copy.getInt(at + Batch.LENGTH);
+            if (length > availableBytes - bytes
+                    || !fits(copy, at, position + bytes, length)
+                    || copy.getInt(at + Batch.PREVIOUS_CRC) != lastCrc) {
+                break;
+            }
+            int ownCrc = copy.getInt(at + Batch.CRC);
+            copy.putInt(at + Batch.CRC, lastCrc ^ RESTART);
+            lastCrc = ownCrc;
+            bytes += length;
+        }
+        boolean sound = bytes > 0 && checksum(copy, offset, bytes) == lastCrc;
+        for (int at = offset, next; at < offset + bytes; at = next) {
+            next = at + copy.getInt(at + Batch.LENGTH);
+            copy.putInt(at + Batch.CRC, next < offset + bytes ? copy.getInt(next + Batch.PREVIOUS_CRC) : lastCrc);
+        }
+        return sound ? bytes : 0;
+    }
+
+    /** Moves past a batch that {@link #verifyCopies} has counted. It is then in {@link #batch}. */
+    public void passVerified(DirectBuffer copy, int offset) {
+        pass(copy, offset, 0);
+    }
+
     /** Completes the header of a batch that this process has just filled, and moves past it. */
     void seal(MutableDirectBuffer buffer, int offset, int length, int epoch, long nowNs, int count) {
         buffer.putInt(offset + Batch.LENGTH, length);
@@ -101,18 +139,22 @@ public final class Chain {
             return Link.INCOMPLETE;
         }
         int length = buffer.getInt(offset + Batch.LENGTH);
-        long left = geometry.strideEnd(position) - position - length;
-        if (length < Batch.HEADER_BYTES
-                || length % Frame.ALIGNMENT != 0
-                || (left != 0 && left < Batch.HEADER_BYTES)
-                || buffer.getLong(offset + Batch.POSITION) != position
-                || (anchored && buffer.getInt(offset + Batch.PREVIOUS_CRC) != crc)) {
+        if (!fits(buffer, offset, position, length) || (anchored && buffer.getInt(offset + Batch.PREVIOUS_CRC) != crc)) {
             return Link.BROKEN;
         }
         if (availableBytes < length) {
             return Link.INCOMPLETE;
         }
         return checksum(buffer, offset, length) == buffer.getInt(offset + Batch.CRC) ? Link.JOINED : Link.BROKEN;
+    }
+
+    /** Whether the header is that of a batch that could start there. */
+    private boolean fits(DirectBuffer buffer, int offset, long start, int length) {
+        long left = geometry.strideEnd(start) - start - length;
+        return length >= Batch.HEADER_BYTES
+                && length % Frame.ALIGNMENT == 0
+                && (left == 0 || left >= Batch.HEADER_BYTES)
+                && buffer.getLong(offset + Batch.POSITION) == start;
     }
 
     private void pass(DirectBuffer buffer, int offset, int count) {
