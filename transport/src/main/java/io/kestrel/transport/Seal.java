@@ -21,6 +21,9 @@ public final class Seal {
     public static final int TAG_BYTES = 16;
 
     private static final int BLOCK = 16;
+    /** The loops take four blocks a round, as with the launcher's flags the compiler does not unroll them. */
+    private static final int GROUP = 4 * BLOCK;
+
     private static final int LEVELS = 13;
     private static final long ARRAY = BufferUtil.ARRAY_BASE_OFFSET;
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -89,26 +92,49 @@ public final class Seal {
         if (masks.length < body) {
             extendMasks(in.length);
         }
-        byte[] mask = masks;
-        byte[] base = buffer.byteArray();
-        long address = buffer.addressOffset() + offset;
-        for (int at = 0; at < body; at += BLOCK) {
-            long first = UnsafeApi.getLong(base, address + at) ^ UnsafeApi.getLong(mask, ARRAY + at);
-            long second = UnsafeApi.getLong(base, address + at + 8) ^ UnsafeApi.getLong(mask, ARRAY + at + 8);
-            UnsafeApi.putLong(in, ARRAY + at, first);
-            UnsafeApi.putLong(in, ARRAY + at + 8, second);
-        }
+        mask(buffer.byteArray(), buffer.addressOffset() + offset, masks, in, body);
         encrypt(scratch, body);
         int rest = length - body;
         long sum0 = lastWord(buffer, offset + body, rest) ^ (rest == BLOCK ? full[0] : 0);
         long sum1 = lastWord(buffer, offset + body + 8, rest - 8) ^ (rest == BLOCK ? full[1] : 0);
-        for (int at = 0; at < body; at += BLOCK) {
-            sum0 ^= UnsafeApi.getLong(out, ARRAY + at);
-            sum1 ^= UnsafeApi.getLong(out, ARRAY + at + 8);
+        long at = ARRAY;
+        for (; at + GROUP <= ARRAY + body; at += GROUP) {
+            sum0 ^= sumOfGroup(out, at);
+            sum1 ^= sumOfGroup(out, at + 8);
+        }
+        for (; at < ARRAY + body; at += BLOCK) {
+            sum0 ^= UnsafeApi.getLong(out, at);
+            sum1 ^= UnsafeApi.getLong(out, at + 8);
         }
         WORD.set(in, 0, sum0);
         WORD.set(in, Long.BYTES, sum1);
         encrypt(scratch, BLOCK);
+    }
+
+    private static void mask(byte[] base, long address, byte[] masks, byte[] into, int bytes) {
+        int at = 0;
+        for (; at + GROUP <= bytes; at += GROUP) {
+            maskBlock(base, address, masks, into, at);
+            maskBlock(base, address, masks, into, at + BLOCK);
+            maskBlock(base, address, masks, into, at + 2 * BLOCK);
+            maskBlock(base, address, masks, into, at + 3 * BLOCK);
+        }
+        for (; at < bytes; at += BLOCK) {
+            maskBlock(base, address, masks, into, at);
+        }
+    }
+
+    private static void maskBlock(byte[] base, long address, byte[] masks, byte[] into, long at) {
+        long first = UnsafeApi.getLong(base, address + at) ^ UnsafeApi.getLong(masks, ARRAY + at);
+        long second = UnsafeApi.getLong(base, address + at + 8) ^ UnsafeApi.getLong(masks, ARRAY + at + 8);
+        UnsafeApi.putLong(into, ARRAY + at, first);
+        UnsafeApi.putLong(into, ARRAY + at + 8, second);
+    }
+
+    /** Of the same half of each block. */
+    private static long sumOfGroup(byte[] blocks, long at) {
+        return (UnsafeApi.getLong(blocks, at) ^ UnsafeApi.getLong(blocks, at + BLOCK))
+                ^ (UnsafeApi.getLong(blocks, at + 2 * BLOCK) ^ UnsafeApi.getLong(blocks, at + 3 * BLOCK));
     }
 
     /** Half of the last block, which is padded with a one bit and then zeros. */
