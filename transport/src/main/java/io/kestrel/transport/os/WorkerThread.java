@@ -1,19 +1,25 @@
 package io.kestrel.transport.os;
 
 import io.kestrel.transport.Worker;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Runs one {@link Worker} on a thread of its own. The worker's network stays open when the thread ends. */
 public final class WorkerThread implements AutoCloseable {
+    /** A shorter sleep costs the host about as much as spinning through it. A datagram or a wake-up still ends it. */
+    private static final long CROWDED_NAP_NS = TimeUnit.MICROSECONDS.toNanos(200);
+
     private final Worker worker;
     private final long spinNs;
+    private final RunQueue runQueue;
     private final Consumer<Throwable> onFailure;
     private final Thread thread;
     private volatile boolean running = true;
 
-    private WorkerThread(Worker worker, long spinNs, Consumer<Throwable> onFailure) {
+    private WorkerThread(Worker worker, long spinNs, RunQueue runQueue, Consumer<Throwable> onFailure) {
         this.worker = worker;
         this.spinNs = spinNs;
+        this.runQueue = runQueue;
         this.onFailure = onFailure;
         thread = Thread.ofPlatform().name(worker.name()).unstarted(this::run);
     }
@@ -21,11 +27,15 @@ public final class WorkerThread implements AutoCloseable {
     /**
      * Starts the thread.
      *
-     * @param spinNs how long it keeps cycling after its last work before it sleeps
+     * @param spinNs how long it keeps cycling after its last work before it sleeps, if the host has cores to spare
      * @param onFailure is told, on that thread, of whatever ended it
      */
     public static WorkerThread start(Worker worker, long spinNs, Consumer<Throwable> onFailure) {
-        WorkerThread started = new WorkerThread(worker, spinNs, onFailure);
+        return start(worker, spinNs, RunQueue.OF_HOST, onFailure);
+    }
+
+    static WorkerThread start(Worker worker, long spinNs, RunQueue runQueue, Consumer<Throwable> onFailure) {
+        WorkerThread started = new WorkerThread(worker, spinNs, runQueue, onFailure);
         started.thread.start();
         return started;
     }
@@ -66,10 +76,12 @@ public final class WorkerThread implements AutoCloseable {
                     worked = false;
                     spinEndNs = nowNs + spinNs;
                 }
-                if (nowNs - spinEndNs < 0 && worker.latencyMatters()) {
+                boolean wouldSpin = nowNs - spinEndNs < 0 && worker.latencyMatters();
+                if (wouldSpin && !runQueue.isCrowded(nowNs)) {
                     worker.network().giveWay();
                 } else if (running) { // the cycle itself may have slept, and used up the wake-up from close()
-                    worker.network().await(worker.patienceNs());
+                    long patienceNs = worker.patienceNs();
+                    worker.network().await(wouldSpin ? Math.max(patienceNs, CROWDED_NAP_NS) : patienceNs);
                 }
             }
         } catch (Throwable failure) {

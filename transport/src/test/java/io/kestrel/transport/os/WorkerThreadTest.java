@@ -5,6 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -13,10 +16,15 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class WorkerThreadTest implements Worker {
     private static final long HOUR_NS = TimeUnit.HOURS.toNanos(1);
+    private static final int CORES = 4;
+
+    @TempDir
+    private Path folder;
 
     private final Network network = new UdpNetwork();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -43,12 +51,20 @@ class WorkerThreadTest implements Worker {
     }
 
     @Test
-    void itSpinsAfterWorkOnlyWhileLatencyMatters() {
+    void itSpinsAfterWorkOnlyWhileLatencyMatters() throws IOException {
         tasks.add(() -> {});
-        try (WorkerThread _ = WorkerThread.start(this, HOUR_NS, failure::complete)) {
+        try (WorkerThread _ = WorkerThread.start(this, HOUR_NS, queueOf(1), failure::complete)) {
             await().until(() -> cycles.get() > 1000);
             assertThat(sleeps).hasValue(0);
             latencyMatters = false;
+            await().until(() -> sleeps.get() == 1);
+        }
+    }
+
+    @Test
+    void itStopsSpinningOnACrowdedHost() throws IOException {
+        tasks.add(() -> {});
+        try (WorkerThread _ = WorkerThread.start(this, HOUR_NS, queueOf(CORES + 1), failure::complete)) {
             await().until(() -> sleeps.get() == 1);
         }
     }
@@ -95,5 +111,9 @@ class WorkerThreadTest implements Worker {
     @Override
     public boolean latencyMatters() {
         return latencyMatters;
+    }
+
+    private RunQueue queueOf(int runnable) throws IOException {
+        return new RunQueue(Files.writeString(folder.resolve("loadavg"), "0 0 0 " + runnable + "/99 1\n"), CORES);
     }
 }
