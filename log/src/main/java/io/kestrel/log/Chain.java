@@ -139,7 +139,8 @@ public final class Chain {
             return Link.INCOMPLETE;
         }
         int length = buffer.getInt(offset + Batch.LENGTH);
-        if (!fits(buffer, offset, position, length) || (anchored && buffer.getInt(offset + Batch.PREVIOUS_CRC) != crc)) {
+        if (!fits(buffer, offset, position, length)
+                || (anchored && buffer.getInt(offset + Batch.PREVIOUS_CRC) != crc)) {
             return Link.BROKEN;
         }
         if (availableBytes < length) {

@@ -58,7 +58,8 @@ class ChainTest {
 
     @Test
     void copiesAreVerifiedTogetherAsFarAsTheyAreWholeAndAreLeftUnchanged() {
-        long[] starts = {stream.addBatch(1, 8), stream.addBatch(2, 21), stream.addBatch(3, 100), stream.chain.position()};
+        long[] starts = {stream.addBatch(1, 8), stream.addBatch(2, 21), stream.addBatch(3, 100), stream.chain.position()
+        };
         UnsafeBuffer copy = copyOfStream();
         int second = (int) starts[1];
         for (int end = second; end <= copy.capacity(); end++) {
