@@ -5,6 +5,7 @@ import io.kestrel.archive.Sealer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,12 +19,14 @@ final class Agreement {
 
     private final Sealer sealer;
     private final int id;
+    private final BooleanSupplier leads;
     private final long[] agreedEnds;
     private final Map<Long, Imprint[]> disputes = new HashMap<>();
 
     private volatile long agreedEnd;
 
-    Agreement(Sealer sealer, int id, int nodes) {
+    Agreement(Sealer sealer, int id, int nodes, BooleanSupplier leads) {
+        this.leads = leads;
         this.sealer = sealer;
         this.id = id;
         this.agreedEnds = new long[nodes];
@@ -40,7 +43,7 @@ final class Agreement {
             return;
         }
         Imprint ours = sealer.get(theirs.segment());
-        boolean anchors = !sealer.isAnchored() && theirs.segment() >= sealer.frontier();
+        boolean anchors = !sealer.isAnchored() && joins(account);
         if (ours == null) {
             if (anchors || (theirs.segment() == account.asked() && theirs.end() <= sealer.sealedEnd())) {
                 sealer.record(theirs);
@@ -54,6 +57,16 @@ final class Agreement {
         } else {
             onDisputed(account.node(), theirs);
         }
+    }
+
+    /**
+     * A later imprint would leave this node's own segments without theirs, and every peer that has those may yet be wiped.
+     * The leader has them if anybody does, as the copy starts within its log.
+     */
+    private boolean joins(Account account) {
+        long segment = account.imprint().segment();
+        boolean noneIsBetter = account.asked() == sealer.frontier() && (account.leads() || leads.getAsBoolean());
+        return segment == sealer.frontier() || (segment > sealer.frontier() && noneIsBetter);
     }
 
     private void onAgreed(int peer, long end) {

@@ -43,7 +43,7 @@ final class Keeping implements Retention.Custody {
     }
 
     List<Worker> workers(DiskWriter writer, Roster roster) {
-        Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size());
+        Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size(), roster::leads);
         Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, roster, tier);
         List<Worker> workers = new ArrayList<>(List.of(new Notary(node, notaryNetwork, parts)));
         if (store != null) {

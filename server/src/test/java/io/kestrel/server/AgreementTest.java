@@ -9,32 +9,67 @@ import io.kestrel.archive.Segments;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
-import io.kestrel.log.Memory;
 import io.kestrel.log.os.HostMemory;
 import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AgreementTest {
     private static final int SEGMENT = 64 << 10;
 
+    @TempDir
+    Path folder;
+
+    private FolderDisk disk;
+    private Segments segments;
+    private Sealer sealer;
+    private Agreement agreement;
+
+    @BeforeEach
+    void joinLate() {
+        disk = new FolderDisk(folder);
+        segments = new Segments(disk, new HostMemory(folder), Geometry.of(SEGMENT), new Counters());
+        segments.expireBefore(5L * SEGMENT, segments.resets());
+        sealer = newSealer();
+        sealer.advance(5L * SEGMENT);
+        agreement = new Agreement(sealer, 0, 3, () -> false);
+    }
+
+    @AfterEach
+    void close() {
+        disk.close();
+    }
+
     @Test
-    void lateNodeJoinsTheChainThoughAFailedSyncHasLeftThePeersImprintInItsCatalog(@TempDir Path folder) {
-        Memory memory = new HostMemory(folder);
-        Geometry geometry = Geometry.of(SEGMENT);
-        try (FolderDisk disk = new FolderDisk(folder)) {
-            Segments segments = new Segments(disk, memory, geometry, new Counters());
-            segments.expireBefore(5L * SEGMENT, segments.resets());
-            Sealer sealer = new Sealer(segments, null, memory, new Counters(), () -> {});
-            sealer.advance(5L * SEGMENT);
-            Imprint theirs = new Imprint(4L * SEGMENT, 5L * SEGMENT, Hash.ORIGIN, Hash.ORIGIN);
-            new Sealer(segments, null, memory, new Counters(), () -> {}).record(theirs);
-            assertThat(sealer.isAnchored()).isFalse();
+    void lateNodeJoinsTheChainThoughAFailedSyncHasLeftThePeersImprintInItsCatalog() {
+        newSealer().record(imprint(4));
+        assertThat(sealer.isAnchored()).isFalse();
 
-            new Agreement(sealer, 0, 3)
-                    .onAccount(new Account(1, false, false, 0, 0, 0, 0, 0, 0, 0, 0, 0, sealer.frontier(), theirs));
+        hear(false, imprint(4));
 
-            assertThat(sealer.last()).isEqualTo(theirs);
-        }
+        assertThat(sealer.last()).isEqualTo(imprint(4));
+    }
+
+    @Test
+    void itSkipsItsOwnSegmentsOnlyIfEvenTheLeaderLacksTheImprintBeforeThem() {
+        hear(false, imprint(9));
+        assertThat(sealer.isAnchored()).isFalse();
+
+        hear(true, imprint(9));
+        assertThat(sealer.last()).isEqualTo(imprint(9));
+    }
+
+    private Sealer newSealer() {
+        return new Sealer(segments, null, new HostMemory(folder), new Counters(), () -> {});
+    }
+
+    private void hear(boolean leads, Imprint theirs) {
+        agreement.onAccount(new Account(1, leads, false, 0, 0, 0, 0, 0, 0, 0, 0, 0, sealer.frontier(), theirs));
+    }
+
+    private static Imprint imprint(long index) {
+        return new Imprint(index * SEGMENT, (index + 1) * SEGMENT, Hash.ORIGIN, Hash.ORIGIN);
     }
 }
