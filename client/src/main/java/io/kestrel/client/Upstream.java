@@ -266,7 +266,9 @@ public final class Upstream implements AutoCloseable {
     /** Tells the source of progress and gaps when it is time, and returns when that is next. */
     private long report() {
         long news = Math.max(inflow.received() - toldReceived, limit - toldLimit);
-        long statusDueNs = news > 0 ? toldNs + MIN_STATUS_GAP_NS + 2 * spreadNs : NEVER;
+        // A node times the answers of those that trail, and would take a late one for a queue on its link.
+        boolean trails = commit() - inflow.received() >= STATUS_BYTES;
+        long statusDueNs = news > 0 ? toldNs + MIN_STATUS_GAP_NS + (trails ? 0 : 2 * spreadNs) : NEVER;
         if (news >= STATUS_BYTES || toldLimit < 0 || nowNs >= Math.min(statusDueNs, inflow.nakDueNs())) {
             sendDemand(scout.active(), false);
             statusDueNs = NEVER;

@@ -10,6 +10,7 @@ import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Place;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Budget;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Gate;
@@ -78,6 +79,7 @@ final class Feed implements Worker, Gate.Sessions {
     final TermBuffers terms;
     final StreamReader reader;
     final Replays replays;
+    final Stragglers stragglers;
     final Budget repairs;
     final Switchboard switchboard;
     final SupplyEncoder supply = new SupplyEncoder();
@@ -105,6 +107,7 @@ final class Feed implements Worker, Gate.Sessions {
     private int lastTurn;
     private long sweptCommit;
     private long unsweptBytes;
+    private long earlierCommit;
     private long movingUntilNs = Long.MIN_VALUE;
     private int readers;
     private int readersBehind;
@@ -137,6 +140,7 @@ final class Feed implements Worker, Gate.Sessions {
                 new Lender(host, geometry, socket.address()));
         this.repairs = new Budget(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.switchboard = station.switchboard;
+        this.stragglers = new Stragglers(switchboard.allowance);
         Key key = station.key;
         this.gate = new Gate(key.clusterId(), key::readProof, switchboard.cookies, host.random(), wire, socket, this);
     }
@@ -191,6 +195,9 @@ final class Feed implements Worker, Gate.Sessions {
                 lastTurn = turn;
             }
         }
+        int paced = stragglers.serve(commit, nowNs);
+        bytes += paced;
+        turns += paced > 0 ? 1 : 0;
         replays.serve(nowNs);
         socket.flush();
         if (bytes > 0) {
@@ -296,6 +303,18 @@ final class Feed implements Worker, Gate.Sessions {
         return inCrowd ? Math.max(MIN_WINDOW_BYTES, CROWD_WINDOW_BYTES / readers) : Integer.MAX_VALUE;
     }
 
+    /** Whether that reader, once it trails, gets only what the link can spare: a subscriber on another host, of a node. */
+    boolean mustYield(Session session) {
+        return !isRelay()
+                && !session.grant().keepsCopy()
+                && Address.ip(session.address()) != Address.ip(socket.address());
+    }
+
+    /** A reader trails if it needs what is before this: bytes that have left memory, or are over a sweep old. */
+    long recentFrom() {
+        return Math.max(earlierCommit, terms.floor());
+    }
+
     boolean leads() {
         return station.leads.getAsBoolean();
     }
@@ -372,6 +391,7 @@ final class Feed implements Worker, Gate.Sessions {
         sweepDueNs = nowNs + SWEEP_NS;
         long commit = terms.commit();
         movingUntilNs = commit > sweptCommit ? nowNs + MOVING_NS : movingUntilNs;
+        earlierCommit = sweptCommit;
         sweptCommit = commit;
         switchboard.setBusy(socket.address(), unsweptBytes > BUSY_BYTES_PER_SWEEP);
         unsweptBytes = 0;

@@ -38,6 +38,8 @@ final class Outlet implements Outflow.Source {
     private final StrideCache.Ticket warm;
     private final StrideCache.Ticket cold;
     private final StrideCache.Ticket lent;
+    private final Stragglers.Ticket straggler;
+    private final boolean yields;
 
     private boolean flowing;
     private boolean borrows;
@@ -53,6 +55,8 @@ final class Outlet implements Outflow.Source {
         this.warm = feed.replays.warm(session.grant()).ticket();
         this.cold = feed.replays.cold().ticket();
         this.lent = feed.replays.lent().ticket();
+        this.straggler = feed.stragglers.ticket(this);
+        this.yields = feed.mustYield(session);
         this.repairs = new Budget(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
     }
 
@@ -81,6 +85,7 @@ final class Outlet implements Outflow.Source {
         warm.cancel();
         cold.cancel();
         lent.cancel();
+        straggler.cancel();
     }
 
     /** The demand's gaps are next in the wire. */
@@ -99,6 +104,7 @@ final class Outlet implements Outflow.Source {
         if (demand.flow() == flow && flowing) {
             borrows = demand.borrows() != 0;
             outflow.onStatus(demand.received(), Math.min(demand.window(), feed.windowBytesFor(this)));
+            straggler.onReceived(demand.received(), atNs);
             if (feed.wire.restBytes() > 0) {
                 feed.counters.increment(Counter.NAKS_RECEIVED);
                 outflow.onGaps(feed.wire, Integer.MAX_VALUE);
@@ -115,13 +121,31 @@ final class Outlet implements Outflow.Source {
         }
         nowNs = atNs;
         int repaired = outflow.needsRepair() ? repair() : 0;
+        if (straggles()) {
+            if (outflow.sendable(commit) > 0) {
+                straggler.askForTurn();
+            }
+            return repaired;
+        }
         if (atNs < turnDueNs && commit - outflow.sent() < GATHER_BYTES) {
             return repaired;
         }
-        int fresh = outflow.advance(commit, TURN_BYTES, this);
+        int fresh = advance(commit, TURN_BYTES, atNs);
         turnDueNs = fresh > 0 ? atNs + gatherNs : turnDueNs;
-        repairs.spend(-fresh / 4);
         return repaired + fresh;
+    }
+
+    /** Sends what is new, and returns how many bytes went. */
+    int advance(long commit, int maxBytes, long atNs) {
+        nowNs = atNs;
+        int fresh = outflow.advance(commit, Math.min(maxBytes, TURN_BYTES), this);
+        repairs.spend(-fresh / 4);
+        return fresh;
+    }
+
+    void keepStride(long atNs) {
+        warm.keep(outflow.sent(), atNs);
+        cold.keep(outflow.sent(), atNs);
     }
 
     @Override
@@ -137,6 +161,10 @@ final class Outlet implements Outflow.Source {
         wire.extend(bytes);
         session.send(wire, feed.socket);
         return bytes;
+    }
+
+    private boolean straggles() {
+        return yields && outflow.sent() < feed.recentFrom();
     }
 
     private int repair() {
@@ -155,6 +183,9 @@ final class Outlet implements Outflow.Source {
                 : outflow.repair(Math.min(REPAIR_TURN_BYTES, Math.max(allowed, feed.wire.datagramBytes())), this);
         repairs.spend(bytes);
         feed.repairs.spend(bytes);
+        if (bytes > 0 && straggles()) {
+            straggler.onRepaired(bytes, nowNs);
+        }
         feed.counters.add(Counter.REPAIR_BYTES_SENT, bytes);
         return bytes;
     }

@@ -58,6 +58,10 @@ final class StrideCache {
             return result.result() != bytes.capacity();
         }
 
+        private boolean covers(long position) {
+            return position >= stride && position - stride < bytes.capacity();
+        }
+
         private boolean isFree(boolean anyWaits, long nowNs) {
             boolean hadItsTurn = anyWaits && firstUsedNs != NONE && nowNs - firstUsedNs >= TURN_NS;
             return result.isDone()
@@ -101,6 +105,14 @@ final class StrideCache {
             }
             slot.askedNs = nowNs;
             return slot;
+        }
+
+        /** The reader would have taken more at that position, but was held back: that wait is not part of its turn. */
+        void keep(long position, long nowNs) {
+            if (last != null && last.firstUsedNs != NONE && last.covers(position) && !last.hasFailed()) {
+                last.askedNs = nowNs;
+                last.firstUsedNs = nowNs;
+            }
         }
 
         /** The reader no longer wants what it asked for. */

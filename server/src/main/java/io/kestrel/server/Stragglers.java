@@ -1,0 +1,111 @@
+package io.kestrel.server;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** A feed's subscribers that trail, and so take their turns at the node's {@link Allowance}: first come, first served. */
+final class Stragglers {
+    private static final int TURNS_PER_CYCLE = 32;
+    private static final long NONE = Long.MAX_VALUE;
+
+    /** One reader's place in the queue, and the two of its turns that are being timed: an early one and the last. */
+    final class Ticket {
+        private final Outlet outlet;
+        private boolean queued;
+        private long earlyPosition = NONE;
+        private long earlyNs;
+        private long lastPosition = NONE;
+        private long lastNs = Long.MIN_VALUE;
+
+        private Ticket(Outlet outlet) {
+            this.outlet = outlet;
+        }
+
+        void askForTurn() {
+            queued = queued || queue.add(this);
+        }
+
+        void onReceived(long received, long nowNs) {
+            if (received > lastPosition) {
+                allowance.onAnswer(lastNs, nowNs);
+                stopTiming();
+            } else if (received > earlyPosition) {
+                allowance.onAnswer(earlyNs, nowNs);
+                earlyPosition = lastPosition;
+                earlyNs = lastNs;
+            }
+        }
+
+        /** Repairs are not paid for: what a crowd lost while it was live would be a debt of minutes. */
+        void onRepaired(int bytes, long nowNs) {
+            allowance.onLost(bytes, lastNs, nowNs);
+            // Whatever waits for a repair is late for another reason than a queue.
+            stopTiming();
+        }
+
+        void cancel() {
+            stopTiming();
+            if (queued) {
+                queue.remove(this);
+                queued = false;
+            }
+        }
+
+        private int takeTurn(long commit, int maxBytes, long nowNs) {
+            queued = false;
+            long position = outlet.sent();
+            int bytes = outlet.advance(commit, maxBytes, nowNs);
+            if (bytes > 0) {
+                allowance.onSent(bytes, nowNs);
+                lastPosition = position;
+                lastNs = nowNs;
+                if (earlyPosition == NONE) {
+                    earlyPosition = position;
+                    earlyNs = nowNs;
+                }
+            }
+            return bytes;
+        }
+
+        private void stopTiming() {
+            earlyPosition = NONE;
+            lastPosition = NONE;
+        }
+    }
+
+    private final Allowance allowance;
+    private final Queue<Ticket> queue = new ArrayDeque<>();
+
+    Stragglers(Allowance allowance) {
+        this.allowance = allowance;
+    }
+
+    Ticket ticket(Outlet outlet) {
+        return new Ticket(outlet);
+    }
+
+    /** Returns how many bytes went. */
+    int serve(long commit, long nowNs) {
+        int total = 0;
+        for (int turns = 0; turns < TURNS_PER_CYCLE && !queue.isEmpty(); ) {
+            int maxBytes = allowance.turnBytes(nowNs);
+            if (maxBytes == 0) {
+                keepStrides(nowNs);
+                break;
+            }
+            int bytes = queue.remove().takeTurn(commit, maxBytes, nowNs);
+            total += bytes;
+            turns += bytes > 0 ? 1 : 0;
+        }
+        return total;
+    }
+
+    /** Otherwise the disk would be read for a whole stride at each short turn. */
+    private void keepStrides(long nowNs) {
+        for (int left = queue.size(); left > 0; left--) {
+            Ticket ticket = queue.remove();
+            ticket.outlet.keepStride(nowNs);
+            queue.add(ticket);
+        }
+    }
+}
