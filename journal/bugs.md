@@ -52,7 +52,8 @@ soon after. The process tests and the benchmark found none of them.
 | If the sync of a late node's first imprint failed, the imprint could still be read, so the node took it for agreed and never joined its chain to it; it sealed nothing more, and so recycled nothing, until restarted | simulator, seeds 20527 and 44497 | `Agreement.onAccount` |
 | A wiped node's copy was overtaken by recycling, time after time, for as long as the load lasted | independent check, at peak | only in part: [copying-against-recycling.md](copying-against-recycling.md) |
 | A revoked key could publish for up to 100 ms after `key revoke` had returned | independent check | a sweep before each receive |
-| That sweep missed what a lane had already taken in, so a message could follow its key's revocation in the stream | reading the code | the sequencer checks the key; `RevocationTest` |
+| In the plain client, a retry that could not be looked up held up every gateway of its connection without end | reading the code | [old-retries.md](old-retries.md) |
+| A sweep before each receive missed what a lane had already taken in, so a message could follow its key's revocation in the stream | reading the code | the sequencer checks the key; `RevocationTest` |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
 
 Seeds drift as the code changes, so 709 and 5991 are held by `followerThatIsCutOffFromTheLeaderAloneDoesNotKeepTheOtherFromUploading`

@@ -27,3 +27,6 @@ the outage. A twin that lags does not know that its numbers are in the stream, s
 the look-up took. Now `AGAIN` carries the client's last number, and like every answer leaves only once that is committed.
 The refusal alone would prove as much for the one number, but a backlog would then cost a round trip for each.
 `OldRetryTest` holds all three rules.
+
+**Missed at first.** The plain client keeps its own deadlines and gave its connection none, so none of this reached it:
+one retry that could not be looked up stopped all its gateways for good. Its connection now times out too (`ArchiveIT`).

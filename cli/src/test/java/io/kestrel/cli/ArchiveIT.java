@@ -7,10 +7,14 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.archive.os.FolderDisk;
+import io.kestrel.client.Gateway;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Outcome;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.server.audit.Finding;
 import io.kestrel.server.audit.FolderCopy;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -74,6 +78,26 @@ class ArchiveIT {
             assertThat(verify(cluster, "--head", earlyHead).get("start").asLong())
                     .isZero();
             assertThat(files(s3.bucket, ".index").size()).isGreaterThan(20);
+        }
+    }
+
+    @Test
+    void retryThatCannotBeLookedUpStopsHoldingUpThePlainClientOnceItTimesOut() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + cold, SMALL_DISK);
+                Kestrel kestrel = Kestrel.connect(cluster.file)) {
+            publish(cluster, 1, 14);
+            Run.until(
+                    "the start has left every disk",
+                    () -> cluster.ids().stream().noneMatch(id -> Files.exists(Tampering.segment(cluster.data(id), 0))));
+            for (Path object : files(cold, "0000000000000000.*.zst")) {
+                Files.delete(object);
+            }
+            Gateway gateway = kestrel.gateway(1);
+
+            assertThat(gateway.publish(1, line(1, 0).getBytes(StandardCharsets.UTF_8)))
+                    .isInstanceOf(Outcome.Unknown.class);
+
+            Run.until("it is served again", () -> gateway.publish(new byte[1]) instanceof Outcome.Sequenced);
         }
     }
 

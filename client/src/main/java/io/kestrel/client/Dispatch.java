@@ -42,6 +42,12 @@ final class Dispatch implements Publisher.Listener {
         return true;
     }
 
+    /** Takes note of late answers, and returns whether none is still to come. */
+    boolean pollOverdue() {
+        lastSequenced = publisher.lastSequenced();
+        return !publisher.awaitsAnswer();
+    }
+
     /** Returns false if the parcel must wait. Otherwise it has been sent, or has its outcome. */
     boolean offer(Parcel parcel) {
         if (publisher == null) {
@@ -86,6 +92,11 @@ final class Dispatch implements Publisher.Listener {
 
     @Override
     public void onFailed(long seq, Failure failure) {
+        if (failure == Failure.TIMED_OUT) {
+            // Its own deadline has passed as well, so the dispatcher reports it, with what it knows of the cause.
+            unanswered.remove();
+            return;
+        }
         String reason = failure.reason();
         settle(failure.isRefusal() ? new Outcome.Refused(seq, reason) : new Outcome.Unknown(seq, reason));
     }

@@ -7,7 +7,9 @@ import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Worker;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
@@ -16,7 +18,8 @@ import org.agrona.concurrent.NanoClock;
 
 /**
  * Carries messages from any thread to the one that owns a {@link Connection}. It keeps the deadlines itself, because a
- * message's time runs from the caller's call, not from when the connection found room for it.
+ * message's time runs from the caller's call, not from when the connection found room for it. The connection times
+ * it out too, no sooner, so that it can drop a retry that nobody waits for.
  */
 final class Dispatcher implements Worker {
     private static final int ROOM_BYTES = 256 << 10;
@@ -35,6 +38,8 @@ final class Dispatcher implements Worker {
     private final Queue<Dispatch> opening = new ConcurrentLinkedQueue<>();
     private final Queue<Parcel> waiting = new ConcurrentLinkedQueue<>();
     private final Queue<Parcel> sent = new ArrayDeque<>();
+    /** Those with messages that timed out, and whose answers therefore come unannounced. */
+    private final Set<Dispatch> overdue = new HashSet<>();
     /**
      * A message timed out unsent while callers queued behind it. Until one can be sent again, the rest fail at once:
      * otherwise each roomful of a long backlog would wait out a timeout of its own.
@@ -56,7 +61,7 @@ final class Dispatcher implements Worker {
                 network,
                 cluster,
                 key,
-                new Connection.Options(options.via(), Long.MAX_VALUE, outboxBytes));
+                new Connection.Options(options.via(), timeoutNs, outboxBytes));
     }
 
     /** Any thread. */
@@ -132,7 +137,11 @@ final class Dispatcher implements Worker {
             rejection = connection.rejection().orElse(null);
         }
         long nowNs = clock.nanoTime();
-        return work + expireSent(nowNs) + offerWaiting(nowNs);
+        work += expireSent(nowNs);
+        if (!overdue.isEmpty()) {
+            overdue.removeIf(Dispatch::pollOverdue);
+        }
+        return work + offerWaiting(nowNs);
     }
 
     @Override
@@ -169,6 +178,7 @@ final class Dispatcher implements Worker {
             Parcel parcel = sent.remove();
             if (!parcel.outcome.isDone()) {
                 parcel.outcome.complete(new Outcome.Unknown(parcel.seq, diagnose(Failure.TIMED_OUT.reason())));
+                overdue.add(parcel.dispatch);
                 expired++;
             }
         }

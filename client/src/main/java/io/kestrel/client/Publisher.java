@@ -143,6 +143,10 @@ public final class Publisher {
         }
     }
 
+    boolean awaitsAnswer() {
+        return unanswered > 0;
+    }
+
     void onLeaderHas(long lastSeq) {
         highestAtLeader = Math.max(highestAtLeader, lastSeq);
     }
