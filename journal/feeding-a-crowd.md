@@ -56,3 +56,4 @@ not measured apart, and a delivery still costs about 105 ns with the bench's has
 the checksum at 17%, a walk over the frames to check their lengths at 23%, and the bench's hash at 33%. The checksum
 already shows that those frames are the ones that the writer walked, so that walk went. It did not help: 1.4 s, as the
 readers still need more than the 21 threads that are left. Larger batches do, and `spin=0` gives them.
+What was done about that is in [spinning-on-a-full-host.md](spinning-on-a-full-host.md).
