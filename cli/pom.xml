@@ -169,6 +169,14 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <properties>
+            <!-- From 32 cores on there is a second thread, which takes the classes that are marked as @Light. -->
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.0625
+              junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
+            </configurationParameters>
+          </properties>
           <systemPropertyVariables>
             <kestrel.launcher>${project.parent.basedir}/kestrel</kestrel.launcher>
             <kestrel.release>${project.build.directory}/kestrel-${project.version}.tar.gz</kestrel.release>

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** {@code top}, {@code doctor}, and what ops/ expects of the metrics. */
+@Light
 class OperatorToolsIT {
     @Test
     void topShowsTheLeadersRateAndThenItsDeath() {

@@ -74,7 +74,7 @@ final class ProcessCluster implements AutoCloseable {
     }
 
     /** The first of that many free ports, which stay claimed while this JVM runs. */
-    static int freePorts(int count) {
+    static synchronized int freePorts(int count) {
         KEPT.add(Ports.claim(count));
         return KEPT.getLast().first();
     }

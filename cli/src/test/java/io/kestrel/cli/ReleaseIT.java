@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 
+@Light
 class ReleaseIT {
     private final Path folder = ProcessCluster.temporaryFolder();
 
