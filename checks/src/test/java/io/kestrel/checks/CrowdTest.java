@@ -9,8 +9,6 @@ import io.kestrel.log.From;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
-import io.kestrel.transport.Grant;
-import io.kestrel.transport.Network;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -61,15 +59,11 @@ class CrowdTest {
 
     private Replay replay() {
         Replay replay = new Replay(rig.outside.start("subscriber"), new ArrayList<>());
-        Network network = replay.program.host().networks().get();
-        Subscriber subscriber = new Subscriber(
-                replay.program.host(),
-                network,
-                rig.cluster,
-                rig.key(Grant.Role.SUBSCRIBE, 0),
+        rig.subscribe(
+                replay.program,
                 From.START,
-                new Subscriber.Options(Via.UDP, List.of(rig.cluster.feedAddress(rig.leader()))));
-        Rig.run(replay.program, network, () -> subscriber.poll(message -> replay.positions.add(message.position())));
+                new Subscriber.Options(Via.UDP, List.of(rig.cluster.feedAddress(rig.leader()))),
+                message -> replay.positions.add(message.position()));
         return replay;
     }
 

@@ -6,9 +6,7 @@ import io.kestrel.client.Settings;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
-import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
-import io.kestrel.log.Place;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Budget;
@@ -25,7 +23,6 @@ import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.ByeDecoder;
 import io.kestrel.transport.wire.DemandDecoder;
-import io.kestrel.transport.wire.FoundEncoder;
 import io.kestrel.transport.wire.HelloDecoder;
 import io.kestrel.transport.wire.LoanEncoder;
 import io.kestrel.transport.wire.OfferEncoder;
@@ -61,7 +58,6 @@ final class Feed implements Worker, Gate.Sessions {
     /** So few readers are sent whatever there is, at once. */
     private static final int PROMPT_READERS = 16;
 
-    private static final int MAX_SEARCHES = 16;
     private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
     /** About a quarter of what the thread can send. */
     private static final long BUSY_BYTES_PER_SWEEP = 20 << 20;
@@ -90,10 +86,10 @@ final class Feed implements Worker, Gate.Sessions {
     private final Station station;
     private final Librarian librarian;
     private final Gate gate;
+    private final Searches searches;
 
     private final Long2ObjectHashMap<Outlet> byId = new Long2ObjectHashMap<>();
     private final List<Outlet> outlets = new ArrayList<>();
-    private final List<Outlet> searching = new ArrayList<>();
     private final Socket.Listener receiver = this::onDatagram;
     private final DemandDecoder demand = new DemandDecoder();
     private final OfferEncoder offer = new OfferEncoder();
@@ -141,6 +137,7 @@ final class Feed implements Worker, Gate.Sessions {
         this.repairs = new Budget(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.switchboard = station.switchboard;
         this.stragglers = new Stragglers(switchboard.allowance);
+        this.searches = new Searches(this, librarian);
         Key key = station.key;
         this.gate = new Gate(key.clusterId(), key::readProof, switchboard.cookies, host.random(), wire, socket, this);
     }
@@ -179,9 +176,7 @@ final class Feed implements Worker, Gate.Sessions {
         while (socket.receive(receiver) > 0 && receives < RECEIVES_PER_CYCLE) {
             receives++;
         }
-        if (!searching.isEmpty()) {
-            searching.removeIf(this::answerSearch);
-        }
+        searches.poll(nowNs);
         long commit = terms.commit();
         long bytes = 0;
         int turns = 0;
@@ -234,7 +229,7 @@ final class Feed implements Worker, Gate.Sessions {
         if (!grant.maySubscribe()) {
             return Rejection.BAD_KEY;
         }
-        return station.ledger.revokedKeys().contains(grant.keyId()) ? Rejection.REVOKED : null;
+        return station.ledger.isRevoked(grant.keyId()) ? Rejection.REVOKED : null;
     }
 
     @Override
@@ -294,7 +289,7 @@ final class Feed implements Worker, Gate.Sessions {
             close(outlet);
             return true;
         }
-        return type == SeekDecoder.TEMPLATE_ID && onSeek(outlet);
+        return type == SeekDecoder.TEMPLATE_ID && searches.onSeek(outlet, nowNs);
     }
 
     /** The most that this reader may have on its way. */
@@ -342,48 +337,7 @@ final class Feed implements Worker, Gate.Sessions {
         outlet.session.send(wire, socket);
     }
 
-    private boolean onSeek(Outlet outlet) {
-        SeekDecoder seek = new SeekDecoder();
-        From.Kind[] kinds = From.Kind.values();
-        if (!wire.read(seek) || seek.kind() < 0 || seek.kind() >= kinds.length) {
-            return false;
-        }
-        if (outlet.search == null
-                && searching.stream().filter(other -> !other.search.isCold()).count() < MAX_SEARCHES) {
-            outlet.searchRequest = seek.request();
-            outlet.searchFrom = new From(kinds[seek.kind()], seek.value());
-            outlet.search = outlet.searchFrom.kind() == From.Kind.LIVE
-                    ? Errand.done(Place.at(terms.commit()))
-                    : librarian.find(outlet.searchFrom, network);
-            if (!answerSearch(outlet)) {
-                searching.add(outlet);
-            }
-        }
-        return true;
-    }
-
-    /** Only a current source knows where the stream ends, and only a node where it starts. */
-    private boolean answerSearch(Outlet outlet) {
-        if (!outlet.search.isDone()) {
-            return false;
-        }
-        Place place = outlet.search.result();
-        From.Kind kind = outlet.searchFrom.kind();
-        boolean aboutEnd = kind == From.Kind.LIVE || place.result() == Place.Result.AHEAD;
-        boolean aboutStart = (kind == From.Kind.START && place.batch() > 0) || place.result() == Place.Result.EXPIRED;
-        boolean unfit = (aboutEnd && (!terms.isCurrent(nowNs) || terms.commit() == 0)) || (aboutStart && isRelay());
-        wire.begin(new FoundEncoder())
-                .session(outlet.session.id())
-                .batch(place.batch())
-                .position(place.position())
-                .request(outlet.searchRequest)
-                .result((unfit ? Place.Result.UNAVAILABLE : place.result()).ordinal());
-        outlet.session.send(wire, socket);
-        outlet.search = null;
-        return true;
-    }
-
-    private boolean isRelay() {
+    boolean isRelay() {
         return station.shelf == Shelf.NONE;
     }
 
@@ -395,15 +349,13 @@ final class Feed implements Worker, Gate.Sessions {
         sweptCommit = commit;
         switchboard.setBusy(socket.address(), unsweptBytes > BUSY_BYTES_PER_SWEEP);
         unsweptBytes = 0;
-        boolean anyRevoked = !station.ledger.revokedKeys().isEmpty();
         int behind = 0;
         int flowing = 0;
         for (int i = outlets.size() - 1; i >= 0; i--) {
             Outlet outlet = outlets.get(i);
             behind += outlet.isBehind() ? 1 : 0;
             flowing += outlet.isFlowing() ? 1 : 0;
-            if (nowNs - outlet.heardNs > Feeds.SESSION_TIMEOUT_NS
-                    || (anyRevoked && screen(outlet.session.grant()) != null)) {
+            if (nowNs - outlet.heardNs > Feeds.SESSION_TIMEOUT_NS || screen(outlet.session.grant()) != null) {
                 close(outlet);
             }
         }

@@ -153,8 +153,7 @@ final class Notary implements Worker {
         if (grant.equals(node.key().grant())) {
             return peerSeal;
         }
-        boolean allowed =
-                grant.maySubscribe() && !parts.storage.ledger.revokedKeys().contains(grant.keyId());
+        boolean allowed = grant.maySubscribe() && !parts.storage.ledger.isRevoked(grant.keyId());
         return allowed ? new Seal(Key.proof(node.key().root(), grant)) : null;
     }
 

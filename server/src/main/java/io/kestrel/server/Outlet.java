@@ -1,8 +1,6 @@
 package io.kestrel.server;
 
 import io.kestrel.log.Counter;
-import io.kestrel.log.From;
-import io.kestrel.log.Place;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Budget;
 import io.kestrel.transport.Outflow;
@@ -26,9 +24,6 @@ final class Outlet implements Outflow.Source {
     final Session session;
     long heardNs;
     int flow;
-    Errand<Place> search;
-    int searchRequest;
-    From searchFrom;
 
     private final Feed feed;
     private final Outflow outflow = new Outflow();

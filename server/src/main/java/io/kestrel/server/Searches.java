@@ -1,0 +1,81 @@
+package io.kestrel.server;
+
+import io.kestrel.log.From;
+import io.kestrel.log.Place;
+import io.kestrel.transport.wire.FoundEncoder;
+import io.kestrel.transport.wire.SeekDecoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells a feed's readers where to start. Each has one search at a time, and asks again if it gets no answer. */
+final class Searches {
+    private static final int MAX_PENDING = 16;
+
+    private record Search(Outlet outlet, int request, From from, Errand<Place> errand) {}
+
+    private final Feed feed;
+    private final Librarian librarian;
+    private final List<Search> pending = new ArrayList<>();
+
+    Searches(Feed feed, Librarian librarian) {
+        this.feed = feed;
+        this.librarian = librarian;
+    }
+
+    /** Takes the open datagram. Returns false if it is malformed. */
+    boolean onSeek(Outlet outlet, long nowNs) {
+        SeekDecoder seek = new SeekDecoder();
+        From.Kind[] kinds = From.Kind.values();
+        if (!feed.wire.read(seek) || seek.kind() < 0 || seek.kind() >= kinds.length) {
+            return false;
+        }
+        if (hasRoomFor(outlet)) {
+            From from = new From(kinds[seek.kind()], seek.value());
+            Errand<Place> errand = from.kind() == From.Kind.LIVE
+                    ? Errand.done(Place.at(feed.terms.commit()))
+                    : librarian.find(from, feed.network());
+            Search search = new Search(outlet, seek.request(), from, errand);
+            if (!answer(search, nowNs)) {
+                pending.add(search);
+            }
+        }
+        return true;
+    }
+
+    void poll(long nowNs) {
+        for (int i = 0; i < pending.size(); ) {
+            if (answer(pending.get(i), nowNs)) {
+                pending.remove(i);
+            } else {
+                i++;
+            }
+        }
+    }
+
+    private boolean hasRoomFor(Outlet outlet) {
+        return pending.stream().noneMatch(search -> search.outlet == outlet)
+                && pending.stream().filter(search -> !search.errand.isCold()).count() < MAX_PENDING;
+    }
+
+    /** Only a current source knows where the stream ends, and only a node where it starts. */
+    private boolean answer(Search search, long nowNs) {
+        if (!search.errand.isDone()) {
+            return false;
+        }
+        Place place = search.errand.result();
+        From.Kind kind = search.from.kind();
+        boolean aboutEnd = kind == From.Kind.LIVE || place.result() == Place.Result.AHEAD;
+        boolean aboutStart = (kind == From.Kind.START && place.batch() > 0) || place.result() == Place.Result.EXPIRED;
+        boolean knowsEnd = feed.terms.isCurrent(nowNs) && feed.terms.commit() != 0;
+        boolean unfit = (aboutEnd && !knowsEnd) || (aboutStart && feed.isRelay());
+        feed.wire
+                .begin(new FoundEncoder())
+                .session(search.outlet.session.id())
+                .batch(place.batch())
+                .position(place.position())
+                .request(search.request)
+                .result((unfit ? Place.Result.UNAVAILABLE : place.result()).ordinal());
+        search.outlet.session.send(feed.wire, feed.socket);
+        return true;
+    }
+}
