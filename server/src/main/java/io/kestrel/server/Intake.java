@@ -4,12 +4,14 @@ import io.kestrel.client.Settings;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Answer;
+import io.kestrel.transport.Budget;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.UdpPipe;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One connection's session with a lane: its pipe, and what it has in flight. */
@@ -21,6 +23,14 @@ final class Intake {
         HELD,
         MISBEHAVED
     }
+
+    /**
+     * One window of unanswered requests is a rate that falls as commits get slower, and a busy gateway's backlog would
+     * then grow without end. So a session may have more of them, as long as it stays under a window in this time.
+     */
+    private static final long FAIR_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final int MAX_WINDOWS = 4;
 
     final Session session;
     final int slot;
@@ -38,6 +48,7 @@ final class Intake {
 
     private final int windowBytes;
     private final int maxPayloadBytes;
+    private final Budget credit;
 
     /** Names the present attempt. It is unique within the lane, so that a slot's next tenant gets no old replies. */
     private int ticket;
@@ -47,13 +58,23 @@ final class Intake {
     private int unanswered;
     private int unansweredBytes;
 
-    Intake(Session session, int slot, Lane lane, Memory.Region region, UnsafeBuffer rings, Settings settings) {
+    Intake(
+            Session session,
+            int slot,
+            Lane lane,
+            Memory.Region region,
+            UnsafeBuffer rings,
+            Settings settings,
+            long nowNs) {
+        this.heardNs = nowNs;
         this.session = session;
         this.slot = slot;
         this.region = region;
         this.rings = rings;
         this.windowBytes = settings.sessionWindowBytes();
         this.maxPayloadBytes = settings.geometry().maxPayloadBytes();
+        this.credit = new Budget(
+                windowBytes * (TimeUnit.SECONDS.toNanos(1) / FAIR_WINDOW_NS), (MAX_WINDOWS - 1L) * windowBytes, nowNs);
         if (region == null) {
             Ring in = new Ring(new UnsafeBuffer(rings, 0, windowBytes));
             Ring out = new Ring(new UnsafeBuffer(rings, windowBytes, Answer.ringBytes(windowBytes)));
@@ -85,12 +106,13 @@ final class Intake {
      * Moves up to a quantum of whole requests into one envelope. Each is checked in the envelope, after the copy,
      * because a client can change its shared memory at any moment.
      */
-    Progress forward(Handoff handoff, Reign reign, Lane lane) {
+    Progress forward(Handoff handoff, Reign reign, Lane lane, long nowNs) {
         Pipe to = handoff.lane;
         long envelope = to.written();
         int room = to.writable() - Handoff.ENVELOPE_BYTES;
         int answerRoom = pipe.writable() / Answer.BYTES - unanswered;
         int available = pipe.readable();
+        long shareBytes = credit.available(nowNs) > 0 ? (long) MAX_WINDOWS * windowBytes : windowBytes;
         int taken = 0;
         Progress progress = Progress.DRAINED;
         while (available >= Request.HEADER_BYTES) {
@@ -101,7 +123,7 @@ final class Intake {
                 break;
             }
             boolean serving = reign != null && reign.epoch == epoch;
-            boolean overShare = serving && unansweredBytes > 0 && unansweredBytes + bytes > windowBytes;
+            boolean overShare = serving && unansweredBytes > 0 && unansweredBytes + bytes > shareBytes;
             if (taken + bytes > room
                     || answerRoom < 2
                     || overShare
@@ -131,6 +153,7 @@ final class Intake {
             }
         }
         if (taken > 0) {
+            credit.spend(taken);
             Handoff.putHead(to.out(), envelope, slot, ticket, epoch, taken);
             Handoff.putKeyId(to.out(), envelope, keyId());
             to.write(Handoff.ENVELOPE_BYTES + taken);

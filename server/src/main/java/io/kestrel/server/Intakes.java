@@ -93,8 +93,8 @@ final class Intakes implements Gate.Sessions {
             slots.add(null);
         }
         Memory.Region region = offersSharedMemory ? takeRegion(session) : null;
-        Intake intake = new Intake(session, slot, lane, region, region == null ? takeRings() : null, node.settings());
-        intake.heardNs = nowNs;
+        Intake intake =
+                new Intake(session, slot, lane, region, region == null ? takeRings() : null, node.settings(), nowNs);
         slots.set(slot, intake);
         byId.put(session.id(), intake);
         if (region != null) {

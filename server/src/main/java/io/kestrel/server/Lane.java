@@ -179,7 +179,7 @@ final class Lane implements Worker, AutoCloseable {
                 continue;
             }
             long before = intake.pipe.consumed();
-            Intake.Progress progress = intake.forward(handoff, reign, this);
+            Intake.Progress progress = intake.forward(handoff, reign, this, nowNs);
             if (intake.pipe.consumed() != before) {
                 moved++;
                 markDirty(intake);

@@ -82,8 +82,12 @@ record Plan(
 
     /** For scenarios: the default timing, and everything is kept. */
     static Plan plain(int nodes) {
+        return plain(nodes, 64 << 10);
+    }
+
+    static Plan plain(int nodes, int segmentBytes) {
         Settings settings = new Settings(
-                64 << 10,
+                segmentBytes,
                 4,
                 1500,
                 Settings.defaults(32).electionTimeoutNs(),

@@ -31,6 +31,22 @@ class ClientScenarioTest {
     }
 
     @Test
+    void whileCommitsAreSlowABusyGatewayGetsSeveralWindowsIntoTheLog() {
+        Stage slow = new Stage(Plan.plain(3, 256 << 10));
+        int windowBytes = slow.venue.plan.settings().sessionWindowBytes();
+        slow.gateway.stop(true);
+        Gateway.Load load = new Gateway.Load(2, 1, false, MS, 100, 0, 5 * SECOND);
+        Gateway busy = Gateway.start(slow.venue, slow.venue.clientHosts.getFirst(), load, Via.UDP);
+        slow.await("it is served", () -> busy.acknowledged() > 0);
+        Member leader = slow.leader();
+        slow.followers().forEach(follower -> slow.faults.slowDisk(follower, 3600 * SECOND, SECOND));
+
+        slow.world.runFor(200 * MS);
+
+        assertThat(leader.state().durable() - leader.state().commit()).isGreaterThan(2L * windowBytes);
+    }
+
+    @Test
     void fourHundredGatewaysComeBackAtOnceAndRetryAcrossAFailOver() {
         List<Gateway.Load> loads = IntStream.range(100, 500)
                 .mapToObj(client -> new Gateway.Load(client, 1, false, 50 * MS, 2, 0.3, 5 * SECOND))

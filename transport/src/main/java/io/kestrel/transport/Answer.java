@@ -39,7 +39,7 @@ public enum Answer {
 
     /** The size of the ring for answers that goes with a ring for requests. */
     public static int ringBytes(int requestRingBytes) {
-        return requestRingBytes / 4;
+        return requestRingBytes / 2;
     }
 
     public static Answer kind(Ring ring, long at) {
