@@ -54,6 +54,8 @@ soon after. The process tests and the benchmark found none of them.
 | A revoked key could publish for up to 100 ms after `key revoke` had returned | independent check | a sweep before each receive |
 | In the plain client, a retry that could not be looked up held up every gateway of its connection without end | reading the code | [old-retries.md](old-retries.md) |
 | A sweep before each receive missed what a lane had already taken in, so a message could follow its key's revocation in the stream | reading the code | the sequencer checks the key; `RevocationTest` |
+| Hundreds of subscribers that trailed each took a share of a node's link, and acknowledgments were 5 to 13 s late | runs on separate machines | [one-allowance.md](one-allowance.md) |
+| A relay that had lost most of a window was throttled as if it only asked again, and stood still for seconds | a run on separate machines | the lowest gap first, and repairs earned by progress: [one-allowance.md](one-allowance.md) |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
 
 Seeds drift as the code changes, so 709 and 5991 are held by `followerThatIsCutOffFromTheLeaderAloneDoesNotKeepTheOtherFromUploading`

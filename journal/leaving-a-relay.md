@@ -42,6 +42,6 @@ machines.
 **The price.** A relay that trickles keeps its readers, though a faster source may exist. Its `/ready` says so.
 
 **What is left.** Subscribers that are lapped on one host each replay a copy of their own: 300 of them took 200 GB from
-one follower. That filled its link, and acknowledgments were up to 13 s late. A relay should replay for its host. Until
-then, set `replay_per_second` well below what a node's link carries. A reader whose round trip is long also wastes reads
+one follower. That filled its link, and acknowledgments were up to 13 s late. They now [share one allowance](one-allowance.md),
+but a relay should still replay for its host. A reader whose round trip is long also wastes reads
 when others wait: one node read four times what it sent.

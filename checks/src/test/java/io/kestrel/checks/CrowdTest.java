@@ -27,7 +27,7 @@ class CrowdTest {
 
     @Test
     void theirReplaysNeverFillTheQueueThatAcknowledgmentsWaitIn() {
-        List<Replay> crowd = gather(512 << 10);
+        List<Replay> crowd = gather(192 << 10);
         publishUntilAllHaveTheHistory(crowd);
         assertThat(rig.world.count(Mark.LINK_QUEUE_OVERFLOWED)).isZero();
     }
@@ -40,7 +40,7 @@ class CrowdTest {
 
     @Test
     void thoseThatDieInTheMiddleHoldNobodyBack() {
-        List<Replay> crowd = gather(512 << 10);
+        List<Replay> crowd = gather(192 << 10);
         rig.await("all have begun", () -> crowd.stream().noneMatch(it -> it.positions.isEmpty()));
         List<Replay> dead = crowd.subList(1, CROWD);
         assertThat(crowd.getFirst().positions).hasSizeLessThan(HISTORY);

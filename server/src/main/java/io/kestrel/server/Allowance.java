@@ -99,7 +99,7 @@ final class Allowance {
         double toleratedNs = Math.max((double) TOLERATED_QUEUE_NS, TOLERATED_QUEUE_BYTES / bytesPerNs);
         if (queueNs <= toleratedNs) {
             if (roundBytes > bytesPerNs * (nowNs - roundStartNs) / 2) {
-                grow();
+                grow(1 - queueNs / toleratedNs);
             }
         } else if (roundAnswers < ANSWERS_FOR_A_CUT) {
             return;
@@ -111,10 +111,10 @@ final class Allowance {
         startRound(nowNs);
     }
 
-    /** Warily near the rate that the link last refused, and faster the further from it. */
-    private void grow() {
+    /** Warily near the rate that the link last refused, or once a queue begins to show. */
+    private void grow(double headroom) {
         double distance = Math.abs(bytesPerNs - refusedBytesPerNs) / Math.max(bytesPerNs, refusedBytesPerNs);
-        bytesPerNs += bytesPerNs * Math.clamp(distance / 4, MIN_GROWTH, MAX_GROWTH);
+        bytesPerNs += bytesPerNs * Math.max(MIN_GROWTH, MAX_GROWTH * distance * headroom * headroom);
         hasGrown = true;
     }
 

@@ -27,7 +27,7 @@ final class Outlet implements Outflow.Source {
 
     private final Feed feed;
     private final Outflow outflow = new Outflow();
-    /** Earned by taking new data, so that a reader that only ever asks again gets a trickle. */
+    /** Earned by getting on, so that a reader that only ever asks again gets a trickle, but one that lost much does not. */
     private final Budget repairs;
 
     private final StrideCache.Ticket warm;
@@ -98,6 +98,7 @@ final class Outlet implements Outflow.Source {
         }
         if (demand.flow() == flow && flowing) {
             borrows = demand.borrows() != 0;
+            repairs.spend(-Math.max(0, Math.min(demand.received(), outflow.sent()) - outflow.acknowledged()));
             outflow.onStatus(demand.received(), Math.min(demand.window(), feed.windowBytesFor(this)));
             straggler.onReceived(demand.received(), atNs);
             if (feed.wire.restBytes() > 0) {
@@ -133,9 +134,7 @@ final class Outlet implements Outflow.Source {
     /** Sends what is new, and returns how many bytes went. */
     int advance(long commit, int maxBytes, long atNs) {
         nowNs = atNs;
-        int fresh = outflow.advance(commit, Math.min(maxBytes, TURN_BYTES), this);
-        repairs.spend(-fresh / 4);
-        return fresh;
+        return outflow.advance(commit, Math.min(maxBytes, TURN_BYTES), this);
     }
 
     void keepStride(long atNs) {

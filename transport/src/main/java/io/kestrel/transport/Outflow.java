@@ -122,7 +122,7 @@ public final class Outflow {
         return total;
     }
 
-    private void onGap(long gapFrom, long gapTo) {
+    void onGap(long gapFrom, long gapTo) {
         long from = Math.max(gapFrom, acknowledged);
         long to = Math.min(gapTo, sent);
         if (from >= to) {
@@ -135,9 +135,17 @@ public final class Outflow {
                 return;
             }
         }
-        if (repairCount < MAX_REPAIRS) {
-            repairFrom[repairCount] = from;
-            repairTo[repairCount++] = to;
+        // Lowest first: the receiver can use nothing beyond its first gap, and repairs may be scarce.
+        int at = 0;
+        while (at < repairCount && repairFrom[at] < from) {
+            at++;
+        }
+        if (at < MAX_REPAIRS) {
+            repairCount = Math.min(MAX_REPAIRS, repairCount + 1);
+            System.arraycopy(repairFrom, at, repairFrom, at + 1, repairCount - at - 1);
+            System.arraycopy(repairTo, at, repairTo, at + 1, repairCount - at - 1);
+            repairFrom[at] = from;
+            repairTo[at] = to;
         }
     }
 
