@@ -15,10 +15,16 @@ relay, so they want 40 times what the two followers' links carry. Each figure is
 | lapped, after, with 0.5% loss | 38 ms | 29 ms | 100k |
 | direct, before | **8.5 s** | 24 ms | 77k |
 | direct, after, with 0.5% loss | 17 ms | 15 ms | 100k |
+| *the last version, on other machines:* nobody behind | 153 ms | 208 ms | 100k |
+| lapped | 153 ms | 209 ms | 100k |
+| direct | 20 ms | 10 ms | 100k |
 
-The crowd still gets 30 to 43 MB/s of each follower's 50. With 10 subscribers a host, all 30 caught up once publishing
-had ended, with one hash. A lone replay of 335 MB took 8.2 to 9.1 s against 8.0 to 8.6 before, and with no cap 2.9 to 5.2 s
-against 2.7 to 6.1. Readers on the node's own host use no link, and are left as they were.
+The gap of 208 ms came with nobody behind too. Its cause was not found.
+
+The crowd still gets 23 to 46 MB/s of each follower's 50. With 10 subscribers a host, all 30 caught up once publishing
+had ended, with one hash. A lone replay of 335 MB took 8.2 to 9.1 s (8.4 to 9.0 in the last version) against 8.0 to 8.6 before, and with no cap 2.9 to 5.2 s
+against 2.7 to 6.1. Readers on the node's own host use no link, and are left as they were: `bench/fan-out replay -- --via udp` read
+747 MB/s against 656, one run each.
 
 **Choice.** A subscriber *trails* if it needs bytes that have left memory or are over 100 to 200 ms old. All that do queue
 (`Stragglers`) for one rate (`Allowance`), which grows while the quickest answer of a 10 ms round is prompt, and is cut when even that one is late,
@@ -37,6 +43,7 @@ or a sixteenth is lost.
 | Repairs were paid for. | A node sent nothing new for the rest of the run: the 86 MB that its crowd had lost while live were a debt of minutes. | Repairs are only a sign of loss. |
 | Growth sped up with each good round. | With a short queue, 22% of the bytes were repairs: one excess drew five cuts, and then the next excess. | Growth is slow near the rate last refused, and only what was sent after a cut can cause another. |
 | Any round over 2 ms late was a cut. | A lone replay on one host fell to 1.4 MB/s, from 33. The likely cause is that host's jitter. | A cut needs four late answers, and 64 KiB sent within the delay. It had cost the publishers less: 11 and 21 ms. |
+| Growth ignored a queue that was still tolerable. | At the start it overran a queue of 12 ms, in `CrowdTest`. | The last version grows more slowly as a queue shows. |
 
 `CrowdTest` and `AllowanceTest` hold it.
 
