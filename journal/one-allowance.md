@@ -19,7 +19,7 @@ relay, so they want 40 times what the two followers' links carry. Each figure is
 | lapped | 153 ms | 209 ms | 100k |
 | direct | 20 ms | 10 ms | 100k |
 
-The gap of 208 ms came with nobody behind too. Its cause was not found.
+The gap of 208 ms came with nobody behind too. Its cause was not found; it is about TCP's shortest timeout, so the tunnels are the first suspect.
 
 The crowd still gets 23 to 46 MB/s of each follower's 50. With 10 subscribers a host, all 30 caught up once publishing
 had ended, with one hash. A lone replay of 335 MB took 8.2 to 9.1 s (8.4 to 9.0 in the last version) against 8.0 to 8.6 before, and with no cap 2.9 to 5.2 s
@@ -49,7 +49,12 @@ or a sixteenth is lost.
 
 **What is left.** The publishers' p99 is still two to four times its usual value on such a link. Relays are not paced, as
 hundreds wait for each. A crowd that wants more than the link can spare falls further behind for as long as the load lasts.
-One prompt reader hides the queue of a link that only the others share, and one that loses much slows the others.
+One prompt reader hides the queue of a link that only the others share.
+
+**Readers on bad links of their own** were at first taken for a full queue at the node. An independent check showed that two
+of them starve a healthy reader: in the simulated world it had 12,276 of 30,000 messages after 60 s, and beside eight 3,210,
+where it had needed 5.6 and 8.3 s before the allowance. Now the losses of a reader that keeps losing are ignored while some other
+reader loses nothing: 6.3 and 7.3 s. `CrowdTest` holds that.
 
 ## A relay that stood still
 

@@ -214,10 +214,10 @@
     <field name="oldest" id="3" type="int64"/>
     <field name="commit" id="4" type="int64"/>
     <field name="agreedEnd" id="5" type="int64"/>
-    <field name="agedEnd" id="6" type="int64"/>
+    <field name="expiredEnd" id="6" type="int64"/>
     <field name="storedEnd" id="7" type="int64"/>
     <field name="busyEnd" id="8" type="int64"/>
-    <field name="wallTimeNs" id="9" type="int64"/>
+    <field name="keepsFromNs" id="9" type="int64"/>
     <field name="damageCount" id="10" type="int64"/>
     <field name="lastDamaged" id="11" type="int64"/>
     <field name="node" id="12" type="int32"/>

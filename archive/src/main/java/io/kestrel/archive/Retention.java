@@ -107,11 +107,12 @@ public final class Retention {
         boolean expires = next + bytes(SEGMENTS_ALWAYS_KEPT) <= settled
                 && next <= custody.sealedEnd()
                 && (makesRoom || startedLongAgo(next));
+        if (expires && custody.heldEnd() >= 0 && next > custody.heldEnd()) {
+            segments.expiry().extendTo(next);
+        }
+        segments.expiry().record();
         if (expires) {
-            segments.onAged(makesRoom ? 0 : next);
             segments.expireBefore(next, resets);
-        } else if (segments.agedEnd() > segments.recordedAgedEnd()) {
-            segments.recordAgedEnd();
         }
         return expires;
     }

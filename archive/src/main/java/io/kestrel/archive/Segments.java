@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +30,7 @@ public final class Segments implements Shelf {
     private final Geometry geometry;
     private final Counters counters;
     private final Slots startFile;
+    private final Expiry expiry;
     private final NavigableSet<Long> files = new TreeSet<>();
     private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
     /** Those of the damaged strides that would pass their checksums. */
@@ -38,8 +38,6 @@ public final class Segments implements Shelf {
 
     private final boolean startWasRecorded;
 
-    private final AtomicLong agedEnd = new AtomicLong();
-    private volatile long recordedAgedEnd;
     private volatile long oldest;
     private volatile int resets;
     private volatile long lastDamaged = -1;
@@ -50,6 +48,7 @@ public final class Segments implements Shelf {
         this.counters = counters;
         this.startFile = startFile(disk, memory);
         disk.syncFolder();
+        this.expiry = new Expiry(disk, memory);
         for (String name : disk.list()) {
             long position = positionOf(name);
             if (position >= 0 && position == geometry.segmentStart(position)) {
@@ -59,13 +58,11 @@ public final class Segments implements Shelf {
         long[] start = startFile.read();
         this.startWasRecorded = start != null;
         this.oldest = start != null ? start[0] : files.isEmpty() ? 0 : files.first();
-        this.recordedAgedEnd = start != null ? start[1] : 0;
-        this.agedEnd.set(recordedAgedEnd);
     }
 
-    /** Holds the oldest position that is kept, and the {@link #agedEnd}. */
+    /** Holds the oldest position that is kept. */
     public static Slots startFile(Disk disk, Memory memory) {
-        return new Slots(disk, memory, "start", 2);
+        return new Slots(disk, memory, "start", 1);
     }
 
     public static String name(long segment) {
@@ -77,6 +74,10 @@ public final class Segments implements Shelf {
         String digits = name.substring(0, Math.min(name.length(), NAME_DIGITS));
         boolean named = name.equals(digits + SUFFIX) && digits.chars().allMatch(HexFormat::isHexDigit);
         return named ? HexFormat.fromHexDigitsToLong(digits) : -1;
+    }
+
+    public Expiry expiry() {
+        return expiry;
     }
 
     public Geometry geometry() {
@@ -168,25 +169,11 @@ public final class Segments implements Shelf {
         }
     }
 
-    /** Some node has found all before this too old to keep, in any tier. That stands even if the clocks then go back. */
-    public long agedEnd() {
-        return agedEnd.get();
-    }
-
-    /** As much of {@link #agedEnd} as would survive a restart. */
-    public long recordedAgedEnd() {
-        return recordedAgedEnd;
-    }
-
-    /** It does not block. */
-    public void onAged(long end) {
-        agedEnd.accumulateAndGet(end, Math::max);
-    }
-
     /** Gives up everything before that segment. */
     public synchronized void expireBefore(long segment, int expectedResets) {
         if (resets == expectedResets && segment > oldest) {
-            moveStartTo(segment);
+            startFile.write(segment);
+            oldest = segment;
             damaged.headSet(segment).clear();
             forged.headSet(segment).clear();
         }
@@ -196,7 +183,8 @@ public final class Segments implements Shelf {
     synchronized void reset(long segment) {
         resets++;
         deleteAll(List.copyOf(files.descendingSet()));
-        moveStartTo(segment);
+        startFile.write(segment);
+        oldest = segment;
         damaged.clear();
         forged.clear();
     }
@@ -273,21 +261,11 @@ public final class Segments implements Shelf {
 
     /** The oldest file may have been lost with the record, so all is claimed until the peers show what has expired. */
     synchronized void recordStart() {
-        moveStartTo(0);
-    }
-
-    synchronized void recordAgedEnd() {
-        moveStartTo(oldest);
+        startFile.write(0);
+        oldest = 0;
     }
 
     Disk disk() {
         return disk;
-    }
-
-    private void moveStartTo(long segment) {
-        long aged = agedEnd.get();
-        startFile.write(segment, aged);
-        recordedAgedEnd = aged;
-        oldest = segment;
     }
 }

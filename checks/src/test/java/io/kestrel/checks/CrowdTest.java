@@ -6,6 +6,7 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
@@ -52,13 +53,31 @@ class CrowdTest {
                 .isEqualTo(CROWD);
     }
 
-    private List<Replay> gather(long queueBytes) {
-        rig.fabric.throttle(rig.hosts.get(rig.leader()), rig.outside, LINK_BYTES_PER_SECOND, queueBytes);
-        return IntStream.range(0, CROWD).mapToObj(_ -> replay()).toList();
+    @Test
+    void thoseOnBadLinksOfTheirOwnHoldNobodyBack() {
+        for (int i = 0; i < 20; i++) {
+            sender.publish(500);
+        }
+        for (int i = 0; i < 8; i++) {
+            Machine far = rig.fabric.addMachine();
+            rig.fabric.throttle(rig.hosts.get(rig.leader()), far, 256 << 10, 4 << 10);
+            replay(far);
+        }
+        rig.world.runFor(World.SECOND);
+        Replay healthy = replay(rig.outside);
+
+        rig.world.runFor(8 * World.SECOND);
+
+        assertThat(healthy.positions).hasSameSizeAs(sender.positions.values());
     }
 
-    private Replay replay() {
-        Replay replay = new Replay(rig.outside.start("subscriber"), new ArrayList<>());
+    private List<Replay> gather(long queueBytes) {
+        rig.fabric.throttle(rig.hosts.get(rig.leader()), rig.outside, LINK_BYTES_PER_SECOND, queueBytes);
+        return IntStream.range(0, CROWD).mapToObj(_ -> replay(rig.outside)).toList();
+    }
+
+    private Replay replay(Machine host) {
+        Replay replay = new Replay(host.start("subscriber"), new ArrayList<>());
         rig.subscribe(
                 replay.program,
                 From.START,

@@ -8,9 +8,10 @@ import io.kestrel.archive.Imprint;
  * @param troubled its last upload failed, not long ago
  * @param oldest the start of its own disk's segments
  * @param agreedEnd how far it has segments that a majority has sealed alike, and so could upload
- * @param agedEnd all before this is too old for the cold tier
+ * @param expiredEnd as far as it knows, some node has let all before this go for its age
  * @param storedEnd the first segment that it does not know to be in the cold tier; negative if it cannot tell
  * @param busyEnd the end of what it is uploading, or 0
+ * @param keepsFromNs its clock less its retention
  * @param damageCount how many damaged strides it has found since it started
  * @param imprint that of the segment asked about, or else its newest; null if it has none
  */
@@ -21,10 +22,10 @@ public record Account(
         long oldest,
         long commit,
         long agreedEnd,
-        long agedEnd,
+        long expiredEnd,
         long storedEnd,
         long busyEnd,
-        long wallTimeNs,
+        long keepsFromNs,
         long damageCount,
         long lastDamaged,
         long asked,

@@ -31,6 +31,9 @@ final class Allowance {
     /** Loss is judged over this much, so that a few unlucky datagrams do not count as a full queue. */
     private static final int LOSS_SPAN_BYTES = 256 << 10;
 
+    /** For so long, a reader that loses nothing shows that the node's own link is sound. */
+    private static final long PROOF_NS = TimeUnit.SECONDS.toNanos(1);
+
     private static final double MIN_GROWTH = 1.0 / 64;
     private static final double MAX_GROWTH = 1.0 / 4;
     private static final double MILD_CUT = 0.8;
@@ -51,6 +54,7 @@ final class Allowance {
     private long eraEndNs;
     private long eraLeastNs = NONE;
     private long earlierLeastNs = NONE;
+    private long soundUntilNs = Long.MIN_VALUE;
     private long spanBytes;
     private long spanLostBytes;
 
@@ -73,6 +77,16 @@ final class Allowance {
             spanBytes = 0;
             spanLostBytes = 0;
         }
+    }
+
+    /** Some reader has gone a good while without loss. */
+    synchronized void onLossless(long nowNs) {
+        soundUntilNs = nowNs + PROOF_NS;
+    }
+
+    /** Whether a reader that keeps losing must have a bad link of its own, for which the others should not pay. */
+    synchronized boolean isSound(long nowNs) {
+        return nowNs < soundUntilNs;
     }
 
     /** A link with a short queue drops datagrams before it delays them. One excess is answered by one cut. */

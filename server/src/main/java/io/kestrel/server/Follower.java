@@ -7,6 +7,7 @@ import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Ring;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Inflow;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.HeartbeatDecoder;
@@ -62,6 +63,7 @@ final class Follower {
     private long leaderFloor;
     private long admitAt = Quorum.UNSET;
     private boolean leaderIsAnchored;
+    private boolean awaitsSeals;
     private boolean reportOwed;
     private boolean wantOwed;
     private long toldDurable;
@@ -241,15 +243,21 @@ final class Follower {
 
     /** The chain of seals is part of what it must have, or wiping one node after another could lose that. */
     private void seekStanding() {
-        if (!replica.hasStanding()
-                && replica.durable() >= admitAt
-                && replica.durable() > replica.oldest()
-                && (!leaderIsAnchored || custody.sealedEnd() >= replica.oldest())) {
+        if (replica.hasStanding() || replica.durable() < admitAt || replica.durable() <= replica.oldest()) {
+            return;
+        }
+        if (!leaderIsAnchored || custody.sealedEnd() >= replica.oldest()) {
             LOG.info("Node {} has caught up, and is in good standing", node.id());
             node.counters().increment(Counter.RECOVERIES);
             replica.gainStanding();
             election.gainStanding();
             reportOwed = true;
+        } else if (!awaitsSeals) {
+            awaitsSeals = true;
+            LOG.info(
+                    "Node {} has the log, and awaits the chain of seals from {}",
+                    node.id(),
+                    Address.toString(node.cluster().notaryAddress(leader)));
         }
     }
 

@@ -119,7 +119,7 @@ final class Notary implements Worker {
     }
 
     private void onAccount(Account heard) {
-        parts.storage.segments.onAged(heard.agedEnd());
+        parts.storage.segments.expiry().extendTo(heard.expiredEnd());
         parts.roster.onAccount(heard, parts.agreedEnd());
         try {
             parts.agreement.onAccount(heard);
@@ -167,10 +167,10 @@ final class Notary implements Worker {
                 .oldest(parts.storage.segments.oldest())
                 .commit(parts.storage.terms.commit())
                 .agreedEnd(parts.agreedEnd())
-                .agedEnd(tier == null ? 0 : parts.storage.segments.agedEnd())
+                .expiredEnd(parts.storage.segments.expiry().end())
                 .storedEnd(tier == null ? -1 : tier.storedEnd())
                 .busyEnd(tier == null ? 0 : tier.busyEnd())
-                .wallTimeNs(node.host().wallClock().nanoTime())
+                .keepsFromNs(parts.roster.keepsFromNs())
                 .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
                 .lastDamaged(parts.storage.segments.lastDamaged())
                 .node(node.id())

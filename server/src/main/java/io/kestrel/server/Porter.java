@@ -3,7 +3,6 @@ package io.kestrel.server;
 import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Imprint;
-import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
@@ -62,10 +61,7 @@ final class Porter implements Worker {
         }
         boolean stored = false;
         try {
-            Segments segments = parts.storage().segments;
-            stored = segment < Math.max(segments.oldest(), segments.agedEnd())
-                    || cold.stored(segment) != null
-                    || upload(segment);
+            stored = segment < parts.storage().segments.oldest() || cold.stored(segment) != null || upload(segment);
         } catch (UncheckedIOException e) {
             tier.onFailure(e.getMessage());
             parts.roster().onUpload(false);

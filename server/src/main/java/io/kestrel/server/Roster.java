@@ -85,15 +85,24 @@ final class Roster {
         return end;
     }
 
-    /** A time that a majority's clocks have passed, so that one wrong clock expires nothing; 0 if too few answer. */
+    /** What this node's own clock and setting would keep. */
+    long keepsFromNs() {
+        return node.host().wallClock().nanoTime() - node.settings().retentionNs();
+    }
+
+    /**
+     * The time by which ages are judged; 0 if too few answer. A majority finds too old whatever this node then does, so
+     * neither one wrong clock nor one wrong setting expires anything.
+     */
     synchronized long majorityTimeNs() {
         for (int id = 0; id < times.length; id++) {
             Account peer = live(id);
-            times[id] = peer == null ? 0 : peer.wallTimeNs();
+            times[id] = peer == null ? Long.MIN_VALUE : peer.keepsFromNs();
         }
-        times[node.id()] = node.host().wallClock().nanoTime();
+        times[node.id()] = keepsFromNs();
         Arrays.sort(times);
-        return times[times.length / 2];
+        long agreedNs = times[times.length / 2];
+        return agreedNs == Long.MIN_VALUE ? 0 : agreedNs + node.settings().retentionNs();
     }
 
     /** The majority's time; or the least time, if expiry in the cold tier is a peer's work. */

@@ -129,9 +129,8 @@ final class Sequencer {
             int slot = Handoff.slot(pipe.in(), pipe.consumed());
             int ticket = Handoff.ticket(pipe.in(), pipe.consumed());
             boolean current = Handoff.epoch(pipe.in(), pipe.consumed()) == epoch && voided[lane].get(slot) != ticket;
-            // Only here is the order known, so only here can it be sure that nothing follows its key's revocation.
-            boolean allowed = !ledger.isRevoked(Handoff.keyId(pipe.in(), pipe.consumed()));
-            if (current && allowed && answerEnvelope(pipe, bytes) == Answer.AGAIN) {
+
+            if (current && !isRevoked(pipe) && answerEnvelope(pipe, bytes) == Answer.AGAIN) {
                 voided[lane].put(slot, ticket);
             }
             pipe.consume(Handoff.ENVELOPE_BYTES + bytes);
@@ -159,7 +158,7 @@ final class Sequencer {
         long runStart = start;
         int count = 0;
         long at = start;
-        while (at < start + bytes && run != Answer.AGAIN) {
+        while (at < start + bytes && run != Answer.AGAIN && !(run == Answer.DONE && isRevoked(pipe))) {
             int payloadBytes = Request.payloadBytes(in, at);
             Answer answer = registrar.answer(in, at, payloadBytes);
             long value = registrar.value();
@@ -177,6 +176,11 @@ final class Sequencer {
         }
         reply(pipe, run, count, runValue, (int) (at - runStart));
         return run;
+    }
+
+    /** Only here is the order known, so only here can it be sure that nothing follows its key's revocation. */
+    private boolean isRevoked(Pipe pipe) {
+        return ledger.isRevoked(Handoff.keyId(pipe.in(), pipe.consumed()));
     }
 
     private void reply(Pipe pipe, Answer answer, int count, long answerValue, int requestBytes) {

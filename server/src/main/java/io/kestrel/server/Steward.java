@@ -9,6 +9,7 @@ import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.log.Batch;
 import io.kestrel.log.Memory;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
@@ -41,7 +42,10 @@ final class Steward implements Worker {
     private long dueNs = Long.MIN_VALUE;
     private long reviewDueNs = Long.MIN_VALUE;
     private long repairDueNs = Long.MIN_VALUE;
-    private long reviewedAgedEnd;
+    private long reviewedExpiry;
+    /** All before this is too old to keep, though the store may still have some of it. */
+    private long agedEnd;
+
     private long repaired = -1;
 
     Steward(Context node, Network network, Notary.Parts parts, Store store, Disk disk) {
@@ -96,48 +100,68 @@ final class Steward implements Worker {
         return false;
     }
 
-    /**
-     * Returns whether it deleted anything. The disk's start is read first: all before it was in the store by then, or
-     * had grown too old. The latter leaves a gap in the store, and a reader there must be told without waiting for what
-     * precedes the gap to be deleted.
-     */
+    /** Returns whether it deleted anything. The disk's start is read first: all before it was in the store by then. */
     private boolean review() {
-        long agedEnd = segments.recordedAgedEnd();
-        if (!tier.takeDoubt() && agedEnd == reviewedAgedEnd && node.nowNs() < reviewDueNs) {
+        long expired = segments.expiry().recordedEnd();
+        if (!tier.takeDoubt() && expired == reviewedExpiry && node.nowNs() < reviewDueNs) {
             return false;
         }
-        reviewedAgedEnd = agedEnd;
+        reviewedExpiry = expired;
         long oldest = segments.oldest();
         long first = cold.first();
+        passGap(tier.takeMissed(), first, oldest);
         tier.setStart(Math.min(oldest, Math.max(first, agedEnd)));
-        long limit = Math.min(oldest, parts.roster().oldestOnPeers());
-        boolean deleted = first < limit && expire(limit, agedEnd);
+        boolean deleted = expire(first, Math.min(oldest, parts.roster().oldestOnPeers()));
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
         reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
         return deleted;
     }
 
-    /** Oldest first. What is found too old now is deleted by a later review, once that finding is on disk. */
-    private boolean expire(long limit, long agedEnd) {
+    /**
+     * What grows too old before its upload leaves a gap in the store. A peer can hold up the deletion of what precedes
+     * the gap for any time, and a reader in the gap must not wait for that to be told.
+     */
+    private void passGap(long missed, long first, long oldest) {
+        if (missed < Math.max(first, agedEnd) || missed >= oldest) {
+            return;
+        }
+        long next = node.geometry().segmentStart(missed) + segmentBytes;
+        while (next < oldest && !cold.read(next, stride)) {
+            next += segmentBytes;
+        }
+        if (missed < segments.expiry().end()) {
+            agedEnd = Math.min(next, segments.expiry().end());
+        } else if (next < oldest || reader.read(next, stride) > 0) {
+            long ageNs = parts.roster().majorityTimeNs()
+                    - new Batch().wrap(stride, 0).timeNs();
+            agedEnd = ageNs > node.settings().retentionNs() ? next : agedEnd;
+        }
+    }
+
+    /** Oldest first, and only once the expiry is on record. What has no index goes when a later index is too old. */
+    private boolean expire(long first, long limit) {
         long timeNs = parts.roster().timeForExpiryNs();
-        boolean deleted = false;
-        for (String name : timeNs < 0 ? List.<String>of() : store.list(NAMES_PER_SWEEP)) {
-            long segment = Index.segmentOf(name);
-            if (segment >= limit) {
+        if (timeNs < 0 || first >= limit) {
+            return false;
+        }
+        List<String> names = store.list(NAMES_PER_SWEEP).stream()
+                .filter(name -> Index.segmentOf(name) >= 0)
+                .toList();
+        int deleted = 0;
+        for (int i = 0; i < names.size() && Index.segmentOf(names.get(i)) < limit; i++) {
+            long segment = Index.segmentOf(names.get(i));
+            Index index = names.get(i).equals(Index.name(segment)) ? cold.index(segment) : null;
+            if (index != null && timeNs - index.endTimeNs() <= node.settings().retentionNs()) {
                 break;
             }
-            Index index = segment >= agedEnd && name.equals(Index.name(segment)) ? cold.index(segment) : null;
-            if (segment >= 0 && segment < agedEnd) {
-                store.delete(name);
-                deleted = true;
-            } else if (index != null) {
-                if (timeNs - index.endTimeNs() <= node.settings().retentionNs()) {
-                    break;
-                }
-                segments.onAged(segment + segmentBytes);
+            if (index != null) {
+                segments.expiry().extendTo(segment + segmentBytes);
+            }
+            for (; index != null && segment < reviewedExpiry && deleted <= i; deleted++) {
+                store.delete(names.get(deleted));
             }
         }
-        return deleted;
+        return deleted > 0;
     }
 
     /** Bisects once after a start, and steps back for the holes that parallel uploads may have left. */
@@ -161,7 +185,6 @@ final class Steward implements Worker {
     /** A local copy goes only if this node has itself found the store's copy, lately, under its own imprint. */
     private boolean vouch() {
         long oldest = segments.oldest();
-        tier.setHeldEnd(Math.max(tier.heldEnd(), segments.recordedAgedEnd()));
         long segment = Math.max(tier.heldEnd(), oldest);
         if (segment >= Math.min(tier.storedEnd(), oldest + windowBytes())) {
             return false;

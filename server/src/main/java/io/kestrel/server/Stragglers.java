@@ -6,6 +6,11 @@ import java.util.Queue;
 /** A feed's subscribers that trail, and so take their turns at the node's {@link Allowance}: first come, first served. */
 final class Stragglers {
     private static final int TURNS_PER_CYCLE = 32;
+    private static final int LOSSLESS_BYTES = 64 << 10;
+    /** A reader keeps losing once its repairs, at this weight, exceed what it was sent by {@link #CHRONIC_BYTES}. */
+    private static final int LOSS_WEIGHT = 16;
+
+    private static final int CHRONIC_BYTES = 256 << 10;
     private static final long NONE = Long.MAX_VALUE;
 
     /** One reader's place in the queue, and the two of its turns that are being timed: an early one and the last. */
@@ -14,6 +19,8 @@ final class Stragglers {
         private boolean queued;
         private long earlyPosition = NONE;
         private long earlyNs;
+        private long losslessBytes;
+        private long excessLossBytes;
         private long lastPosition = NONE;
         private long lastNs = Long.MIN_VALUE;
 
@@ -38,7 +45,11 @@ final class Stragglers {
 
         /** Repairs are not paid for: what a crowd lost while it was live would be a debt of minutes. */
         void onRepaired(int bytes, long nowNs) {
-            allowance.onLost(bytes, lastNs, nowNs);
+            if (excessLossBytes < CHRONIC_BYTES || !allowance.isSound(nowNs)) {
+                allowance.onLost(bytes, lastNs, nowNs);
+            }
+            losslessBytes = 0;
+            excessLossBytes = Math.min(2L * CHRONIC_BYTES, excessLossBytes + (long) LOSS_WEIGHT * bytes);
             // Whatever waits for a repair is late for another reason than a queue.
             stopTiming();
         }
@@ -57,6 +68,11 @@ final class Stragglers {
             int bytes = outlet.advance(commit, maxBytes, nowNs);
             if (bytes > 0) {
                 allowance.onSent(bytes, nowNs);
+                excessLossBytes = Math.max(0, excessLossBytes - bytes);
+                losslessBytes += bytes;
+                if (losslessBytes > LOSSLESS_BYTES) {
+                    allowance.onLossless(nowNs);
+                }
                 lastPosition = position;
                 lastNs = nowNs;
                 if (earlyPosition == NONE) {

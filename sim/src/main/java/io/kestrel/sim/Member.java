@@ -28,6 +28,9 @@ final class Member {
     final int id;
     final Machine machine;
     final Drive drive;
+    /** What its own cluster file says, if that is not what the others' do. */
+    Cluster ownCluster;
+
     final Holder holder;
 
     private final Venue venue;
@@ -88,8 +91,14 @@ final class Member {
         program.mayDieOf(this::isDiskFailure);
         Disk disk = drive.mount(program);
         Store store = venue.plan.settings().cold().exists() ? venue.bucket.connect(program) : null;
-        if (program.execute(
-                () -> node = new Node(program.host(), venue.cluster, venue.nodeKey, id, disk, store, false))) {
+        if (program.execute(() -> node = new Node(
+                program.host(),
+                ownCluster != null ? ownCluster : venue.cluster,
+                venue.nodeKey,
+                id,
+                disk,
+                store,
+                false))) {
             node.workers().forEach(program::run);
             program.tasks().stream()
                     .filter(task -> task.name().equals("core"))

@@ -109,6 +109,10 @@ record Plan(
 
     /** For scenarios: a disk of 16 small segments, with a cold tier behind it. */
     static Plan cold(int nodes, Retention retention) {
+        return cold(nodes, retention, TimeUnit.DAYS.toNanos(30));
+    }
+
+    static Plan cold(int nodes, Retention retention, long retentionNs) {
         Settings settings = new Settings(
                 16 << 10,
                 4,
@@ -118,7 +122,7 @@ record Plan(
                 0,
                 16 << 10,
                 1024,
-                TimeUnit.DAYS.toNanos(30),
+                retentionNs,
                 16 * (16 << 10),
                 false,
                 2,

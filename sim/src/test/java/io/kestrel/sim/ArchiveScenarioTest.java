@@ -5,6 +5,7 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.cold.Index;
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
@@ -322,6 +323,44 @@ class ArchiveScenarioTest {
         stage.followers().getFirst().machine.jumpWallClock(365 * DAY_NS);
         stage.gateway.finish();
         stage.world.runFor(12 * SECOND);
+
+        assertThat(firstInStore()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void oneWrongRetentionExpiresNothing(int follower) {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(30);
+        stage.gateway.finish();
+        Member wrong = stage.followers().get(follower);
+        Cluster right = stage.venue.cluster;
+        wrong.ownCluster = new Cluster(
+                right.id(),
+                right.nodes(),
+                right.relays(),
+                Plan.cold(3, Plan.Retention.GO_COLD, MS).settings());
+        wrong.kill();
+        wrong.start();
+
+        stage.world.runFor(12 * SECOND);
+
+        assertThat(firstInStore()).isZero();
+        stage.finish();
+    }
+
+    @Test
+    void nothingIsDeletedFromTheStoreOnceAllClocksAreRightAgain() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
+        stage.awaitSegments(30);
+        stage.gateway.finish();
+        stage.world.runFor(SECOND);
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, SECOND);
+        stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(31 * DAY_NS));
+        stage.world.runFor(500 * MS);
+        stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(-31 * DAY_NS));
+
+        stage.world.runFor(25 * SECOND);
 
         assertThat(firstInStore()).isZero();
     }

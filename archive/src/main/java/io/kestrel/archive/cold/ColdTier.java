@@ -26,7 +26,7 @@ public final class ColdTier {
 
     private volatile long start;
     private volatile boolean startIsInDoubt = true;
-
+    private volatile long missed = -1;
     private volatile long storedEnd = -1;
     private volatile long heldEnd;
     private volatile long busyEnd;
@@ -53,6 +53,19 @@ public final class ColdTier {
         startIsInDoubt = true;
     }
 
+    /** A reader did not find that stride in the store, which also puts the start in doubt. */
+    public void onMissed(long stride) {
+        missed = stride;
+        doubtStart();
+    }
+
+    /** A stride that a reader has missed since the last call, or -1. Any that this drops is asked for again. */
+    public long takeMissed() {
+        long was = missed;
+        missed = -1;
+        return was;
+    }
+
     /** Clears the doubt. */
     public boolean takeDoubt() {
         boolean was = startIsInDoubt;
@@ -65,7 +78,7 @@ public final class ColdTier {
         return storedEnd;
     }
 
-    /** This node may recycle its segments before this: it has lately checked the store's copies, or they are too old. */
+    /** This node has lately checked the store's copy of its segments before this, and may recycle them. */
     public long heldEnd() {
         return heldEnd;
     }

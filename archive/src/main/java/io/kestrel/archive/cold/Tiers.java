@@ -35,7 +35,7 @@ public final class Tiers implements Shelf {
             if (cold.read(stride, into)) {
                 return true;
             }
-            tier.doubtStart();
+            tier.onMissed(stride);
             if (cold.first() <= stride) {
                 tier.onFailure("position " + stride + " is missing or damaged there; run `kestrel verify`");
             }

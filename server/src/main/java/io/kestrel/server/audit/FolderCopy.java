@@ -2,6 +2,7 @@ package io.kestrel.server.audit;
 
 import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.Expiry;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Slots;
@@ -50,6 +51,9 @@ public final class FolderCopy implements Copy {
         }
         if (exists(disk, "start") && !startFile.isUndamaged()) {
             throw new Finding(start, "the file named start is damaged");
+        }
+        if (exists(disk, Expiry.FILE) && !Expiry.slots(disk, memory).isUndamaged()) {
+            throw new Finding(start, "the file named expired is damaged");
         }
         Geometry geometry = Geometry.of(Identity.segmentBytes(disk, memory));
         FolderCopy copy = new FolderCopy(disk, memory, geometry, start);
