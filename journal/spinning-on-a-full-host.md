@@ -38,8 +38,19 @@ Checking fell from 38% of a reader's time to 10%. Unrolling took a full datagram
 - *Two feed threads for each relay.* The slowest repair rose to 93 ms (156 and 164, beside other load). The machine has no
   cores for them, and we think that the backlog moved into the readers' sockets, where a repair waits behind it.
 - *A copy of 4 KiB instead of 16,* to spare the cache. With `wide` overloaded at 170k msg/s, the median delivery was 307 ms
-  late against 283. No bounds checks at all gave 213 ms, and the compiler's usual flags 156: each is under a tenth of
+  late against 283. No bounds checks at all gave 213 ms, and the compiler's usual flags 156: neither is a tenth of
   the readers' speed.
+- *Sleeping 100 µs on a full host even when woken,* for larger batches. The delivery p99 of `wide` was 103, 483, 353, 467 ms against
+  271, 259, partly beside other load; acknowledgments took twice as long, and a storm's repair 136 ms.
+
+**The main job** did not change beyond its noise. Alternating on the EPYC, p50 and p99 in µs:
+
+| | before | after |
+|---|---|---|
+| 2M msg/s on disk | 1,501/5,861; 1,262/3,009; 926/1,831 | 1,479/4,403; 1,016/1,889; 966/2,112 |
+| 100k msg/s on tmpfs | 57/145; 48/120; 50/124 | 59/157; 48/110; 42/102 |
+| 2M, on an overbooked host | 11 ms/1.1 s; 10 ms/3.1 s; 2,466/11,051 | 1,338/6,550; 58 ms/5.5 s; 1,700/5,853 |
+| 100k, the same | 65/6,627; 2,607/22,053; 67/281 | 74/4,788; 2,345/23,757; 63/164 |
 
 **What is left.** `wide` still has a p99 of tens to hundreds of milliseconds. Its readers have a tenth to a half in hand, and
 half of their time goes to the bench's hash and audit, which were left alone. On the Xeon `prompt` is erratic with or
