@@ -50,12 +50,21 @@ soon after. The process tests and the benchmark found none of them.
 | After an outage of the cold tier, publishes were refused for want of room while the leader's own metric showed room: uploads had resumed, but the thread that checks them was still resting | `ArchiveIT`, in 2 runs of 16 | an upload counts as progress in `Retention` |
 | On a busy host the first upload, with the S3 client still starting, took over 3 s, so publishes were refused though the store had never failed | independent check: `ArchiveIT` ten at once on 16 cores, 6 runs of 20 | 3 s only once a call has failed, and otherwise 20 s |
 | If the sync of a late node's first imprint failed, the imprint could still be read, so the node took it for agreed and never joined its chain to it; it sealed nothing more, and so recycled nothing, until restarted | simulator, seeds 20527 and 44497 | `Agreement.onAccount` |
-| A wiped node's copy was overtaken by recycling, time after time, for as long as the load lasted | independent check, at peak | only in part: [copying-against-recycling.md](copying-against-recycling.md) |
+| A wiped node's copy was overtaken by recycling, time after time, for as long as the load lasted | independent check, at peak | [copying-against-recycling.md](copying-against-recycling.md) |
 | A revoked key could publish for up to 100 ms after `key revoke` had returned | independent check | a sweep before each receive |
 | In the plain client, a retry that could not be looked up held up every gateway of its connection without end | reading the code | [old-retries.md](old-retries.md) |
 | A sweep before each receive missed what a lane had already taken in, so a message could follow its key's revocation in the stream | reading the code | the sequencer checks the key; `RevocationTest` |
 | Hundreds of subscribers that trailed each took a share of a node's link, and acknowledgments were 5 to 13 s late | runs on separate machines | [one-allowance.md](one-allowance.md) |
 | A relay that had lost most of a window was throttled as if it only asked again, and stood still for seconds | a run on separate machines | the lowest gap first, and repairs earned by progress: [one-allowance.md](one-allowance.md) |
+| After three wipes in turn no node had the chain of seals, so none could seal or recycle | simulator, seed 9611 | standing waits for it: [seals.md](seals.md) |
+| A wiped node joined that chain past its own segments, and could never recycle them once its peers had been wiped too | simulator, seed 44819 | `Agreement.joins` |
+| Clocks went back after a gap in the cold tier had expired, and a reader there was neither served nor told | simulator, seeds 26275 and 55780 | [remembering-expiry.md](remembering-expiry.md) |
+| The first fix for that let one node's wrong `retention`, or a moment's wrong time on a majority, empty the cold tier; and it changed the layout of `start` | independent check, within the hour | the same |
+| The node whose turn it was to expire the cold tier went by its own `retention` alone | reading, after that check | `Roster.majorityTimeNs` |
+| Two subscribers on bad links starved every other replay on their node | independent check | [one-allowance.md](one-allowance.md) |
+| A node that had just caught up warned that its room would last a second | independent check | `Forecast.restart` |
+| A node far behind kept its turn to upload, as long as it gained at all, so the others' disks filled | reading the logs of that check | `Roster.onAccount` |
+| Once commits took over 6 ms, the busiest gateway at peak fell behind without end | a catch-up on a full disk queue | [session-share.md](session-share.md) |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
 
 Seeds drift as the code changes, so 709 and 5991 are held by `followerThatIsCutOffFromTheLeaderAloneDoesNotKeepTheOtherFromUploading`
@@ -67,17 +76,6 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 |---|---|---|
 | A bit flipped between a write and its sync was in no record of what the disk held before the damage, so the node was blamed for a batch that it had synced | seed 7573 | `Folder.copyBeforeDamage`: that write counts once it is synced, and not before |
 | The world goes on inside a disk call, and other workers' calls nest in it. At 26 deep one call lasted 16 s, so 2 s of load became 21 s, more than the replay budget could serve within the limit; and a wait of 5.7 s passed a limit of 5 s | seed 8446 | `World.interleave`: the same stalls within a run, but they add no time from 50 ms after its end |
-
-## Open
-
-Three of 100,000 seeds fail at e925003, all on progress and none on safety. They are not in `failed-seeds.txt` yet.
-
-| bug | to repeat | what is known |
-|---|---|---|
-| No node seals anything more, so none can recycle | `./kestrel sim --seed 9611` | All three nodes were wiped, one after another, after the start of the stream had expired. It seems that each gained standing before it had taken an imprint from a peer, so the chain was lost. Standing should wait for that. |
-| A reader in a gap of the cold tier is neither served nor told | seeds 26275 and 55780 | Both runs have jumps of the wall clock, and expiry had stopped. A guess: the gap was made while clocks were ahead, and `Steward.passGap` now finds it too young to call expired. In the first, a restarted node had uploaded expired segments again. |
-| A wiped node never catches up at peak on a busy shared disk | [the audit](audit.md) | [copying-against-recycling.md](copying-against-recycling.md) |
-| A node that has just caught up warns that its room will last a second | the audit | `Forecast` takes the copy's speed for the stream's. |
 
 ## Left as limits
 

@@ -14,10 +14,31 @@ peer had those bytes, and then began again at some point in the next segment's s
 3. *Ask the leader for its start at every heartbeat of a catch-up, and begin afresh the moment that it passes the copy.*
    The copy then has a segment's whole life to get ahead, and nothing is left out.
 
-**Choice.** The third. At peak on a busy machine, with `--fault 1s:wipe-follower`, a node began three times in 0.5 s, and was in
-good standing 6 s later. No test in `mvn verify` holds this.
+**First choice.** The third. At peak on a busy machine, with `--fault 1s:wipe-follower`, a node began three times in 0.5 s, and was in
+good standing 6 s later.
 
-**It is not enough.** The independent check's own run, with a cold tier and a relay on the same busy machine, still failed: 50
+**It was not enough.** The independent check's own run, with a cold tier and a relay on the same busy machine, still failed: 50
 starts in 13 s, and good standing only when the load had ended. Its earlier run had copied at about 190 MB/s, against 275 live,
 at which no start could win. But on separate machines at 300k msg/s it also took 6 and 3 starts, and 7 and 4 s (8 and 9 before).
-Next: the first option, but only as far as the leader has seen the cold tier hold, and only for a node that must start afresh anyway.
+
+**Choice.** The third, and the first within limits. The leader names a second position, `freshStart`: the end of what it has
+itself checked in the cold tier, and so could recycle at any moment. That is up to 16 segments, or 4 s at peak. Only a node that must
+start afresh anyway uses it, and nothing is skipped that the leader would have kept. Starting at the *end* of the cold tier would
+make a rejoin take seconds however large the disk; we chose not to, as every skipped segment has one copy fewer.
+
+Two things slowed the copy itself. It shared one feed's thread with whoever read from that node, so a new reader is now dealt past
+a feed that sends over 200 MB/s. And a node far behind kept its turn to upload.
+
+At peak with `cold_store` in memory, `disk_budget=4GiB` and `--fault 12s:wipe-follower`; three nodes on one disk, alternating:
+
+| | starts | live after | copied at | sequenced a second |
+|---|---|---|---|---|
+| before (052fe90) | 3, 2, 2 | 21, 17, 20 s | 423, 520, 448 MB/s | 1.91M, 2.00M, 1.93M |
+| after (f353d46) | 1, 1, 1 | 10, 13, 9 s | 574, 513, 627 MB/s | 2.00M each |
+
+**A wrong guess.** That three readers of 128 KiB at a time limit the copy. Six readers gave 439 MB/s against 429, and reads of
+512 KiB gave 555 (one run each, on a busy machine), but a write that messages wait for may queue behind each read. Neither was kept.
+
+**What is left.** No start can help a copy that is slower than the stream, as on a host with more runnable threads than cores.
+We do not slow the publishers for it unless the majority needs that node: one slow host must not set the venue's pace.
+`ArchiveScenarioTest` holds both rules.

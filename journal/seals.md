@@ -18,6 +18,12 @@ passes them. The chain must be the same on a node that joined after the early se
 The digest is that of the whole file, so `sha256sum` reproduces it; four heads worked out by hand with `zstd`, `sha256sum`
 and `xxd` ended in the one that `verify` printed. The price is that a forgery is placed only to its segment.
 
+**The price that we missed** is that the chain lives outside the log, so nothing made a rejoining node fetch it. The simulator
+wiped all three nodes in turn, each as soon as the last had standing, and the chain was gone (1 seed in 100,000). Now standing waits for
+the imprint before the node's first segment, unless the leader has none either: a lost chain should not also stop service.
+The next 100,000 seeds found the rest of it. A node took whichever imprint came first, perhaps a far later one, and so had
+none for its own segments when its peers were wiped. Now only the leader may offer a later one.
+
 **Cost.** The notary used 0.29 to 0.30 s of CPU for 283 MB on each of six nodes, and sealed as fast as the log grew in every
 run at 2M msg/s. The machine had SHA instructions, and was shared with other work.
 
