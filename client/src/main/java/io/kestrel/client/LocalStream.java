@@ -47,6 +47,11 @@ final class LocalStream implements AutoCloseable {
         return false;
     }
 
+    /** What it holds next does not verify, so the reader should fetch that from elsewhere before it looks here again. */
+    void distrust(long nowNs) {
+        retryDueNs = nowNs + RETRY_NS;
+    }
+
     /**
      * Whether its writer is doing all that a reader could do for itself. If each reader on the host of a relay that
      * trails fetched a copy of its own, they would fill the very link that it is waiting on.

@@ -230,6 +230,9 @@ public final class Subscriber implements AutoCloseable {
         while (!closed && chain.position() < commit && chain.position() - start < POLL_BYTES) {
             if (!copyAndDeliver(handler, terms, commit)) {
                 boolean lapped = chain.position() < terms.floor();
+                if (!lapped) {
+                    local.distrust(nowNs);
+                }
                 leaveMemory(nowNs);
                 if (lapped) {
                     fallBehind(handler);
