@@ -59,6 +59,8 @@ public final class Retention {
     private long usableBytes;
     private long hadRoomNs;
     private long furthestStored;
+    private long furthestSealed;
+    private long sealedNs;
     private long failuresWhileThereWasRoom;
 
     public Retention(
@@ -141,7 +143,7 @@ public final class Retention {
         measuredNs = nowNs;
         long roomBytes = Math.max(0, roomEnd + Math.max(0, storedEnd - needed) - durable);
         boolean knowsColdTier = custody.heldEnd() < 0 || storedEnd >= 0 || !makingRoom;
-        if (!reader.isCurrent(nowNs)) {
+        if (isSealingABacklog(durable, nowNs) || !reader.isCurrent(nowNs)) {
             forecast.restart();
         } else if (knowsColdTier && forecast.update(roomBytes, usableBytes, nowNs)) {
             LOG.warn(
@@ -152,6 +154,15 @@ public final class Retention {
         }
         counters.set(Counter.ARCHIVE_ROOM_BYTES, roomBytes);
         counters.set(Counter.ARCHIVE_ROOM_SECONDS, TimeUnit.NANOSECONDS.toSeconds(forecast.timeLeftNs()));
+    }
+
+    /** A node that has just caught up can recycle nothing until it has hashed its copy, which needs no operator. */
+    private boolean isSealingABacklog(long durable, long nowNs) {
+        if (custody.sealedEnd() > furthestSealed) {
+            furthestSealed = custody.sealedEnd();
+            sealedNs = nowNs;
+        }
+        return durable - furthestSealed > bytes(SEGMENTS_ALWAYS_KEPT) && nowNs - sealedNs < FAILING_COLD_PATIENCE_NS;
     }
 
     /** An upload is as good a sign as room, which follows once this node has checked it. */
