@@ -33,4 +33,23 @@ class DamagedMemoryTest {
         rig.await("it has all five", () -> delivered.size() == 5);
         assertThat(delivered).containsExactlyElementsOf(sender.positions.values());
     }
+
+    @Test
+    void itDoesSoFromFarAwayToo() {
+        Rig rig = new Rig();
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(5);
+        Program reader = rig.hosts.get(rig.follower()).start("subscriber");
+        String name = Cluster.streamName(rig.cluster.feedAddress(rig.follower()));
+        rig.moveAway(reader.machine(), 20 * World.MS);
+        rig.world.runFor(World.SECOND);
+        Ring ring = TermBuffers.attach(reader.host().memory().open(name, true).buffer()).ring();
+        long third = sender.positions.get(3L);
+        ring.putInt(third, ring.getInt(third) ^ 1);
+        List<Long> delivered = new ArrayList<>();
+
+        rig.subscribe(reader, From.START, Subscriber.Options.DEFAULTS, message -> delivered.add(message.position()));
+
+        rig.await("it has all five", () -> delivered.size() == 5);
+        assertThat(delivered).containsExactlyElementsOf(sender.positions.values());
+    }
 }

@@ -16,6 +16,7 @@ import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.TraceLogging;
 import io.kestrel.sim.world.World;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Impairment;
@@ -58,10 +59,14 @@ final class Rig {
     }
 
     Rig(long diskBudgetBytes, int maxSessions) {
+        this(diskBudgetBytes, maxSessions, SEGMENT_BYTES);
+    }
+
+    Rig(long diskBudgetBytes, int maxSessions, int segmentBytes) {
         TraceLogging.sendTo(world);
         fabric.tap(datagram -> taps.forEach(tap -> tap.accept(datagram)));
         List<Long> addresses = hosts.stream().map(host -> host.address(7000)).toList();
-        cluster = new Cluster(nodeKey.clusterId(), addresses, List.of(), settings(diskBudgetBytes, maxSessions));
+        cluster = new Cluster(nodeKey.clusterId(), addresses, List.of(), settings(diskBudgetBytes, maxSessions, segmentBytes));
         for (int id = 0; id < NODES; id++) {
             Program format = hosts.get(id).start("format");
             Node.format(cluster, id, drives.get(id).mount(format), format.host().memory());
@@ -110,6 +115,20 @@ final class Rig {
         taps.add(tap);
     }
 
+    /** Puts that host so far from all the others. */
+    void moveAway(Machine host, long roundTripNs) {
+        int ip = Address.ip(host.address(0));
+        for (Machine other : fabric.machines()) {
+            fabric.cut(host, other);
+            fabric.cut(other, host);
+        }
+        tap(datagram -> {
+            if ((Address.ip(datagram.from()) == ip) != (Address.ip(datagram.to()) == ip)) {
+                fabric.deliver(datagram, roundTripNs / 2);
+            }
+        });
+    }
+
     void await(String what, BooleanSupplier condition) {
         assertThat(world.runUntil(condition, PATIENCE_NS)).as(what).isTrue();
     }
@@ -144,9 +163,9 @@ final class Rig {
         program.run(new Poller("main", network, poll));
     }
 
-    private static Settings settings(long diskBudgetBytes, int maxSessions) {
+    private static Settings settings(long diskBudgetBytes, int maxSessions, int segmentBytes) {
         return new Settings(
-                SEGMENT_BYTES,
+                segmentBytes,
                 4,
                 1500,
                 30 * World.MS,

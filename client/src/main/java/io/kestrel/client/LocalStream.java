@@ -17,6 +17,7 @@ final class LocalStream implements AutoCloseable {
     private Memory.Region region;
     private TermBuffers terms;
     private long retryDueNs = Long.MIN_VALUE;
+    private long damagedAt = -1;
 
     LocalStream(Memory memory, List<Long> feeds, Geometry geometry) {
         this.memory = memory;
@@ -47,9 +48,9 @@ final class LocalStream implements AutoCloseable {
         return false;
     }
 
-    /** What it holds next does not verify, so the reader should fetch that from elsewhere before it looks here again. */
-    void distrust(long nowNs) {
-        retryDueNs = nowNs + RETRY_NS;
+    /** What it holds there does not verify, so the reader must get past that elsewhere, however long it takes. */
+    void distrust(long position) {
+        damagedAt = position;
     }
 
     /**
@@ -74,6 +75,7 @@ final class LocalStream implements AutoCloseable {
         boolean soonHasIt = terms.isServed(nowNs) && -aheadBytes <= marginBytes;
         return (aheadBytes > 0 || terms.isCurrent(nowNs) || soonHasIt)
                 && position >= terms.floor()
+                && position > damagedAt
                 && aheadBytes <= terms.ring().capacity() - marginBytes;
     }
 }

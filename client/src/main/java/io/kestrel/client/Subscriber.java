@@ -231,7 +231,7 @@ public final class Subscriber implements AutoCloseable {
             if (!copyAndDeliver(handler, terms, commit)) {
                 boolean lapped = chain.position() < terms.floor();
                 if (!lapped) {
-                    local.distrust(nowNs);
+                    local.distrust(chain.position());
                 }
                 leaveMemory(nowNs);
                 if (lapped) {
