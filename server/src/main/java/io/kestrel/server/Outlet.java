@@ -71,6 +71,10 @@ final class Outlet implements Outflow.Source {
         return flowing && outflow.sent() < feed.terms.floor();
     }
 
+    boolean straggles() {
+        return yields && outflow.sent() < feed.recentFrom();
+    }
+
     /** Whether it could use a turn, though nothing may come to say so. */
     boolean isWaiting(long commit) {
         return flowing && !stuck && (outflow.needsRepair() || outflow.sendable(commit) > 0);
@@ -155,10 +159,6 @@ final class Outlet implements Outflow.Source {
         wire.extend(bytes);
         session.send(wire, feed.socket);
         return bytes;
-    }
-
-    private boolean straggles() {
-        return yields && outflow.sent() < feed.recentFrom();
     }
 
     private int repair() {
