@@ -34,6 +34,22 @@ class FarReaderTest {
         assertIsWithinHalfASecond(1);
     }
 
+    @Test
+    void itCatchesUpThoughNearerOnesComeAndGo() {
+        rig.moveAway(far, 40 * World.MS);
+        publishFor(2000, 4);
+        subscribe(far, From.START, _ -> delivered++);
+
+        for (int i = 0; i < 8; i++) {
+            Program visitor = subscribe(near, From.START, _ -> {});
+            publishFor(20, 4);
+            visitor.kill();
+            publishFor(1500, 4);
+        }
+
+        assertIsWithinHalfASecond(4);
+    }
+
     private void publishFor(int millis, int perMs) {
         for (int i = 0; i < millis; i++) {
             for (int k = 0; k < perMs; k++) {

@@ -50,6 +50,7 @@ final class Allowance {
     private long roundBytes;
     private int roundAnswers;
     private long roundLeastNs = NONE;
+    private long roundFarQueueNs = NONE;
     private long lastQueueNs;
     private long eraEndNs;
     private long eraLeastNs = NONE;
@@ -97,15 +98,22 @@ final class Allowance {
         }
     }
 
-    /** A reader has what was sent then. Only what went late in a round shows what that round's rate does. */
-    synchronized void onAnswer(long sentNs, long nowNs) {
+    /**
+     * A reader has what was sent then. Only what went late in a round shows what that round's rate does.
+     *
+     * @param distanceNs the shortest round trip of a reader that is known to be far away, or else 0
+     */
+    synchronized void onAnswer(long sentNs, long distanceNs, long nowNs) {
         if (sentNs < roundStartNs + ROUND_NS / 2) {
             return;
         }
         roundLeastNs = Math.min(roundLeastNs, nowNs - sentNs);
+        if (distanceNs > 0) {
+            roundFarQueueNs = Math.min(roundFarQueueNs, nowNs - sentNs - distanceNs);
+        }
         roundAnswers++;
         if (nowNs - roundStartNs >= ROUND_NS) {
-            judgeRound(roundLeastNs - shortestRoundTripNs(nowNs), nowNs);
+            judgeRound(Math.min(roundLeastNs - shortestRoundTripNs(nowNs), roundFarQueueNs), nowNs);
         }
     }
 
@@ -156,5 +164,6 @@ final class Allowance {
         roundBytes = 0;
         roundAnswers = 0;
         roundLeastNs = NONE;
+        roundFarQueueNs = NONE;
     }
 }

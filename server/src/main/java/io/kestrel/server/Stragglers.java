@@ -16,6 +16,7 @@ final class Stragglers {
     /** One reader's place in the queue, and the two of its turns that are being timed: an early one and the last. */
     final class Ticket {
         private final Outlet outlet;
+        private final Distance distance = new Distance();
         private boolean queued;
         private long earlyPosition = NONE;
         private long earlyNs;
@@ -34,10 +35,10 @@ final class Stragglers {
 
         void onReceived(long received, long nowNs) {
             if (received > lastPosition) {
-                allowance.onAnswer(lastNs, nowNs);
+                onAnswer(lastNs, nowNs);
                 stopTiming();
             } else if (received > earlyPosition) {
-                allowance.onAnswer(earlyNs, nowNs);
+                onAnswer(earlyNs, nowNs);
                 earlyPosition = lastPosition;
                 earlyNs = lastNs;
             }
@@ -81,6 +82,10 @@ final class Stragglers {
                 }
             }
             return bytes;
+        }
+
+        private void onAnswer(long sentNs, long nowNs) {
+            allowance.onAnswer(sentNs, distance.onAnswer(sentNs, nowNs), nowNs);
         }
 
         private void stopTiming() {

@@ -67,7 +67,7 @@ class AllowanceTest {
         mostQueuedBytes = 0;
         for (long endNs = nowNs + seconds * SECOND; nowNs < endNs; nowNs += MS / 10) {
             while (!answers.isEmpty() && answers.peek().dueNs <= nowNs) {
-                allowance.onAnswer(answers.remove().sentNs, nowNs);
+                allowance.onAnswer(answers.remove().sentNs, 0, nowNs);
             }
             int bytes = allowance.turnBytes(nowNs);
             if (bytes > 0) {
