@@ -56,6 +56,13 @@ of them starve a healthy reader: in the simulated world it had 12,276 of 30,000 
 where it had needed 5.6 and 8.3 s before the allowance. Now the losses of a reader that keeps losing are ignored while some other
 reader loses nothing: 6.3 and 7.3 s. `CrowdTest` holds that.
 
+**Distant readers** were kept behind on empty links in two ways, which `FarReaderTest` shows. A crowd's window of 64 KiB held
+for those that were already paced: 1,535 of 4,000 messages behind at 100 ms. And one answer from a near reader made 40 ms of
+distance count as a queue for the next 2 to 4 s: 37,410 behind. Now a round trip of 5 ms or more that has outlasted 2 s of cuts
+is the reader's `Distance`. Making a cut wait for the distant reader's answer changed nothing, and was dropped. What is left: a near reader that
+overflows a 2 MB/s link of its own in bursts still halves the rate about once a second, and one 40 ms away then only held its place
+in a stream of 8 MB/s. All this is from the simulated world, and none of it was run on separate machines.
+
 ## A relay that stood still
 
 In the next run with 2,000 subscribers one host's relay stopped for over 5 s, and its subscribers took that for the end.
