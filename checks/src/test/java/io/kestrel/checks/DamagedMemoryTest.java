@@ -42,7 +42,8 @@ class DamagedMemoryTest {
         String name = Cluster.streamName(rig.cluster.feedAddress(rig.follower()));
         rig.moveAway(reader.machine(), 20 * World.MS);
         rig.world.runFor(World.SECOND);
-        Ring ring = TermBuffers.attach(reader.host().memory().open(name, true).buffer()).ring();
+        Ring ring = TermBuffers.attach(reader.host().memory().open(name, true).buffer())
+                .ring();
         long third = sender.positions.get(3L);
         ring.putInt(third, ring.getInt(third) ^ 1);
         List<Long> delivered = new ArrayList<>();

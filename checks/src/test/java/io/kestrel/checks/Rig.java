@@ -66,7 +66,8 @@ final class Rig {
         TraceLogging.sendTo(world);
         fabric.tap(datagram -> taps.forEach(tap -> tap.accept(datagram)));
         List<Long> addresses = hosts.stream().map(host -> host.address(7000)).toList();
-        cluster = new Cluster(nodeKey.clusterId(), addresses, List.of(), settings(diskBudgetBytes, maxSessions, segmentBytes));
+        cluster = new Cluster(
+                nodeKey.clusterId(), addresses, List.of(), settings(diskBudgetBytes, maxSessions, segmentBytes));
         for (int id = 0; id < NODES; id++) {
             Program format = hosts.get(id).start("format");
             Node.format(cluster, id, drives.get(id).mount(format), format.host().memory());

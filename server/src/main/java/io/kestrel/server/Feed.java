@@ -295,7 +295,9 @@ final class Feed implements Worker, Gate.Sessions {
     /** The most that this reader may have on its way. A straggler is held by a rate, and may be far away. */
     int windowBytesFor(Outlet outlet) {
         boolean inCrowd = readers > PROMPT_READERS && !outlet.session.grant().keepsCopy() && !outlet.isBehind();
-        return inCrowd && !outlet.straggles() ? Math.max(MIN_WINDOW_BYTES, CROWD_WINDOW_BYTES / readers) : Integer.MAX_VALUE;
+        return inCrowd && !outlet.straggles()
+                ? Math.max(MIN_WINDOW_BYTES, CROWD_WINDOW_BYTES / readers)
+                : Integer.MAX_VALUE;
     }
 
     /** Whether that reader, once it trails, gets only what the link can spare: a subscriber on another host, of a node. */

@@ -161,12 +161,14 @@ final class Nemesis {
             case SLOW_DISK -> faults.slowDisk(member, world.spread(2 * MS, 300 * MS), duration());
             case FULL_DISK -> faults.fillDisk(member, world.spread(1, 1 << 18) - 1, duration());
             case FAILING_DISK -> faults.failDisk(member, 0.3, world.chance(0.5) ? 0 : 0.05, duration());
-            case TROUBLED_STORE ->
+            case TROUBLED_STORE -> {
+                venue.bucket.damageUploads(0.5);
                 faults.troubleStore(
                         coin() ? alone : venue.fabric.machines(),
                         world.oneOf(List.of(0.0, 0.2, 1.0)),
                         world.spread(MS, 500 * MS),
                         duration());
+            }
             case WIPE -> takeDown(member, () -> damage.wipe(member, world.chance(0.5)));
             case RESTORE -> takeDown(member, () -> damage.restore(member, world.chance(0.5)));
             case FLIP_BIT -> flipBit(member);

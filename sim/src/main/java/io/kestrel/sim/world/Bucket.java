@@ -19,6 +19,7 @@ public final class Bucket {
     private Predicate<Machine> affected = machine -> false;
     private double failures;
     private long slownessNs;
+    private double damagedUploads;
 
     public Bucket(World world, double interleaving) {
         this.world = world;
@@ -32,8 +33,14 @@ public final class Bucket {
         slownessNs = extraNs;
     }
 
+    /** Until it heals, that share of the troubled hosts' uploads arrives damaged, besides those that are unlucky. */
+    public void damageUploads(double share) {
+        damagedUploads = share;
+    }
+
     public void heal() {
         affected = machine -> false;
+        damagedUploads = 0;
     }
 
     /** The objects by name. The caller must not change their bytes. */
@@ -57,7 +64,11 @@ public final class Bucket {
             step();
             byte[] bytes = new byte[length];
             from.getBytes(0, bytes);
-            if (name.endsWith(".zst") && isUnlucky()) {
+            if (name.endsWith(".zst")
+                    && (isUnlucky()
+                            || (damagedUploads > 0
+                                    && affected.test(program.machine)
+                                    && world.chance(damagedUploads)))) {
                 world.mark(Mark.UPLOAD_DAMAGED);
                 bytes[world.random().nextInt(length)] ^= 1;
             }
