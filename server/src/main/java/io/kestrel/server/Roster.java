@@ -15,9 +15,14 @@ import java.util.stream.IntStream;
 final class Roster {
     private static final int TIMEOUTS_UNTIL_SILENT = 20;
     private static final int TIMEOUTS_IN_TROUBLE = 300;
+    /** Far longer than an upload should take, as a store that is only slow gains nothing by a second uploader. */
+    private static final int TIMEOUTS_UNTIL_HUNG = 1000;
 
-    /** @param keptUpNs when it last had as much to upload as this node, or nearly as much and had gained some */
-    private record Heard(Account account, long atNs, long keptUpNs) {}
+    /**
+     * @param keptUpNs when it last had as much to upload as this node, or nearly as much and had gained some
+     * @param storedNs when it last got further in the store, or had nothing to put there
+     */
+    private record Heard(Account account, long atNs, long keptUpNs, long storedNs) {}
 
     private final Context node;
     private final BooleanSupplier leads;
@@ -46,7 +51,12 @@ final class Roster {
         boolean keepsUp = last == null
                 || account.agreedEnd() >= ownAgreedEnd
                 || (isNear && account.agreedEnd() > last.account.agreedEnd());
-        peers.set(account.node(), new Heard(account, nowNs, keepsUp ? nowNs : last.keptUpNs));
+        boolean stores = last == null
+                || account.storedEnd() != last.account.storedEnd()
+                || account.storedEnd() >= account.agreedEnd();
+        peers.set(
+                account.node(),
+                new Heard(account, nowNs, keepsUp ? nowNs : last.keptUpNs, stores ? nowNs : last.storedNs));
     }
 
     void onUpload(boolean succeeded) {
@@ -65,7 +75,7 @@ final class Roster {
     boolean isLeftToPeer(long segment) {
         for (int id = 0; id < peers.length(); id++) {
             Account peer = live(id);
-            if (peer != null && peer.storedEnd() >= 0 && peer.storedEnd() <= segment) {
+            if (peer != null && peer.storedEnd() >= 0 && peer.storedEnd() <= segment && !hangs(peer)) {
                 boolean near = segment < peer.storedEnd() + windowBytes;
                 if (segment < peer.busyEnd() || (near && goesFirst(peer))) {
                     return true;
@@ -122,7 +132,14 @@ final class Roster {
         Heard heard = peers.get(peer.node());
         boolean stuck = heard.atNs - heard.keptUpNs > silenceNs / 4;
         boolean before = peer.leads() == leads() ? peer.node() < node.id() : leads();
-        return !stuck && !peer.troubled() && (before || isTroubled());
+        return !stuck && !hangs(peer) && !peer.troubled() && (before || isTroubled());
+    }
+
+    /** A call to a mount that has lost its server never fails, so such a peer never says that it is troubled. */
+    private boolean hangs(Account peer) {
+        Heard heard = peers.get(peer.node());
+        return heard.atNs - heard.storedNs
+                > TIMEOUTS_UNTIL_HUNG * node.settings().electionTimeoutNs();
     }
 
     private List<Account> livePeers() {

@@ -100,6 +100,21 @@ class ArchiveScenarioTest {
     }
 
     @Test
+    void followerWhoseCallsToTheStoreHangDoesNotKeepTheOtherFromUploading() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(4);
+        Member hung = stage.followers().getFirst();
+        stage.faults.troubleStore(List.of(hung.machine), 0, DAY_NS, DAY_NS);
+        long end =
+                stage.venue.chronicle.end() + 40L * stage.venue.plan.settings().segmentBytes();
+
+        stage.venue.await("40 more segments are full", 60 * SECOND, () -> stage.venue.chronicle.end() >= end);
+
+        hung.kill();
+        stage.finish();
+    }
+
+    @Test
     void followersThatHearOnlyTheLeaderLeaveTheUploadsToItAndStillRecycle() {
         stage = new Stage(Plan.cold(5, Plan.Retention.GO_COLD));
         List<Member> followers = stage.followers();
