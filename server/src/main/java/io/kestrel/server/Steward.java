@@ -144,9 +144,7 @@ final class Steward implements Worker {
         if (timeNs < 0 || first >= limit) {
             return false;
         }
-        List<String> names = store.list(NAMES_PER_SWEEP).stream()
-                .filter(name -> Index.segmentOf(name) >= 0)
-                .toList();
+        List<String> names = namesThrough(Index.name(first));
         int deleted = 0;
         for (int i = 0; i < names.size() && Index.segmentOf(names.get(i)) < limit; i++) {
             long segment = Index.segmentOf(names.get(i));
@@ -162,6 +160,16 @@ final class Steward implements Worker {
             }
         }
         return deleted > 0;
+    }
+
+    /** The first of our names. Any number of them may precede the oldest index, which dates them all. */
+    private List<String> namesThrough(String index) {
+        for (int limit = NAMES_PER_SWEEP; ; limit *= 2) {
+            List<String> names = store.list(limit);
+            if (names.size() < limit || names.getLast().compareTo(index) >= 0) {
+                return names.stream().filter(name -> Index.segmentOf(name) >= 0).toList();
+            }
+        }
     }
 
     /** Bisects once after a start, and steps back for the holes that parallel uploads may have left. */

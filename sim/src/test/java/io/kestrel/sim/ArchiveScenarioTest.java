@@ -151,6 +151,24 @@ class ArchiveScenarioTest {
     }
 
     @Test
+    void objectsWithoutAnIndexDoNotHoldUpExpiryHoweverMany() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
+        stage.awaitSegments(70);
+        stage.gateway.finish();
+        int segmentBytes = stage.venue.plan.settings().segmentBytes();
+        for (long segment = 0; segment < 45L * segmentBytes; segment += segmentBytes) {
+            stage.venue.bucket.objects().remove(Index.name(segment));
+            for (Member member : stage.venue.members) {
+                stage.venue.bucket.objects().put(Index.objectName(segment, member.id), new byte[1]);
+            }
+        }
+
+        stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(31 * DAY_NS));
+
+        stage.venue.await("the store has expired them", 30 * SECOND, () -> firstInStore() > 50L * segmentBytes);
+    }
+
+    @Test
     void whileTheStoreIsDownNothingIsRecycledAndAFullDiskRefusesUntilItIsBack() {
         stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
         stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 60 * SECOND);
