@@ -21,6 +21,7 @@ soon after. The process tests and the benchmark found none of them.
 | A relay's key could pose as a node's feed, and supply a false history to a node that was catching up | reading | e8f9475 |
 | A new leader served a session whose key had been revoked while it trailed the log | simulator | f5ebdbc |
 | `verify --cluster` could be served strides that an earlier reader had left in the feed's cache, however long ago, and so miss or misplace damage on the disk | `ArchiveIT`, held to 2 cores | `StrideCache.forgetIdle` |
+| `verify --data --head` passed a forgery in the oldest segments, once their seals had been blanked | an independent reading | `Audit.unchained` |
 | A forged rejection could end a subscription | a test of forgeries | 8f2a09b |
 
 ## Could have stopped or starved something

@@ -197,6 +197,32 @@ class ArchiveIT {
     }
 
     @Test
+    void forgeryInTheOldestSegmentIsFoundThoughItsSealWasRemoved() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "expire_by_size=true", SMALL_DISK)) {
+            List<JsonNode> acks = publish(cluster, 1, 14);
+            awaitSealed(cluster, 14);
+            Path data = cluster.data(cluster.leader());
+            Run.until("the start has expired", () -> !Files.exists(Tampering.segment(data, 0)));
+            cluster.kill(cluster.ids());
+            JsonNode intact = verify(cluster, "--data", data);
+            long start = intact.get("start").asLong();
+            LongStream positions =
+                    acks.stream().mapToLong(ack -> ack.get("position").asLong());
+
+            Tampering.forgeAndUnseal(
+                    data, positions.filter(position -> position >= start).min().orElseThrow());
+
+            assertThat(firstBad(
+                            cluster,
+                            "--data",
+                            data,
+                            "--head",
+                            intact.get("head").asText()))
+                    .isEqualTo(start);
+        }
+    }
+
+    @Test
     void segmentSwappedForAnOlderCopyWithAnotherTailIsReplacedByTheScrub() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3, "scrub_per_second=256MiB")) {
             int id = cluster.leader();

@@ -54,6 +54,21 @@ final class Tampering {
         Files.write(file, bytes.putInt(at + 124, checksum(bytes, at, 124)).array());
     }
 
+    /** Changes that message by the CRC's own polynomial, which leaves every checksum as it was, and blanks its seal. */
+    static void forgeAndUnseal(Path data, long position) throws IOException {
+        Path file = segment(data, position);
+        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+        int payload = (int) (position % SEGMENT) + 16;
+        Files.write(
+                file,
+                bytes.putLong(payload, bytes.getLong(payload) ^ 0x1_05EC_76F1L).array());
+        try (RandomAccessFile seals =
+                new RandomAccessFile(data.resolve("0000000000000000.imprints").toFile(), "rw")) {
+            seals.seek(position / SEGMENT * 128);
+            seals.write(new byte[128]);
+        }
+    }
+
     /** The head after that many segments, as an auditor would compute it. */
     static String head(Path data, int segments) throws IOException {
         byte[] head = new byte[32];

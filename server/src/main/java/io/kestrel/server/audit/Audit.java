@@ -43,6 +43,9 @@ public final class Audit {
     /** The chain's value at the segment in hand; null if nothing so far has told it. */
     private Hash previous;
 
+    /** The first segment that was read while nothing had told the chain's value, and so is in no hash; or -1. */
+    private long unchained = -1;
+
     private Head sealed;
     private boolean keptWasMet;
     private int lastCrc;
@@ -90,6 +93,9 @@ public final class Audit {
         long end = segment + geometry.segmentBytes();
         Imprint imprint = agreedImprint(segment);
         if (imprint != null) {
+            if (unchained >= 0) {
+                throw new Finding(unchained, "the segment's seal is missing, so nothing ties it to those after it");
+            }
             if (previous != null && !previous.equals(imprint.previous())) {
                 throw new Finding(segment, "the segment's seal is not chained to the segment before it");
             }
@@ -105,6 +111,9 @@ public final class Audit {
                 throw new Finding(segment, "the segment in " + copy.name() + " passes its checksums but " + other);
             }
             digest = digest == null ? found : digest;
+        }
+        if (previous == null && digest != null && unchained < 0) {
+            unchained = segment;
         }
         if (keptWasMet && digest == null && !withBytes) {
             throw new Finding(segment, "no seal is left here to lead from the kept head to the present");
