@@ -199,7 +199,7 @@
   </sbe:message>
 
   <!-- With a node's notary, without a session. The Query is padded to the size of its answer. -->
-  <sbe:message name="Query" id="50" blockLength="224">
+  <sbe:message name="Query" id="50" blockLength="232">
     <field name="clusterId" id="1" type="int64"/>
     <field name="nonce" id="2" type="int64"/>
     <field name="keyId" id="3" type="int64"/>
@@ -220,6 +220,7 @@
     <field name="keepsFromNs" id="9" type="int64"/>
     <field name="damageCount" id="10" type="int64"/>
     <field name="lastDamaged" id="11" type="int64"/>
+    <field name="wallTimeNs" id="15" type="int64"/>
     <field name="node" id="12" type="int32"/>
     <field name="leads" id="13" type="int8"/>
     <field name="troubled" id="14" type="int8"/>

@@ -26,6 +26,7 @@ public record Account(
         long storedEnd,
         long busyEnd,
         long keepsFromNs,
+        long wallTimeNs,
         long damageCount,
         long lastDamaged,
         long asked,

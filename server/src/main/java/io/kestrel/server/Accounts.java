@@ -87,6 +87,7 @@ public final class Accounts {
                 account.storedEnd(),
                 account.busyEnd(),
                 account.keepsFromNs(),
+                account.wallTimeNs(),
                 account.damageCount(),
                 account.lastDamaged(),
                 account.asked(),

@@ -37,6 +37,7 @@ final class Core implements Worker, Election.Member {
             Recalls recalls,
             Retention retention,
             Retention.Custody custody,
+            Roster roster,
             Vitals vitals) {}
 
     private final Context node;

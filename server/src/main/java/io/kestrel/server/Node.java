@@ -157,6 +157,7 @@ public final class Node implements AutoCloseable {
                 new Recalls(librarian, counters),
                 retention,
                 keeping,
+                roster,
                 vitals);
         core = new Core(node, coreNetwork, peers, parts, storage);
         workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), librarian, core));

@@ -171,6 +171,7 @@ final class Notary implements Worker {
                 .storedEnd(tier == null ? -1 : tier.storedEnd())
                 .busyEnd(tier == null ? 0 : tier.busyEnd())
                 .keepsFromNs(parts.roster.keepsFromNs())
+                .wallTimeNs(node.host().wallClock().nanoTime())
                 .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
                 .lastDamaged(parts.storage.segments.lastDamaged())
                 .node(node.id())

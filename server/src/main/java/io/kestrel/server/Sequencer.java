@@ -52,13 +52,8 @@ final class Sequencer {
         this.handoffs = parts.handoffs();
         this.counters = node.counters();
         this.epoch = epoch;
-        this.appender = new Appender(
-                node.geometry(),
-                replica.terms,
-                replica.chain,
-                ledger,
-                node.host().wallClock(),
-                epoch);
+        this.appender =
+                new Appender(node.geometry(), replica.terms, replica.chain, ledger, parts.roster()::stampNs, epoch);
         this.registrar = new Registrar(node, parts, appender, epoch, stepDown);
         this.maxUncommittedBytes = node.geometry().segmentBytes() / 2;
         this.slackBytes = 3 * node.geometry().strideBytes();

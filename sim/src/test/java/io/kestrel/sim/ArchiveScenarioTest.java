@@ -399,6 +399,24 @@ class ArchiveScenarioTest {
     }
 
     @Test
+    void leaderWhoseClockIsBehindDoesNotMakeYoungMessagesLookOld() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
+        Member leader = stage.leader();
+        stage.venue.fabric.machines().stream()
+                .filter(machine -> machine != leader.machine)
+                .forEach(machine -> machine.jumpWallClock(31 * DAY_NS));
+        stage.world.runFor(500 * MS);
+        long young = stage.venue.chronicle.end();
+        stage.awaitSegments(30);
+        stage.gateway.finish();
+
+        stage.world.runFor(12 * SECOND);
+
+        assertThat(firstInStore()).isLessThanOrEqualTo(young);
+        stage.finish();
+    }
+
+    @Test
     void oneWrongClockExpiresNothingOnItsOwnDisk() {
         stage = new Stage(3);
         stage.awaitSegments(12);
