@@ -23,6 +23,7 @@ soon after. The process tests and the benchmark found none of them.
 | `verify --cluster` could be served strides that an earlier reader had left in the feed's cache, however long ago, and so miss or misplace damage on the disk | `ArchiveIT`, held to 2 cores | `StrideCache.forgetIdle` |
 | `verify --data --head` passed a forgery in the oldest segments, once their seals had been blanked | an independent reading | `Audit.unchained` |
 | A leader whose clock was behind stamped young messages as old, and the majority's right clocks expired them | an independent reading | `Roster.stampNs` |
+| After clocks had been briefly ahead, one damaged object made a node call it, and all that the store held before it, expired | an independent reading | `Steward.passGap` |
 | A forged rejection could end a subscription | a test of forgeries | 8f2a09b |
 
 ## Could have stopped or starved something

@@ -125,7 +125,12 @@ final class Steward implements Worker {
         if (missed < Math.max(first, agedEnd) || missed >= oldest) {
             return;
         }
-        long next = node.geometry().segmentStart(missed) + segmentBytes;
+        long segment = node.geometry().segmentStart(missed);
+        if (segment > first && cold.index(segment) != null) {
+            // Deletion goes in order, so this is damage, and all before it can still be served.
+            return;
+        }
+        long next = segment + segmentBytes;
         while (next < oldest && !cold.read(next, stride)) {
             next += segmentBytes;
         }

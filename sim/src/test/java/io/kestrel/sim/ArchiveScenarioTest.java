@@ -417,6 +417,30 @@ class ArchiveScenarioTest {
     }
 
     @Test
+    void damagedObjectIsNotTakenForAGapAfterClocksWereBrieflyAhead() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
+        stage.awaitSegments(30);
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 2 * SECOND);
+        stage.awaitSegments(7);
+        stage.gateway.finish();
+        stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(31 * DAY_NS));
+        stage.world.runFor(500 * MS);
+        stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(-31 * DAY_NS));
+        stage.world.runFor(3 * SECOND);
+        long damaged = 10L * stage.venue.plan.settings().segmentBytes();
+        for (Member member : stage.venue.members) {
+            stage.venue.bucket.objects().replace(Index.objectName(damaged, member.id), new byte[1]);
+        }
+
+        Reader reader = read(stage.leader(), From.position(damaged));
+        stage.world.runFor(3 * SECOND);
+
+        assertThat(stage.leader().count(Counter.COLD_READS)).isPositive();
+        assertThat(stage.leader().count(Counter.COLD_START)).isZero();
+        assertThat(reader.isAlive()).isTrue();
+    }
+
+    @Test
     void oneWrongClockExpiresNothingOnItsOwnDisk() {
         stage = new Stage(3);
         stage.awaitSegments(12);
