@@ -220,9 +220,9 @@
     <field name="keepsFromNs" id="9" type="int64"/>
     <field name="damageCount" id="10" type="int64"/>
     <field name="lastDamaged" id="11" type="int64"/>
-    <field name="wallTimeNs" id="15" type="int64"/>
-    <field name="node" id="12" type="int32"/>
-    <field name="leads" id="13" type="int8"/>
-    <field name="troubled" id="14" type="int8"/>
+    <field name="wallTimeNs" id="12" type="int64"/>
+    <field name="node" id="13" type="int32"/>
+    <field name="leads" id="14" type="int8"/>
+    <field name="troubled" id="15" type="int8"/>
   </sbe:message>
 </sbe:messageSchema>
