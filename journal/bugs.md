@@ -73,6 +73,8 @@ soon after. The process tests and the benchmark found none of them.
 | One answer from a near reader made a distant one's round trip count as a queue for seconds, so short replays nearby kept it behind for good | an independent reading | `Distance`; `FarReaderTest` |
 | A follower whose calls to the store hung, and so never failed, kept its turn to upload for ever, so all disks filled | an independent reading | `Roster.hangs` |
 | With 128 objects that have no index at the start of the store, nothing there expired again | an independent reading | `Steward.namesThrough` |
+| With full disks, an outage of the cold tier stopped publishing after 16 segments, though the node reported far more room | independent check, on separate machines | [cold-tier.md](cold-tier.md) |
+| A subscriber tried a damaged batch in shared memory over and over | reading the code | `LocalStream.distrust` |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
 
 Seeds drift as the code changes, so 709 and 5991 are held by `followerThatIsCutOffFromTheLeaderAloneDoesNotKeepTheOtherFromUploading`

@@ -35,6 +35,13 @@ Peak therefore needs about two cores, so one thread would not do; `cold_streams`
 500 simulated runs that turned a client away when the store was healthy and a few segments behind, as just after a start.
 Now the sequencer stops taking messages, and refuses only when no room has come for 20 s, or for 3 s if a call has failed.
 
+**A check that must be recent made an outage nearly fatal.** A node used to check the store's copy only within 16 segments of
+recycling its own, and a full disk is the normal state. So an outage stopped publishing after 1 GiB, 4 s at peak, whatever the
+disk's size, while the forecast counted all that was stored as room. The audit saw a leader announce 36 s and refuse after 5.
+Now each segment is checked when it arrives, and again before it goes if the store answers. The price is one more check a
+segment, and that an object lost just before an outage is not noticed. We did not put the checks on disk: a node that restarts
+makes them anew, and the forecast counts the unchecked only while it is getting through them.
+
 **Cold reads have their own threads, queue and cache,** and peers are never offered them, so no catch-up waits for the
 store. Until the store has answered, a node claims everything from position 0: calling a position expired is worse than
 making its reader wait.

@@ -21,8 +21,8 @@ good standing 6 s later.
 starts in 13 s, and good standing only when the load had ended. Its earlier run had copied at about 190 MB/s, against 275 live,
 at which no start could win. But on separate machines at 300k msg/s it also took 6 and 3 starts, and 7 and 4 s (8 and 9 before).
 
-**Choice.** The third, and the first within limits. The leader names a second position, `freshStart`: the end of what it has
-itself checked in the cold tier, and so could recycle at any moment. That is up to 16 segments, or 4 s at peak. Only a node that must
+**Choice.** The third, and the first within limits. The leader names a second position, `freshStart`: up to 16 segments on, or 4 s at
+peak, and only past what it has itself checked in the cold tier and so could recycle at any moment. Only a node that must
 start afresh anyway uses it, and nothing is skipped that the leader would have kept. Starting at the *end* of the cold tier would
 make a rejoin take seconds however large the disk; we chose not to, as every skipped segment has one copy fewer.
 

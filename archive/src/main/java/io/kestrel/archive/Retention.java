@@ -37,7 +37,7 @@ public final class Retention {
         /** The cold tier is known to hold all before this; negative if there is no cold tier. */
         long heldEnd();
 
-        /** As {@link #heldEnd}, but further ahead and not checked lately: good enough for a forecast. */
+        /** As {@link #heldEnd}, but not yet checked by this node: good enough for a forecast while the checks go on. */
         long storedEnd();
     }
 
@@ -59,6 +59,8 @@ public final class Retention {
     private long usableBytes;
     private long hadRoomNs;
     private long furthestStored;
+    private long lastHeldEnd = -1;
+    private long heldNs;
     private long furthestSealed;
     private long sealedNs;
     private long failuresWhileThereWasRoom;
@@ -141,7 +143,9 @@ public final class Retention {
         makingRoom = custody.heldEnd() >= 0 && isWorthWaiting(durable < end || end != roomEnd, storedEnd, nowNs);
         roomEnd = end;
         measuredNs = nowNs;
-        long roomBytes = Math.max(0, roomEnd + Math.max(0, storedEnd - needed) - durable);
+        long uncheckedBytes =
+                isChecking(storedEnd < 0 ? -1 : custody.heldEnd(), nowNs) ? Math.max(0, storedEnd - needed) : 0;
+        long roomBytes = Math.max(0, roomEnd + uncheckedBytes - durable);
         boolean knowsColdTier = custody.heldEnd() < 0 || storedEnd >= 0 || !makingRoom;
         if (isSealingABacklog(durable, nowNs) || !reader.isCurrent(nowNs)) {
             forecast.restart();
@@ -154,6 +158,12 @@ public final class Retention {
         }
         counters.set(Counter.ARCHIVE_ROOM_BYTES, roomBytes);
         counters.set(Counter.ARCHIVE_ROOM_SECONDS, TimeUnit.NANOSECONDS.toSeconds(forecast.timeLeftNs()));
+    }
+
+    private boolean isChecking(long heldEnd, long nowNs) {
+        heldNs = heldEnd > lastHeldEnd ? nowNs : heldNs;
+        lastHeldEnd = heldEnd;
+        return nowNs - heldNs < FAILING_COLD_PATIENCE_NS;
     }
 
     /** A node that has just caught up can recycle nothing until it has hashed its copy, which needs no operator. */

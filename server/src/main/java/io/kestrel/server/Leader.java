@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.Retention;
+import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
@@ -87,9 +88,11 @@ final class Leader {
         handover.onRoom(report.sender(), report.roomEnd());
     }
 
-    /** The oldest segment is the next to be recycled, so a fresh copy starts past all that could be recycled at once. */
+    /** The oldest segment is the next to be recycled, so a fresh copy skips a few that the cold tier holds. */
     void onProbe(ProbeDecoder probe) {
         long oldest = replica.oldest();
+        long skippedEnd =
+                oldest + (long) ColdTier.WINDOW_SEGMENTS * node.geometry().segmentBytes();
         LogEnd shared = replica.ledger.epochs().through(probe.lastEpoch(), replica.end());
         peers.wire
                 .begin(new MatchEncoder())
@@ -98,7 +101,7 @@ final class Leader {
                 .token(probe.token())
                 .sharedEnd(shared.position())
                 .oldest(oldest)
-                .freshStart(oldest > 0 ? Math.max(oldest, custody.heldEnd()) : 0)
+                .freshStart(oldest > 0 ? Math.clamp(custody.heldEnd(), oldest, skippedEnd) : 0)
                 .sharedEpoch(shared.epoch())
                 .anchored(Wire.flag(custody.sealedEnd() >= oldest));
         peers.send(probe.sender());

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The thread for the cold tier's small errands: finding where it starts and ends, vouching for each segment shortly
+ * The thread for the cold tier's small errands: finding where it starts and ends, vouching for each segment
  * before its local copy goes, expiry, and repairing the local disk from it.
  */
 final class Steward implements Worker {
@@ -46,6 +46,7 @@ final class Steward implements Worker {
     /** All before this is too old to keep, though the store may still have some of it. */
     private long agedEnd;
 
+    private long recheckedEnd;
     private long repaired = -1;
 
     Steward(Context node, Network network, Notary.Parts parts, Store store, Disk disk) {
@@ -195,13 +196,26 @@ final class Steward implements Worker {
         return true;
     }
 
-    /** A local copy goes only if this node has itself found the store's copy, lately, under its own imprint. */
+    /**
+     * A local copy goes only if this node has itself found the store's copy. It looks as soon as that is there, so that the
+     * whole disk is slack when the store goes down, and again shortly before the local copy goes, in case it has been lost.
+     */
     private boolean vouch() {
         long oldest = segments.oldest();
-        long segment = Math.max(tier.heldEnd(), oldest);
-        if (segment >= Math.min(tier.storedEnd(), oldest + windowBytes())) {
+        long held = Math.max(tier.heldEnd(), oldest);
+        long dueEnd = oldest + windowBytes();
+        recheckedEnd = Math.clamp(recheckedEnd, oldest, held);
+        long segment = recheckedEnd < Math.min(held, dueEnd) ? recheckedEnd : held;
+        if (segment >= tier.storedEnd()) {
             return false;
         }
+        boolean sound = isSoundInStore(segment);
+        tier.setHeldEnd(sound ? Math.max(held, segment + segmentBytes) : segment);
+        recheckedEnd = sound && segment < dueEnd ? segment + segmentBytes : recheckedEnd;
+        return sound;
+    }
+
+    private boolean isSoundInStore(long segment) {
         Index index = cold.stored(segment);
         if (index == null) {
             tier.setStoredEnd(segment);
@@ -217,7 +231,6 @@ final class Steward implements Worker {
             dueNs = retryNs();
             return false;
         }
-        tier.setHeldEnd(segment + segmentBytes);
         return true;
     }
 

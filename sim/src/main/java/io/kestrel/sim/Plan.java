@@ -109,10 +109,10 @@ record Plan(
 
     /** For scenarios: a disk of 16 small segments, with a cold tier behind it. */
     static Plan cold(int nodes, Retention retention) {
-        return cold(nodes, retention, TimeUnit.DAYS.toNanos(30));
+        return cold(nodes, retention, TimeUnit.DAYS.toNanos(30), 16);
     }
 
-    static Plan cold(int nodes, Retention retention, long retentionNs) {
+    static Plan cold(int nodes, Retention retention, long retentionNs, long diskSegments) {
         Settings settings = new Settings(
                 16 << 10,
                 4,
@@ -123,7 +123,7 @@ record Plan(
                 16 << 10,
                 1024,
                 retentionNs,
-                16 * (16 << 10),
+                diskSegments * (16 << 10),
                 false,
                 2,
                 1 << 30,

@@ -182,6 +182,31 @@ class ArchiveScenarioTest {
     }
 
     @Test
+    void allThatTheStoreHoldsIsRoomWhileItIsDown() {
+        fillDisksOf(64);
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 60 * SECOND);
+
+        stage.awaitSegments(25);
+        stage.awaitSegments(25);
+
+        assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
+        stage.finish();
+    }
+
+    @Test
+    void objectThatTheStoreHasLostIsUploadedAgainBeforeTheLocalCopiesGo() {
+        fillDisksOf(64);
+        long lost = stage.leader().state().oldest()
+                + 30L * stage.venue.plan.settings().segmentBytes();
+        assertThat(stage.venue.bucket.objects().remove(Index.name(lost))).isNotNull();
+
+        stage.await("it has left the disk", () -> stage.leader().state().oldest() > lost);
+
+        assertThat(stage.venue.bucket.objects()).containsKey(Index.name(lost));
+        stage.finish();
+    }
+
+    @Test
     void uploadsThatArriveDamagedAreNeverTheOnlyCopy() {
         stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
         stage.faults.troubleStore(stage.venue.fabric.machines(), 0.03, 0, 60 * SECOND);
@@ -372,7 +397,7 @@ class ArchiveScenarioTest {
                 right.id(),
                 right.nodes(),
                 right.relays(),
-                Plan.cold(3, Plan.Retention.GO_COLD, MS).settings());
+                Plan.cold(3, Plan.Retention.GO_COLD, MS, 16).settings());
         wrong.kill();
         wrong.start();
 
@@ -466,6 +491,13 @@ class ArchiveScenarioTest {
         stage.venue.members.forEach(Member::start);
         stage.await("all are back", () -> stage.venue.members.stream().allMatch(Member::hasStanding));
         stage.awaitService();
+    }
+
+    private void fillDisksOf(int segments) {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD, 30 * DAY_NS, segments));
+        while (stage.leader().state().oldest() == 0) {
+            stage.awaitSegments(10);
+        }
     }
 
     private Reader read(Member member, From from) {

@@ -78,7 +78,7 @@ public final class ColdTier {
         return storedEnd;
     }
 
-    /** This node has lately checked the store's copy of its segments before this, and may recycle them. */
+    /** This node has checked the store's copy of its segments before this, and may recycle them. */
     public long heldEnd() {
         return heldEnd;
     }
