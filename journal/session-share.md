@@ -1,0 +1,30 @@
+# How much a gateway may have unanswered
+
+**Problem.** A follower caught up at peak on a disk that all three nodes shared. The median acknowledgment took 4 to 8 ms, but the p99
+was 1 to 4 *seconds*, with no gap. So somebody had a backlog that the rest had not. The busiest of 400 Zipf gateways sends
+44 MB/s, and a connection could have 256 KiB unanswered. That is a rate limit in disguise: once a commit takes over 6 ms, that
+gateway falls behind without end. At 4M msg/s the edge is 3 ms, which is where that row of the table sometimes fell over.
+
+**Options.**
+
+| | why not, or what it did |
+|---|---|
+| A window four times as large for everyone. | Argued only. The same window is what holds a runaway gateway back, and it would get four times the share. |
+| A fixed rate for each gateway. | Argued only. It would cap one that is legitimately busy while there is room. |
+| **Four windows, but only while the connection stays under one window in 2 ms** (131 MB/s). | A runaway is in debt, and is treated as before. The ring for answers doubles, to the 8,192 positions that the client table remembers. |
+
+Alternating on one EPYC; the first two rounds were on a noisy host. The newer build has other changes too, such as
+[not spinning on a full host](spinning-on-a-full-host.md).
+
+| | before (052fe90) | after (42d98ed) |
+|---|---|---|
+| 4M msg/s on tmpfs: sequenced; p99 | 3.78M, 3.35M, 3.73M; 1.6, 2.1, 0.85 s | 3.93M, 3.95M, 4.00M; 211, 81, 93 ms |
+| beside a runaway, the others' p99 over that without it | 1.05, 1.16, 1.31 | 1.05, 1.64, 1.31 |
+| peak with 2 ms on every link: p99 | 15, 43, 12 ms | 41, 13, 12 ms |
+
+The last row was meant to show the gain, and shows none: a commit there takes about 5 ms, just short of the edge. A scenario in
+`ClientScenarioTest` shows the mechanism. The first row is better, and still misses its aim of 10 ms on this host.
+
+**A wrong guess, about bursts after silence.** A lane's pace rises by small steps, so we made it jump to the length of any cycle that
+found a backlog. On tmpfs, one run each, the p99 of 10 ms bursts was 3.0 ms before and 2.3 and 2.8 ms with two thresholds, while the same
+build had given 1.5 ms earlier. That is noise, and the change was dropped.
