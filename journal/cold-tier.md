@@ -38,8 +38,10 @@ Now the sequencer stops taking messages, and refuses only when no room has come 
 **A check that must be recent made an outage nearly fatal.** A node used to check the store's copy only within 16 segments of
 recycling its own, and a full disk is the normal state. So an outage stopped publishing after 1 GiB, 4 s at peak, whatever the
 disk's size, while the forecast counted all that was stored as room. The audit saw a leader announce 36 s and refuse after 5.
-Now each segment is checked when it arrives, and again before it goes if the store answers. The price is one more check a
-segment, and that an object lost just before an outage is not noticed. We did not put the checks on disk: a node that restarts
+Now each segment is checked when it arrives, and again before it goes. At first the second look merely raced the recycling
+(3589c83), and an independent reader showed a lost object slip through with a store that was only slow. Now it is required until the store has answered no check
+for 2.5 s. The price is one more check a segment, and that an object which the store has lost since its first check goes unnoticed
+if its turn comes in an outage. That takes two faults of the store; the alternative stops the venue for one. We did not put the checks on disk: a node that restarts
 makes them anew, and the forecast counts the unchecked only while it is getting through them.
 
 **Cold reads have their own threads, queue and cache,** and peers are never offered them, so no catch-up waits for the

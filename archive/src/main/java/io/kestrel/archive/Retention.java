@@ -37,7 +37,10 @@ public final class Retention {
         /** The cold tier is known to hold all before this; negative if there is no cold tier. */
         long heldEnd();
 
-        /** As {@link #heldEnd}, but not yet checked by this node: good enough for a forecast while the checks go on. */
+        /** What {@link #heldEnd} would be if the store went out. */
+        long checkedEnd();
+
+        /** As {@link #checkedEnd}, but not yet checked by this node: good enough for a forecast while the checks go on. */
         long storedEnd();
     }
 
@@ -59,8 +62,8 @@ public final class Retention {
     private long usableBytes;
     private long hadRoomNs;
     private long furthestStored;
-    private long lastHeldEnd = -1;
-    private long heldNs;
+    private long lastCheckedEnd = -1;
+    private long checkedNs;
     private long furthestSealed;
     private long sealedNs;
     private long failuresWhileThereWasRoom;
@@ -143,9 +146,9 @@ public final class Retention {
         makingRoom = custody.heldEnd() >= 0 && isWorthWaiting(durable < end || end != roomEnd, storedEnd, nowNs);
         roomEnd = end;
         measuredNs = nowNs;
-        long uncheckedBytes =
-                isChecking(storedEnd < 0 ? -1 : custody.heldEnd(), nowNs) ? Math.max(0, storedEnd - needed) : 0;
-        long roomBytes = Math.max(0, roomEnd + uncheckedBytes - durable);
+        long checkedEnd = storedEnd < 0 ? -1 : custody.checkedEnd();
+        long spareEnd = isChecking(checkedEnd, nowNs) ? storedEnd : checkedEnd;
+        long roomBytes = Math.max(0, roomEnd + Math.max(0, spareEnd - needed) - durable);
         boolean knowsColdTier = custody.heldEnd() < 0 || storedEnd >= 0 || !makingRoom;
         if (isSealingABacklog(durable, nowNs) || !reader.isCurrent(nowNs)) {
             forecast.restart();
@@ -160,10 +163,10 @@ public final class Retention {
         counters.set(Counter.ARCHIVE_ROOM_SECONDS, TimeUnit.NANOSECONDS.toSeconds(forecast.timeLeftNs()));
     }
 
-    private boolean isChecking(long heldEnd, long nowNs) {
-        heldNs = heldEnd > lastHeldEnd ? nowNs : heldNs;
-        lastHeldEnd = heldEnd;
-        return nowNs - heldNs < FAILING_COLD_PATIENCE_NS;
+    private boolean isChecking(long checkedEnd, long nowNs) {
+        checkedNs = checkedEnd > lastCheckedEnd ? nowNs : checkedNs;
+        lastCheckedEnd = checkedEnd;
+        return nowNs - checkedNs < FAILING_COLD_PATIENCE_NS;
     }
 
     /** A node that has just caught up can recycle nothing until it has hashed its copy, which needs no operator. */

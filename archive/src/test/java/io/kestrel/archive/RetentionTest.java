@@ -36,6 +36,11 @@ class RetentionTest {
         }
 
         @Override
+        public long checkedEnd() {
+            return heldEnd();
+        }
+
+        @Override
         public long storedEnd() {
             return storedEnd;
         }

@@ -67,6 +67,11 @@ final class Keeping implements Retention.Custody {
     }
 
     @Override
+    public long checkedEnd() {
+        return tier == null ? -1 : tier.checkedEnd();
+    }
+
+    @Override
     public long storedEnd() {
         return tier == null ? -1 : tier.storedEnd();
     }

@@ -46,7 +46,6 @@ final class Steward implements Worker {
     /** All before this is too old to keep, though the store may still have some of it. */
     private long agedEnd;
 
-    private long recheckedEnd;
     private long repaired = -1;
 
     Steward(Context node, Network network, Notary.Parts parts, Store store, Disk disk) {
@@ -196,22 +195,20 @@ final class Steward implements Worker {
         return true;
     }
 
-    /**
-     * A local copy goes only if this node has itself found the store's copy. It looks as soon as that is there, so that the
-     * whole disk is slack when the store goes down, and again shortly before the local copy goes, in case it has been lost.
-     */
+    /** Each segment is looked for twice: when it arrives, and shortly before the local copy goes. */
     private boolean vouch() {
         long oldest = segments.oldest();
-        long held = Math.max(tier.heldEnd(), oldest);
+        long checked = Math.max(tier.checkedEnd(), oldest);
+        long rechecked = Math.clamp(tier.recheckedEnd(), oldest, checked);
         long dueEnd = oldest + windowBytes();
-        recheckedEnd = Math.clamp(recheckedEnd, oldest, held);
-        long segment = recheckedEnd < Math.min(held, dueEnd) ? recheckedEnd : held;
+        long segment = rechecked < Math.min(checked, dueEnd) ? rechecked : checked;
         if (segment >= tier.storedEnd()) {
+            tier.onChecked(checked, rechecked);
             return false;
         }
         boolean sound = isSoundInStore(segment);
-        tier.setHeldEnd(sound ? Math.max(held, segment + segmentBytes) : segment);
-        recheckedEnd = sound && segment < dueEnd ? segment + segmentBytes : recheckedEnd;
+        long end = sound ? segment + segmentBytes : segment;
+        tier.onChecked(sound ? Math.max(checked, end) : end, segment < dueEnd ? end : rechecked);
         return sound;
     }
 

@@ -162,7 +162,7 @@ final class Nemesis {
             case FULL_DISK -> faults.fillDisk(member, world.spread(1, 1 << 18) - 1, duration());
             case FAILING_DISK -> faults.failDisk(member, 0.3, world.chance(0.5) ? 0 : 0.05, duration());
             case TROUBLED_STORE -> {
-                venue.bucket.damageUploads(0.5);
+                venue.bucket.damageUploads(coin() ? 0.7 : 0);
                 faults.troubleStore(
                         coin() ? alone : venue.fabric.machines(),
                         world.oneOf(List.of(0.0, 0.2, 1.0)),

@@ -193,14 +193,20 @@ class ArchiveScenarioTest {
         stage.finish();
     }
 
-    @Test
-    void objectThatTheStoreHasLostIsUploadedAgainBeforeTheLocalCopiesGo() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 400})
+    void objectThatTheStoreHasLostIsUploadedAgainBeforeTheLocalCopiesGo(long slownessMs) {
         fillDisksOf(64);
         long lost = stage.leader().state().oldest()
                 + 30L * stage.venue.plan.settings().segmentBytes();
         assertThat(stage.venue.bucket.objects().remove(Index.name(lost))).isNotNull();
 
-        stage.await("it has left the disk", () -> stage.leader().state().oldest() > lost);
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 0, slownessMs * MS, 600 * SECOND);
+
+        stage.venue.await(
+                "it has left the disk",
+                (5 + slownessMs / 2) * SECOND,
+                () -> stage.leader().state().oldest() > lost);
 
         assertThat(stage.venue.bucket.objects()).containsKey(Index.name(lost));
         stage.finish();

@@ -18,6 +18,9 @@ public final class ColdTier {
     private static final Logger LOG = LoggerFactory.getLogger(ColdTier.class);
     private static final long COMPLAINT_GAP_NS = TimeUnit.MINUTES.toNanos(1);
 
+    /** Less than a window of segments lasts at peak, and less than publishers wait for a store that fails. */
+    private static final long OUTAGE_NS = TimeUnit.MILLISECONDS.toNanos(2500);
+
     private final int segmentBytes;
     private final Counters counters;
     private final NanoClock clock;
@@ -28,7 +31,9 @@ public final class ColdTier {
     private volatile boolean startIsInDoubt = true;
     private volatile long missed = -1;
     private volatile long storedEnd = -1;
-    private volatile long heldEnd;
+    private volatile long checkedEnd;
+    private volatile long recheckedEnd;
+    private volatile long outFromNs = Long.MAX_VALUE;
     private volatile long busyEnd;
     private volatile long complaintDueNs = Long.MIN_VALUE;
 
@@ -78,13 +83,28 @@ public final class ColdTier {
         return storedEnd;
     }
 
-    /** This node has checked the store's copy of its segments before this, and may recycle them. */
+    /**
+     * This node may recycle its segments before this. That takes a second look at the store's copy, in case it has been
+     * lost, unless the store is out: a full disk is the normal state, so every outage would then stop the publishers.
+     */
     public long heldEnd() {
-        return heldEnd;
+        return clock.nanoTime() >= outFromNs ? checkedEnd : recheckedEnd;
     }
 
-    public void setHeldEnd(long position) {
-        heldEnd = position;
+    /** This node has itself found the store's copy of its segments before this. */
+    public long checkedEnd() {
+        return checkedEnd;
+    }
+
+    public long recheckedEnd() {
+        return recheckedEnd;
+    }
+
+    /** The store has answered a check, or none is owed. */
+    public void onChecked(long once, long twice) {
+        recheckedEnd = twice;
+        checkedEnd = once;
+        outFromNs = clock.nanoTime() + OUTAGE_NS;
     }
 
     /** The end of the last segment that is being uploaded, or 0. */

@@ -93,7 +93,8 @@ public final class Audit {
         long end = segment + geometry.segmentBytes();
         Imprint imprint = agreedImprint(segment);
         if (imprint != null) {
-            if (unchained >= 0) {
+            // A running node may have sealed it since.
+            if (unchained >= 0 && agreedImprint(unchained) == null) {
                 throw new Finding(unchained, "the segment's seal is missing, so nothing ties it to those after it");
             }
             if (previous != null && !previous.equals(imprint.previous())) {
