@@ -118,7 +118,8 @@ tests were held back during both. `verify` passed each time, and no run was repe
 | S3Proxy frozen, with full disks | 60k | 83 | | | 3,506,511 | 18M | none | |
 | older segments damaged | 21k | 78 | | | 1,637,107 | 4.9M | finding 2 | none |
 
-The last four had small segments, and ran beside other work.
+The last four had small segments, and ran beside other work. ed35445, which came later, changed when a node may recycle. The two runs
+with the store down, and only those, were made on it too: 152 MiB more were taken, and no rule was broken, in 3.4M and 3.5M messages.
 
 **On separate machines:** a cluster of 3 and one of 5, side by side, for 7 minutes. Nodes had 4 cores and disks of 400 MiB, which were
 recycling before any node failed; there were keys, a chain of two relays, S3Proxy, and 21k msg/s of up to 64 KiB. Halfway through,
