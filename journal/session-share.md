@@ -28,3 +28,7 @@ The last row was meant to show the gain, and shows none: a commit there takes ab
 **A wrong guess, about bursts after silence.** A lane's pace rises by small steps, so we made it jump to the length of any cycle that
 found a backlog. On tmpfs, one run each, the p99 of 10 ms bursts was 3.0 ms before and 2.3 and 2.8 ms with two thresholds, while the same
 build had given 1.5 ms earlier. That is noise, and the change was dropped.
+
+The cause lies elsewhere. On the EPYC a burst after 3 s of silence has a p50 of 6.3 to 8.8 ms in six runs, and with `spin=10s` 1.7, 1.9 and 2.6 ms.
+So it is the waking of some twenty sleeping threads at once, the load generator's among them. The default stays at 1 ms, as spinning through
+silence costs a leader ten cores; a venue whose hosts do nothing else should raise it.
