@@ -87,6 +87,13 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 | A bit flipped between a write and its sync was in no record of what the disk held before the damage, so the node was blamed for a batch that it had synced | seed 7573 | `Folder.copyBeforeDamage`: that write counts once it is synced, and not before |
 | The world goes on inside a disk call, and other workers' calls nest in it. At 26 deep one call lasted 16 s, so 2 s of load became 21 s, more than the replay budget could serve within the limit; and a wait of 5.7 s passed a limit of 5 s | seed 8446 | `World.interleave`: the same stalls within a run, but they add no time from 50 ms after its end |
 
+## Open
+
+| bug | to repeat | what is known |
+|---|---|---|
+| At peak on a shared disk that other work also uses, a node that is behind copies at less than twice the live rate, and publishers slow down | [the audit](audit.md)'s second run at peak | [copying-against-recycling.md](copying-against-recycling.md) |
+| A follower that has just started may warn that publishes must stop, and they do not | the audit, with the store down | Its room is real, as it has not checked its segments yet; but only the leader's stops publishers. |
+
 ## Left as limits
 
 docs/promises.md and docs/security.md state these: both twins may be told "duplicate"; after a forward jump of the

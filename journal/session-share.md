@@ -25,6 +25,10 @@ Alternating on one EPYC; the first two rounds were on a noisy host. The newer bu
 The last row was meant to show the gain, and shows none: a commit there takes about 5 ms, just short of the edge. A scenario in
 `ClientScenarioTest` shows the mechanism. The first row is better, and still misses its aim of 10 ms on this host.
 
+**What limits 4M.** A profile on a Xeon (p99 95 ms under the profiler) has no slack anywhere. The load generator's ten threads are 97% busy, half
+of it in the kernel's UDP; the six lanes 83%, two thirds in the kernel; and the leader's core 95%, of which 35% is copying into cold term buffers
+and 19% waking other threads. A backlog therefore drains slowly, and the first second after any hiccup sets the p99.
+
 **A wrong guess, about bursts after silence.** A lane's pace rises by small steps, so we made it jump to the length of any cycle that
 found a backlog. On tmpfs, one run each, the p99 of 10 ms bursts was 3.0 ms before and 2.3 and 2.8 ms with two thresholds, while the same
 build had given 1.5 ms earlier. That is noise, and the change was dropped.

@@ -81,3 +81,7 @@ before, after fixes for what that had found. Every failure was a lack of progres
 | 33ed9fa | 2 |
 | 824082c, with stricter checks of progress | 0 |
 | 5a36006 | 0 |
+| e925003 | 3 |
+| 188efc9 | 1 |
+| e3c114d | 0 |
+| ed35445 | 0 |
