@@ -92,6 +92,7 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 | bug | to repeat | what is known |
 |---|---|---|
 | At peak on a shared disk that other work also uses, a node that is behind copies at less than twice the live rate, and publishers slow down | [the audit](audit.md)'s second run at peak | [copying-against-recycling.md](copying-against-recycling.md) |
+| On a disk that is not yet full, the second look at the cold tier comes long before the local copy goes, so an object that the store loses in between is not uploaded again | the audit, finding 3 | `Steward.vouch` counts from the oldest segment, and should count from the next to be recycled. |
 | A follower that has just started may warn that publishes must stop, and they do not | the audit, with the store down | Its room is real, as it has not checked its segments yet; but only the leader's stops publishers. |
 
 ## Left as limits

@@ -85,3 +85,6 @@ before, after fixes for what that had found. Every failure was a lack of progres
 | 188efc9 | 1 |
 | e3c114d | 0 |
 | ed35445 | 0 |
+
+At ed35445, `./kestrel chaos --seconds 480` also passed four times side by side (seeds 95000 and 95100 on 3 nodes, 95200 and 95300 on 5): 445 faults,
+6.1M messages, and at most 8.2 s without service. So did `--seconds 60 --seed 7300 --rate 30000` on two cores.
