@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Subscriber;
 import io.kestrel.log.From;
-import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.sim.world.Program;
@@ -15,33 +14,25 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DamagedMemoryTest {
+    private final Rig rig = new Rig();
+    private final Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(5);
+    private final int follower = rig.follower();
+
     @Test
     void subscriberFetchesFromElsewhereWhatIsDamagedInItsHostsMemory() {
-        Rig rig = new Rig();
-        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(5);
-        rig.world.runFor(World.SECOND);
-        Program reader = rig.hosts.get(rig.follower()).start("subscriber");
-        String name = Cluster.streamName(rig.cluster.feedAddress(rig.follower()));
-        Memory.Region region = reader.host().memory().open(name, true);
-        Ring ring = TermBuffers.attach(region.buffer()).ring();
-        long third = sender.positions.get(3L);
-        ring.putInt(third, ring.getInt(third) ^ 1);
-        List<Long> delivered = new ArrayList<>();
-
-        rig.subscribe(reader, From.START, Subscriber.Options.DEFAULTS, message -> delivered.add(message.position()));
-
-        rig.await("it has all five", () -> delivered.size() == 5);
-        assertThat(delivered).containsExactlyElementsOf(sender.positions.values());
+        readPastDamage();
     }
 
     @Test
     void itDoesSoFromFarAwayToo() {
-        Rig rig = new Rig();
-        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(5);
-        Program reader = rig.hosts.get(rig.follower()).start("subscriber");
-        String name = Cluster.streamName(rig.cluster.feedAddress(rig.follower()));
-        rig.moveAway(reader.machine(), 20 * World.MS);
+        rig.moveAway(rig.hosts.get(follower), 20 * World.MS);
+        readPastDamage();
+    }
+
+    private void readPastDamage() {
         rig.world.runFor(World.SECOND);
+        Program reader = rig.hosts.get(follower).start("subscriber");
+        String name = Cluster.streamName(rig.cluster.feedAddress(follower));
         Ring ring = TermBuffers.attach(reader.host().memory().open(name, true).buffer())
                 .ring();
         long third = sender.positions.get(3L);

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * @param electionTimeoutNs how long a leader may be silent
  * @param lanes how many threads take in publishers' datagrams
  * @param spinNs how long a thread that has just moved messages spins before it sleeps, unless the host is full
- * @param sessionWindowBytes how much one connection may have unanswered, or a quarter of that while it keeps to a
+ * @param sessionWindowBytes how much one connection may have unanswered, or four times that while it keeps to a
  *     fair rate; a power of two
  * @param maxSessions how many connections, and how many subscribers, one node or relay admits
  * @param retentionNs how long the stream is kept

@@ -195,7 +195,7 @@ final class Steward implements Worker {
         return true;
     }
 
-    /** Each segment is looked for twice: when it arrives, and shortly before the local copy goes. */
+    /** Each segment is looked for twice: when it arrives, and when it is among the oldest on this disk. */
     private boolean vouch() {
         long oldest = segments.oldest();
         long checked = Math.max(tier.checkedEnd(), oldest);
