@@ -20,6 +20,9 @@ The simulator found the hole in that: a follower cut off from the leader alone s
 it until the disks were full. Now a peer that has stopped gaining segments loses its turn. Merely lacking the
 segment would not do: a healthy peer may seal it a moment later, and both would upload.
 
+A reading found another: a follower whose calls to the store hang never fails, so it kept its turn until every disk was full. It now loses it after
+1,000 election timeouts without progress. That number was argued, not measured: a store that is only slow gains nothing by a second uploader.
+
 **A zstd frame for each stride, at level 1.** Any stride is one ranged read, and the object is still a plain `.zst`.
 Synthetic orders of 120 bytes (2,000 symbols, a few busy; padded to length; 16 publishers, where a venue has 400, which
 flatters the frame headers), four segments each, whole segment against object:

@@ -43,7 +43,7 @@ At peak with `cold_store` in memory, `disk_budget=4GiB` and `--fault 12s:wipe-fo
 We do not slow the publishers for it unless the majority needs that node: one slow host must not set the venue's pace.
 `ArchiveScenarioTest` holds both rules.
 
-[The audit](audit.md)'s first workload now holds, in two runs of two. Its second, which follows the first at once on the same disk and beside other
+[The audit](audit.md)'s first workload failed at 4248dba, with 1.03 s of silence, and held at 3589c83 and ed35445; no change to the copy lay between. Its second, which follows the first at once on the same disk and beside other
 work, has failed all three times, with copies of 111 to 490 MB/s; in the last the stream itself slowed. Alone on the idle machine the same script held
 every rule once, with copies of 600 MB/s and the disk at up to 2 GB/s. That points at the shared disk and does not clear the failure. Replays
 are paced by a fixed rate and by the link, and not by how far the node's own writer is behind. That is the next thing to build.
