@@ -41,7 +41,7 @@ At peak with `cold_store` in memory, `disk_budget=4GiB` and `--fault 12s:wipe-fo
 
 **What is left.** No start can help a copy that is slower than the stream, as on a host with more runnable threads than cores.
 We do not slow the publishers for it unless the majority needs that node: one slow host must not set the venue's pace.
-`ArchiveScenarioTest` holds both rules.
+`RejoinScenarioTest` holds both rules.
 
 [The audit](audit.md)'s first workload failed at 4248dba, with 1.03 s of silence, and held at 3589c83 and ed35445; no change to the copy lay between. Its second, which follows the first at once on the same disk and beside other
 work, has failed all three times, with copies of 111 to 490 MB/s; in the last the stream itself slowed. Alone on the idle machine the same script held

@@ -25,7 +25,7 @@ clocks were outvoted but settings were not. So each node now reports its clock l
 decides. The record has a file of its own, `expired`; the third option had changed the layout of `start`, which every existing folder
 would have read as damage. The store's copy is deleted only once the record is on disk.
 
-`ArchiveScenarioTest` holds the clocks that go back, the wrong setting and the brief jump.
+`ExpiryScenarioTest` holds the clocks that go back, the wrong setting and the brief jump.
 
 **Timestamps had the same hole.** Age was judged by a majority, but counted from the leader's stamp. A second reading put a leader 31 days behind, and
 messages seconds old were deleted. A leader now stamps no earlier than a majority's clocks less a second. No other design was tried, and the

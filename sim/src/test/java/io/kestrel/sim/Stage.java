@@ -68,6 +68,18 @@ final class Stage {
         return venue.chronicle.end() - before;
     }
 
+    /** A reader that knows no feed but this member's. */
+    Reader read(Member member, From from) {
+        Subscriber.Options only = new Subscriber.Options(Via.UDP, List.of(venue.cluster.feedAddress(member.id)));
+        return Reader.start(venue, venue.clientHosts.getFirst(), from, only);
+    }
+
+    List<String> namesInStore(String suffix) {
+        return venue.bucket.objects().keySet().stream()
+                .filter(name -> name.endsWith(suffix))
+                .toList();
+    }
+
     /** Ends the faults, and requires that everything and everybody recovers. */
     void finish() {
         faults.heal();

@@ -1,0 +1,175 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.cold.Index;
+import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
+import io.kestrel.log.From;
+import io.kestrel.sim.check.Entry;
+import io.kestrel.sim.world.Mark;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A small disk with a cold tier behind it, while the uploaders or the store are in trouble. */
+class OffloadScenarioTest {
+    private static final long DAY_NS = TimeUnit.DAYS.toNanos(1);
+
+    private Stage stage;
+
+    @Test
+    void oneFollowerUploadsEachSegmentOnceAndAnotherTakesOverWhenItDies() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        Member leader = stage.leader();
+        stage.awaitSegments(20);
+        assertThat(stage.followers().getFirst().count(Counter.SEGMENTS_OFFLOADED))
+                .isGreaterThan(10);
+
+        stage.followers().getFirst().kill();
+        stage.awaitSegments(30);
+
+        assertThat(stage.followers().getLast().count(Counter.SEGMENTS_OFFLOADED))
+                .isGreaterThan(10);
+        assertThat(leader.count(Counter.SEGMENTS_OFFLOADED)).isZero();
+        assertThat(stage.namesInStore(".zst").size())
+                .isBetween(
+                        stage.namesInStore(".index").size(),
+                        stage.namesInStore(".index").size() + 2);
+        stage.finish();
+    }
+
+    @Test
+    void followerThatIsCutOffFromTheLeaderAloneDoesNotKeepTheOtherFromUploading() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(4);
+
+        stage.faults.cut(
+                List.of(stage.leader().machine), List.of(stage.followers().getFirst().machine), 60 * SECOND);
+
+        stage.awaitSegments(40);
+        assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
+        stage.finish();
+    }
+
+    @Test
+    void followerWhoseCallsToTheStoreHangDoesNotKeepTheOtherFromUploading() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(4);
+        Member hung = stage.followers().getFirst();
+        stage.faults.troubleStore(List.of(hung.machine), 0, DAY_NS, DAY_NS);
+        long end =
+                stage.venue.chronicle.end() + 40L * stage.venue.plan.settings().segmentBytes();
+
+        stage.venue.await("40 more segments are full", 60 * SECOND, () -> stage.venue.chronicle.end() >= end);
+
+        hung.kill();
+        stage.finish();
+    }
+
+    @Test
+    void followersThatHearOnlyTheLeaderLeaveTheUploadsToItAndStillRecycle() {
+        stage = new Stage(Plan.cold(5, Plan.Retention.GO_COLD));
+        List<Member> followers = stage.followers();
+        for (Member one : followers) {
+            followers.stream()
+                    .filter(other -> other != one)
+                    .forEach(other -> stage.faults.cut(List.of(one.machine), List.of(other.machine), 60 * SECOND));
+        }
+
+        stage.awaitSegments(20);
+        stage.awaitSegments(20);
+
+        assertThat(followers).allMatch(member -> member.state().oldest() > 0);
+        stage.finish();
+    }
+
+    @Test
+    void whileTheStoreIsDownNothingIsRecycledAndAFullDiskRefusesUntilItIsBack() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 60 * SECOND);
+
+        stage.venue.await("a publish is refused", 10 * SECOND, () -> stage.world.count(Mark.REFUSED_AS_FULL) > 0);
+        assertThat(stage.venue.members).allMatch(member -> member.state().oldest() == 0);
+
+        stage.faults.heal();
+        stage.awaitSegments(20);
+        stage.finish();
+    }
+
+    @Test
+    void allThatTheStoreHoldsIsRoomWhileItIsDown() {
+        fillDisksOf(64);
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 60 * SECOND);
+
+        stage.awaitSegments(25);
+        stage.awaitSegments(25);
+
+        assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
+        stage.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 400})
+    void objectThatTheStoreHasLostIsUploadedAgainBeforeTheLocalCopiesGo(long slownessMs) {
+        fillDisksOf(64);
+        long lost = stage.leader().state().oldest()
+                + 30L * stage.venue.plan.settings().segmentBytes();
+        assertThat(stage.venue.bucket.objects().remove(Index.name(lost))).isNotNull();
+
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 0, slownessMs * MS, 600 * SECOND);
+
+        stage.venue.await(
+                "it has left the disk",
+                (5 + slownessMs / 2) * SECOND,
+                () -> stage.leader().state().oldest() > lost);
+
+        assertThat(stage.venue.bucket.objects()).containsKey(Index.name(lost));
+        stage.finish();
+    }
+
+    @Test
+    void uploadsThatArriveDamagedAreNeverTheOnlyCopy() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 0.03, 0, 60 * SECOND);
+
+        stage.venue.await("several were damaged", 60 * SECOND, () -> stage.world.count(Mark.UPLOAD_DAMAGED) >= 5);
+
+        stage.finish();
+    }
+
+    @Test
+    void readersThatWaitForAStuckStoreHoldUpNoReplayFromDiskAndNoCommit() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(40);
+        stage.gateway.finish();
+        stage.world.runFor(500 * MS);
+        Member leader = stage.leader();
+        List<Entry> entries = stage.venue.chronicle.entries();
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 0, 3600 * SECOND, 3600 * SECOND);
+        List<Reader> stuck = IntStream.range(0, 40)
+                .mapToObj(i -> stage.read(leader, From.number(1L + (long) i * entries.size() / 100)))
+                .toList();
+        stage.world.runFor(200 * MS);
+
+        long onDisk = leader.state().oldest() + 3L * stage.venue.plan.settings().segmentBytes();
+        Reader local = stage.read(leader, From.position(onDisk));
+        Gateway gateway = Gateway.start(stage.venue, stage.venue.anyHost(), Gateway.Load.steady(2), Via.UDP);
+
+        stage.await("both get on", () -> local.isFinished() && gateway.acknowledged() > 20);
+        assertThat(local.isAlive()).isTrue();
+        assertThat(stuck).noneMatch(Reader::isFinished);
+    }
+
+    private void fillDisksOf(int segments) {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD, 30 * DAY_NS, segments));
+        while (stage.leader().state().oldest() == 0) {
+            stage.awaitSegments(10);
+        }
+    }
+}

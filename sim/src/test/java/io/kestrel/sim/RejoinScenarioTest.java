@@ -1,0 +1,121 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.Counter;
+import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
+import org.junit.jupiter.api.Test;
+
+/** A node makes up for what it lacks while the others recycle their disks to a cold tier. */
+class RejoinScenarioTest {
+    private Stage stage;
+
+    @Test
+    void wipedNodeJoinsWithoutCopyingTheColdTierAndServesItAndSealsAlike() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(40);
+        Member wiped = stage.followers().getFirst();
+        stage.damage.wipe(wiped, true);
+        wiped.start();
+        stage.await("it is back", wiped::hasStanding);
+
+        assertThat(wiped.state().oldest()).isPositive();
+        assertThat(stage.venue.count(Counter.COLD_READS)).isZero();
+        Reader reader = stage.read(wiped, From.START);
+        stage.await("it has served the whole stream", reader::isFinished);
+        assertThat(wiped.count(Counter.COLD_READS)).isPositive();
+        stage.finish();
+    }
+
+    @Test
+    void freshCopyStartsPastWhatTheLeaderIsAboutToRecycle() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(40);
+        Member wiped = stage.followers().getFirst();
+        stage.damage.wipe(wiped, true);
+        stage.venue.members.forEach(
+                member -> stage.faults.block(stage.venue.cluster.feedAddress(member.id), 60 * SECOND));
+        wiped.start();
+        stage.await("it has chosen a start", () -> wiped.count(Counter.RESETS) > 0);
+
+        stage.awaitSegments(4);
+        assertThat(wiped.count(Counter.RESETS)).isOne();
+        stage.finish();
+    }
+
+    @Test
+    void copyThatRecyclingOvertakesStartsAfreshOnTheLeadersWordAlone() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(40);
+        Member behind = stage.followers().getFirst();
+        behind.kill();
+        stage.awaitSegments(6);
+        stage.venue.members.forEach(
+                member -> stage.faults.block(stage.venue.cluster.feedAddress(member.id), 60 * SECOND));
+        behind.start();
+        stage.await("it is catching up", () -> behind.count(Counter.CATCH_UPS) > 0);
+        assertThat(behind.count(Counter.RESETS)).isZero();
+
+        stage.await("it starts afresh", () -> behind.count(Counter.RESETS) > 0);
+        stage.finish();
+    }
+
+    @Test
+    void wipedNodeHasNoStandingUntilItHasTheChainOfSeals() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(40);
+        stage.gateway.finish();
+        Member wiped = stage.followers().getFirst();
+        stage.damage.wipe(wiped, true);
+        stage.venue.members.forEach(
+                member -> stage.faults.block(stage.venue.cluster.notaryAddress(member.id), 60 * SECOND));
+        wiped.start();
+        stage.world.runFor(SECOND);
+
+        assertThat(wiped.state().durable()).isEqualTo(stage.leader().state().commit());
+        assertThat(wiped.hasStanding()).isFalse();
+        stage.finish();
+    }
+
+    @Test
+    void nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(60);
+        Member member = stage.followers().getLast();
+        long oldest = member.state().oldest();
+        member.kill();
+        member.drive.folder().lose("start");
+        member.start();
+        stage.await("it is back", member::hasStanding);
+        stage.gateway.finish();
+
+        stage.await(
+                "it has given up what it had recycled before",
+                () -> member.state().oldest() >= oldest);
+
+        Geometry geometry = stage.venue.plan.settings().geometry();
+        assertThat(member.count(Counter.DAMAGED_STRIDES)).isPositive();
+        assertThat(member.count(Counter.REPAIRED_STRIDES) * geometry.strideBytes())
+                .isLessThan(oldest / 10);
+        stage.finish();
+    }
+
+    @Test
+    void rotIsRepairedFromTheColdTierWhenNoPeerCanBeReached() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(8);
+        Member member = stage.followers().getFirst();
+        stage.await(
+                "the first segment is in the store",
+                () -> !stage.namesInStore(".index").isEmpty());
+        stage.faults.isolate(member, 60 * SECOND);
+
+        stage.damage.flipBit(member, 5000);
+
+        stage.await("it is repaired", () -> member.count(Counter.REPAIRED_STRIDES) > 0);
+        assertThat(member.firstLacking(10_000)).isNegative();
+        stage.finish();
+    }
+}
