@@ -27,6 +27,10 @@ would have read as damage. The store's copy is deleted only once the record is o
 
 `ExpiryScenarioTest` holds the clocks that go back, the wrong setting and the brief jump.
 
+**`verify` does not take the record's word either.** If it passed every gap below the record, one node's mistyped `retention` would
+hide any later loss there from the only check that the store gets. So a gap is still a finding, which names the record and the
+`--from` that goes on past it.
+
 **Timestamps had the same hole.** Age was judged by a majority, but counted from the leader's stamp. A second reading put a leader 31 days behind, and
 messages seconds old were deleted. A leader now stamps no earlier than a majority's clocks less a second. No other design was tried, and the
 cost, one volatile read a batch, was not measured apart.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.archive.Expiry;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
@@ -118,6 +119,33 @@ class ArchiveIT {
 
             Files.delete(files(cold, "0000000000100000.*.zst").getFirst());
             assertThat(firstBad(cluster)).isEqualTo(SEGMENT);
+        }
+    }
+
+    @Test
+    void gapThatANodeCallsExpiredIsStillAFindingButSaysSoAndHowToGoOn() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + cold, SMALL_DISK)) {
+            publish(cluster, 1, 14);
+            Run.until(
+                    "the third segment has left every disk",
+                    () -> cluster.ids().stream()
+                            .noneMatch(id -> Files.exists(Tampering.segment(cluster.data(id), 2L * SEGMENT))));
+            verify(cluster);
+            for (Path file : files(cold, "0000000000[12]00000\\..*")) {
+                Files.delete(file);
+            }
+            cluster.run("verify").failsWith(1, "position is " + SEGMENT, "damaged or missing");
+
+            cluster.kill(List.of(0));
+            try (FolderDisk disk = new FolderDisk(cluster.data(0))) {
+                Expiry.slots(disk, new HostMemory(cluster.data(0))).write(4L * SEGMENT);
+            }
+            cluster.start(0);
+            cluster.awaitHealthy();
+
+            cluster.run("verify")
+                    .failsWith(1, "position is " + SEGMENT, "cannot be told from a loss", "--from " + 3 * SEGMENT);
+            verify(cluster, "--from", 3 * SEGMENT);
         }
     }
 

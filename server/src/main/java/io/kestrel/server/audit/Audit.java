@@ -183,10 +183,11 @@ public final class Audit {
         if (reached >= ends.get(copy) || copy.endsAt(chain, lastCrc, lastEpoch, stride)) {
             ends.put(copy, reached);
         } else if (!copy.hasLetGo(geometry.segmentStart(start))) {
-            String what = reached - start < bytes
-                    ? "the batch in %s is damaged"
-                    : "%s cannot supply it: it is damaged or missing";
-            throw new Finding(reached, what.formatted(copy.name()));
+            throw new Finding(
+                    reached,
+                    reached - start < bytes
+                            ? "the batch in " + copy.name() + " is damaged"
+                            : copy.name() + " cannot supply it: " + copy.whyAbsent(geometry.segmentStart(start)));
         }
         return false;
     }

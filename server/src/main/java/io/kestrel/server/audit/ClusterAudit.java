@@ -61,8 +61,10 @@ public final class ClusterAudit implements AutoCloseable {
         if (store != null) {
             long onDisks = nodes.stream().mapToLong(Account::oldest).max().orElseThrow();
             long end = nodes.stream().mapToLong(Account::storedEnd).max().orElseThrow();
+            long expiredEnd =
+                    nodes.stream().mapToLong(Account::expiredEnd).max().orElseThrow();
             ColdReader reader = new ColdReader(store, geometry, host.memory());
-            copies.add(new ColdCopy(reader, onDisks, Math.max(end, onDisks)));
+            copies.add(new ColdCopy(reader, geometry.segmentBytes(), onDisks, Math.max(end, onDisks), expiredEnd));
         }
         for (Account node : nodes) {
             Network own = newNetwork();

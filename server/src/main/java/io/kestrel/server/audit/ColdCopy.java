@@ -10,15 +10,20 @@ final class ColdCopy implements Copy {
     private final ColdReader reader;
     private final long start;
     private final long end;
+    private final long expiredEnd;
+    private final int segmentBytes;
 
     /**
      * @param onDisks where the nodes' own segments start
      * @param end how far the nodes believe that it reaches
+     * @param expiredEnd how far any node has recorded that the stream expired
      */
-    ColdCopy(ColdReader reader, long onDisks, long end) {
+    ColdCopy(ColdReader reader, int segmentBytes, long onDisks, long end, long expiredEnd) {
         this.reader = reader;
         this.start = Math.min(onDisks, reader.first());
         this.end = end;
+        this.expiredEnd = expiredEnd;
+        this.segmentBytes = segmentBytes;
     }
 
     @Override
@@ -51,5 +56,18 @@ final class ColdCopy implements Copy {
     public boolean hasLetGo(long segment) {
         long first = reader.first();
         return first > segment && first > start && first != Long.MAX_VALUE;
+    }
+
+    /** One node's word, which a wrong clock or setting can buy, may explain a gap but must not pass it. */
+    @Override
+    public String whyAbsent(long segment) {
+        long gapEnd = segment;
+        while (gapEnd < Math.min(expiredEnd, end) && reader.index(gapEnd) == null) {
+            gapEnd += segmentBytes;
+        }
+        return gapEnd == segment
+                ? Copy.super.whyAbsent(segment)
+                : "a node has recorded that it expired, perhaps before its upload, but that cannot be told from a loss;"
+                        + " `--from " + gapEnd + "` checks what follows the gap";
     }
 }

@@ -28,6 +28,11 @@ interface Copy {
         return false;
     }
 
+    /** For a sentence: what is known of why it cannot supply that segment. */
+    default String whyAbsent(long segment) {
+        return "it is damaged or missing";
+    }
+
     /** Whether the log may simply end where the chain does. The buffer holds that stride. */
     default boolean endsAt(Chain chain, int lastCrc, int lastEpoch, UnsafeBuffer stride) {
         return false;
