@@ -72,7 +72,7 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
                 require(
                         target instanceof Own own && own.relays() > 0,
                         fault + " needs a relay that bench has started; add --relays 1.");
-            } else {
+            } else if (fault.kind() != Fault.Kind.STEP_DOWN) {
                 require(audience.subscribers() > 0, fault + " needs a subscriber; raise --subscribers.");
             }
             require(
