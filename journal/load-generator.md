@@ -22,8 +22,8 @@ the same reason. Messages never time out, and what was never sent counts with th
 blamed the payload hash, and checking bounds once took that from 23 ns to 10–13, which was not enough. A profiler
 without safepoint bias showed a flat cost, about a quarter of it the CRC of small batches and a third the bench's own
 checks. Readers may now take two thirds of the cores, and loaders make room. On the busy host they got under 19 cores
-in all and still lagged (delivery p99 2.4 and 2.6 s), though every subscriber finished with the right hash. Whether
-an idle host holds that case is not yet known.
+in all and still lagged (delivery p99 2.4 and 2.6 s), though every subscriber finished with the right hash. An idle
+host holds that case, with little to spare: see `wide` in [spinning-on-a-full-host.md](spinning-on-a-full-host.md).
 
 **Checks.** Publishers and subscribers each sum a fingerprint of (number, position, bytes) for every client. One sum
 for the whole stream would be cheaper, but a single message of unknown outcome would void it. Subscribers also
