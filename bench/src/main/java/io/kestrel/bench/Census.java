@@ -31,6 +31,10 @@ record Census(Optional<NodeState> leader, List<NodeState> nodes) {
         }
     }
 
+    static Optional<NodeState> findLeader(Rig rig, long timeoutNs) {
+        return take(rig, timeoutNs, census -> census.leader.isPresent()).leader;
+    }
+
     boolean hasLeaderAnd(int answers) {
         return leader.isPresent() && nodes.size() >= answers;
     }
@@ -48,11 +52,12 @@ record Census(Optional<NodeState> leader, List<NodeState> nodes) {
                 .orElse(nodes.stream().mapToInt(NodeState::epoch).max().orElse(0));
     }
 
+    Optional<NodeState> node(int id) {
+        return nodes.stream().filter(state -> state.node() == id).findFirst();
+    }
+
     /** 0 if the node did not answer. */
     long count(int node, Counter counter) {
-        return nodes.stream()
-                .filter(state -> state.node() == node)
-                .mapToLong(state -> state.counters().getOrDefault(counter, 0L))
-                .sum();
+        return node(node).map(state -> state.counters().get(counter)).orElse(0L);
     }
 }

@@ -14,7 +14,11 @@ final class Comeback {
     private static final long BASELINE_NS = TimeUnit.SECONDS.toNanos(5);
 
     /** Where the latecomer is, and whether it would count if it were up to date. */
-    private record Sighting(long position, boolean counts, boolean tellsTimeLeft) {}
+    private record Sighting(long position, boolean counts, boolean tellsTimeLeft) {
+        static Sighting of(NodeState node) {
+            return new Sighting(node.durable(), node.role() != NodeState.Role.RECOVERING, node.catchUpNs() > 0);
+        }
+    }
 
     private long startNs;
     private long endNs;
@@ -29,16 +33,7 @@ final class Comeback {
 
     /** Returns once the node is in good standing and has synced what was committed a moment before. */
     static Comeback ofNode(Rig rig, int node) throws InterruptedException {
-        return new Comeback()
-                .watch(
-                        rig,
-                        census -> census.nodes().stream()
-                                .filter(state -> state.node() == node)
-                                .map(state -> new Sighting(
-                                        state.durable(),
-                                        state.role() != NodeState.Role.RECOVERING,
-                                        state.catchUpNs() > 0))
-                                .findFirst());
+        return new Comeback().watch(rig, census -> census.node(node).map(Sighting::of));
     }
 
     static Comeback ofSubscriber(Rig rig, LongSupplier position) throws InterruptedException {
@@ -47,14 +42,14 @@ final class Comeback {
 
     void writeTo(ObjectNode json, Latencies acks) {
         json.put("behind_bytes", behindBytes).put("went_back", wentBack).put("told_time_left", toldTimeLeft);
-        json.put("caught_up_ms", Result.rounded(arrived ? (endNs - startNs) / 1e6 : Double.NaN, 0));
+        json.put("caught_up_ms", Scorecard.rounded(arrived ? (endNs - startNs) / 1e6 : Double.NaN, 0));
         json.put(
                 "copied_mb_per_s",
-                Result.rounded(
+                Scorecard.rounded(
                         endNs > startNs ? (lastPosition - firstPosition) * 1e3 / (endNs - startNs) : Double.NaN, 0));
         json.putObject("catch_up_p99_us")
-                .put("before", Result.microseconds(acks.between(startNs - BASELINE_NS, startNs), 99))
-                .put("during", Result.microseconds(acks.between(startNs, endNs), 99));
+                .put("before", Scorecard.microseconds(acks.between(startNs - BASELINE_NS, startNs), 99))
+                .put("during", Scorecard.microseconds(acks.between(startNs, endNs), 99));
     }
 
     private Comeback watch(Rig rig, Function<Census, Optional<Sighting>> sight) throws InterruptedException {

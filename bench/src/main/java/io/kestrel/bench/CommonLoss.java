@@ -28,7 +28,7 @@ final class CommonLoss {
 
         void writeTo(ObjectNode json) {
             json.put("subscribers_hit", socketsHit.get()).put("subscribers_repaired", socketsRepaired.get());
-            json.put("slowest_repair_ms", Result.rounded(slowestRepairNs.get() / 1e6, 2));
+            json.put("slowest_repair_ms", Scorecard.rounded(slowestRepairNs.get() / 1e6, 2));
         }
     }
 

@@ -30,6 +30,7 @@ public record Fault(long atNs, Kind kind, long forNs) {
         DROP_FOR_ALL_SUBSCRIBERS,
         NAK_WITHOUT_END;
 
+        /** Whether it acts on a node's process, which the run must therefore have started. */
         boolean strikesNode() {
             return strikesLeader()
                     || this == KILL_FOLLOWER

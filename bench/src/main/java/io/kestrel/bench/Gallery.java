@@ -1,11 +1,8 @@
 package io.kestrel.bench;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeState;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -19,14 +16,14 @@ public final class Gallery {
     private static final long QUIET_NS = TimeUnit.SECONDS.toNanos(5);
     private static final Duration GLANCE = Duration.ofMillis(50);
 
-    private final ObjectNode json = JsonNodeFactory.instance.objectNode();
-    private final List<String> complaints = new ArrayList<>();
+    private Gallery() {}
 
     /** Reads until the run's messages have come and then stopped, but for no longer than the plan's measured time. */
-    public Gallery(Plan plan, Plan.Existing target, Consumer<String> progress) throws InterruptedException {
+    public static Scorecard watch(Plan plan, Plan.Existing target, Consumer<String> progress)
+            throws InterruptedException {
+        Scorecard scorecard = new Scorecard();
         Rig rig = new Rig(plan, target.cluster(), target.key());
-        NodeState leader = Census.take(rig, START_NS, taken -> taken.leader().isPresent())
-                .leader()
+        NodeState leader = Census.findLeader(rig, START_NS)
                 .orElseThrow(() -> new KestrelException("The cluster has no leader; see why with `kestrel status`."));
         Subscribers subscribers = new Subscribers(rig, leader);
         try (subscribers) {
@@ -39,54 +36,42 @@ public final class Gallery {
             }
             progress.accept("ready: " + plan.audience().subscribers() + " subscribers wait for the publishers");
             rig.clock().start(0);
-            awaitEnd(rig, subscribers);
+            if (!awaitEnd(rig, subscribers)) {
+                scorecard.complain("the time was up before the publishers had come and gone; raise --seconds");
+            }
         }
-        judge(rig, subscribers);
+        judge(rig, subscribers, scorecard);
+        return scorecard;
     }
 
-    public List<String> complaints() {
-        return List.copyOf(complaints);
-    }
-
-    public ObjectNode json() {
-        return json;
-    }
-
-    /** For people. */
-    public String summary() {
-        return Summary.text(json);
-    }
-
-    private void awaitEnd(Rig rig, Subscribers subscribers) throws InterruptedException {
+    /** False if the time was up first. */
+    private static boolean awaitEnd(Rig rig, Subscribers subscribers) throws InterruptedException {
         long messages = 0;
         long movedNs = 0;
         while (messages == 0 || rig.clock().nowNs() - movedNs < QUIET_NS) {
             if (rig.clock().nowNs() >= rig.traffic().durationNs()) {
-                complaints.add("the time was up before the publishers had come and gone; raise --seconds");
-                return;
+                return false;
             }
             Thread.sleep(GLANCE);
             long earlier = messages;
             messages = subscribers.deliveries();
             movedNs = messages == earlier ? movedNs : rig.clock().nowNs();
         }
+        return true;
     }
 
-    private void judge(Rig rig, Subscribers subscribers) {
+    /** With no ledgers here, the subscribers can only be held against the one that got furthest. */
+    private static void judge(Rig rig, Subscribers subscribers, Scorecard scorecard) {
         Audit furthest = subscribers.furthest().orElseThrow();
         List<Audit> atEnd = subscribers.audits().stream()
                 .filter(audit -> audit.lastPosition() == furthest.lastPosition())
                 .toList();
         int complete = Verdict.completeSubscribers(List.of(), atEnd, rig.violations());
-        int incomplete = subscribers.audits().size() - complete;
-        subscribers.writeTo(json);
-        json.put("subscribers_complete", complete)
+        subscribers.writeTo(scorecard.json());
+        scorecard
+                .json()
+                .put("subscribers_complete", complete)
                 .put("violations", rig.violations().count());
-        rig.violations().first().forEach(violation -> complaints.add("violation: " + violation));
-        complaints.addAll(rig.mishaps().first());
-        if (incomplete > 0) {
-            complaints.add(incomplete + " subscribers did not get the whole stream");
-        }
-        complaints.forEach(json.putArray("complaints")::add);
+        scorecard.conclude(rig, 0, complete);
     }
 }

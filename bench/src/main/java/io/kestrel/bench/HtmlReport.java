@@ -2,7 +2,7 @@ package io.kestrel.bench;
 
 import java.util.stream.Collectors;
 
-/** A result as one page with no scripts: the percentile curve, and latency and rate over time with the faults marked. */
+/** A result as one page with no scripts: its complaints, summary, charts and JSON. */
 record HtmlReport(Result result) {
     private static final int STEPS_PER_NINE = 40;
 
@@ -24,20 +24,21 @@ record HtmlReport(Result result) {
             """;
 
     String page() {
-        String complaints = result.complaints().stream()
+        Scorecard scorecard = result.scorecard();
+        String complaints = scorecard.complaints().stream()
                 .map(complaint -> "<p class='complaint'>" + escape(complaint) + "</p>")
                 .collect(Collectors.joining());
-        String rows = Summary.rows(result.json()).entrySet().stream()
+        String rows = Summary.rows(scorecard.json()).entrySet().stream()
                 .map(row ->
                         "<tr><th>" + row.getKey() + "</th><td>" + row.getValue().replace(" us", " µs") + "</td></tr>")
                 .collect(Collectors.joining());
-        Figures.Timeline timeline = Figures.Timeline.of(result, 0, Integer.MAX_VALUE);
-        String charts =
-                Figures.percentiles(Figures.Curves.of(result, STEPS_PER_NINE)).svg()
-                        + Figures.latency(timeline).svg()
-                        + Figures.rate(timeline).svg();
-        String figures = escape(result.json().toPrettyString());
-        return PAGE.formatted(result.passed() ? "passed" : "failed", complaints, rows, charts, figures);
+        RunCharts.Timeline timeline = RunCharts.Timeline.of(result, 0, Integer.MAX_VALUE);
+        String charts = RunCharts.percentiles(RunCharts.Curves.of(result, STEPS_PER_NINE))
+                        .svg()
+                + RunCharts.latency(timeline).svg()
+                + RunCharts.rate(timeline).svg();
+        String figures = escape(scorecard.json().toPrettyString());
+        return PAGE.formatted(scorecard.passed() ? "passed" : "failed", complaints, rows, charts, figures);
     }
 
     private static String escape(String text) {

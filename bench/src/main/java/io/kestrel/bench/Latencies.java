@@ -13,13 +13,13 @@ import org.HdrHistogram.IntCountsHistogram;
  */
 final class Latencies {
     static final long SLOT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    static final long MAX_NS = TimeUnit.MINUTES.toNanos(10);
 
     private static final long AROUND_NS = TimeUnit.SECONDS.toNanos(1);
-    static final long MAX_NS = TimeUnit.MINUTES.toNanos(10);
     private static final int BEFORE_FAULT = 2;
     private static final int AFTER_FAULT = 3;
 
-    /** Where each phase after the warm-up starts. */
+    /** After the warm-up, phase 0: the early part, the seconds before and after the first fault, and the rest. */
     private final long[] phaseStartsNs;
 
     private final Histogram[] phases;

@@ -83,20 +83,20 @@ final class Meters {
         List<Usage> followers = new ArrayList<>(nodes);
         Usage leading = nodes.isEmpty() ? null : followers.remove(leader);
         json.put("elections", Math.max(0, after.epoch() - before.epoch()));
-        json.put("leader_cores", Result.rounded(leading == null ? Double.NaN : leading.cores(), 2));
-        json.put("leader_rss_mb", Result.rounded(leading == null ? Double.NaN : leading.peakResidentMb(), 0));
-        json.put("follower_cores", Result.rounded(busiest(followers), 2));
+        json.put("leader_cores", Scorecard.rounded(leading == null ? Double.NaN : leading.cores(), 2));
+        json.put("leader_rss_mb", Scorecard.rounded(leading == null ? Double.NaN : leading.peakResidentMb(), 0));
+        json.put("follower_cores", Scorecard.rounded(busiest(followers), 2));
         json.put(
                 "follower_rss_mb",
-                Result.rounded(
+                Scorecard.rounded(
                         followers.stream()
                                 .mapToDouble(Usage::peakResidentMb)
                                 .max()
                                 .orElse(Double.NaN),
                         0));
-        json.put("relay_cores", Result.rounded(busiest(relays), 2));
-        json.put("bench_cores", Result.rounded(own.cores(), 2));
-        json.put("bench_rss_mb", Result.rounded(own.peakResidentMb(), 0));
+        json.put("relay_cores", Scorecard.rounded(busiest(relays), 2));
+        json.put("bench_cores", Scorecard.rounded(own.cores(), 2));
+        json.put("bench_rss_mb", Scorecard.rounded(own.peakResidentMb(), 0));
         json.put("bench_collections", collections);
         json.put("first_leader", leader);
         ArrayNode list = json.putArray("nodes");
@@ -123,8 +123,8 @@ final class Meters {
         if (local != null && !restarted) {
             Usage usage = nodes.get(node.node());
             json.putObject("rss_mb")
-                    .put("start", Result.rounded(usage.firstResidentMb(), 0))
-                    .put("end", Result.rounded(usage.residentMb(), 0));
+                    .put("start", Scorecard.rounded(usage.firstResidentMb(), 0))
+                    .put("end", Scorecard.rounded(usage.residentMb(), 0));
             new Upkeep(firstPages.get(node.node()), lastPages.get(node.node()))
                     .writeTo(json, rig.cluster().settings().cold().exists());
         }

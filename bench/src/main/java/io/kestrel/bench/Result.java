@@ -1,26 +1,24 @@
 package io.kestrel.bench;
 
+import static io.kestrel.bench.Scorecard.microseconds;
+import static io.kestrel.bench.Scorecard.rounded;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import org.HdrHistogram.AbstractHistogram;
 import org.HdrHistogram.Histogram;
 
-/** What a run found. A figure that it could not take is null. */
+/** What a run with publishers found: its scorecard, and the measurements from which its charts are drawn. */
 public final class Result {
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
 
     final Tally tally;
     final Latencies deliveries;
     final List<Saboteur.Strike> strikes;
-    private final ObjectNode json = JsonNodeFactory.instance.objectNode();
-    private final List<String> complaints = new ArrayList<>();
+    private final Scorecard scorecard = new Scorecard();
+    private final ObjectNode json = scorecard.json();
 
     Result(
             Rig rig,
@@ -53,26 +51,12 @@ public final class Result {
                 .ifPresent(runaway -> json.put("runaway_per_s", sequencedPerSecond(runaway, durationNs)));
         putWorkload(rig.plan());
         meters.writeTo(json);
-        gatherComplaints(rig, complete);
+        scorecard.conclude(rig, tally.unacknowledged(), complete);
         json.put("sketch", sketch().line());
     }
 
-    /** Whether every message was acknowledged, every subscriber got all of them, and nothing else went wrong. */
-    public boolean passed() {
-        return complaints.isEmpty();
-    }
-
-    public List<String> complaints() {
-        return List.copyOf(complaints);
-    }
-
-    public ObjectNode json() {
-        return json;
-    }
-
-    /** For people. */
-    public String summary() {
-        return Summary.text(json);
+    public Scorecard scorecard() {
+        return scorecard;
     }
 
     /** A page that needs no other file. */
@@ -82,11 +66,6 @@ public final class Result {
 
     public Sketch sketch() {
         return Sketch.of(this);
-    }
-
-    /** Null for NaN. */
-    static BigDecimal rounded(double value, int decimals) {
-        return Double.isNaN(value) ? null : BigDecimal.valueOf(value).setScale(decimals, RoundingMode.HALF_UP);
     }
 
     /** A backlog that took until after the end lowers the rate. */
@@ -99,10 +78,6 @@ public final class Result {
         to.put("p999", microseconds(histogram, 99.9)).put("max", microseconds(histogram, 100));
     }
 
-    static BigDecimal microseconds(AbstractHistogram histogram, double percentile) {
-        return histogram.getTotalCount() == 0 ? null : rounded(histogram.getValueAtPercentile(percentile) / 1e3, 1);
-    }
-
     private void putFaults() {
         json.put(
                 "recovered_ms",
@@ -113,7 +88,7 @@ public final class Result {
         ArrayNode list = json.putArray("faults");
         for (Saboteur.Strike strike : strikes) {
             ObjectNode entry = list.addObject().put("fault", strike.fault().toString());
-            long gapNs = tally.silences.longestNs(strike.atNs(), strike.atNs() + TimeUnit.SECONDS.toNanos(1));
+            long gapNs = tally.silences.longestNs(strike.atNs(), strike.atNs() + SECOND_NS);
             entry.put("at_ms", rounded(strike.atNs() / 1e6, 1))
                     .put("gap_ms", rounded(gapNs / 1e6, 2))
                     .put("recovered_ms", rounded(recoveredMs(strike), 0));
@@ -124,7 +99,7 @@ public final class Result {
             entry.putObject("p99_us")
                     .put("before", microseconds(tally.latencies.between(atNs - SECOND_NS, atNs), 99))
                     .put("after", microseconds(tally.latencies.between(atNs, atNs + SECOND_NS), 99));
-            strike.sequel().accept(entry, tally.latencies);
+            strike.sequel().writeTo(entry, tally.latencies);
         }
     }
 
@@ -139,18 +114,5 @@ public final class Result {
         json.put("warmup_seconds", rounded(traffic.warmupNs() / 1e9, 3));
         json.put("bytes", traffic.meanBytes()).put("gateways", traffic.gateways());
         json.put("sockets", Math.min(traffic.gateways(), plan.load().sockets()));
-    }
-
-    private void gatherComplaints(Rig rig, int complete) {
-        rig.violations().first().forEach(violation -> complaints.add("violation: " + violation));
-        complaints.addAll(rig.mishaps().first());
-        if (tally.unacknowledged() > 0) {
-            complaints.add(tally.unacknowledged() + " messages were not acknowledged");
-        }
-        int incomplete = rig.plan().audience().subscribers() - complete;
-        if (incomplete > 0) {
-            complaints.add(incomplete + " subscribers did not get the whole stream");
-        }
-        complaints.forEach(json.putArray("complaints")::add);
     }
 }

@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,7 +25,9 @@ final class Saboteur implements AutoCloseable {
     private static final long AIM_NS = TimeUnit.MILLISECONDS.toNanos(80);
 
     private static final long VICTIM_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    /** The stretch that is dropped starts this far ahead in the stream, so that no subscriber has it yet. */
     private static final long LOSS_LEAD_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** Long enough that a commit which waited for it would show as a gap, and that at peak the node falls far behind. */
@@ -36,9 +37,15 @@ final class Saboteur implements AutoCloseable {
      * A fault as it happened.
      *
      * @param node the victim, or -1
-     * @param sequel adds what came of it to its entry in the result, given the publishers' latencies
      */
-    record Strike(Fault fault, long atNs, int node, BiConsumer<ObjectNode, Latencies> sequel) {}
+    record Strike(Fault fault, long atNs, int node, Sequel sequel) {}
+
+    /** Adds what came of a fault to its entry in the result. */
+    interface Sequel {
+        Sequel NONE = (_, _) -> {};
+
+        void writeTo(ObjectNode json, Latencies acks);
+    }
 
     private final Rig rig;
     private final LocalCluster local;
@@ -72,33 +79,6 @@ final class Saboteur implements AutoCloseable {
         threads.forEach(Thread::interrupt);
     }
 
-    /** No fault at all, but measured like one. The operator's sessions are open before the time comes. */
-    private void stepDown(Fault fault) throws InterruptedException {
-        rig.clock().sleepUntil(fault.atNs() - 4 * AIM_NS);
-        NodeState leader = Census.take(
-                        rig, VICTIM_TIMEOUT_NS, census -> census.leader().isPresent())
-                .leader()
-                .orElseThrow();
-        try (Network network = rig.host().networks().get();
-                Connection operator =
-                        new Connection(rig.host(), network, rig.cluster(), rig.key(), Connection.Options.DEFAULTS)) {
-            pollUntil(operator, network, () -> rig.clock().nowNs() >= fault.atNs());
-            long atNs = rig.clock().nowNs();
-            progress.accept("fault " + fault + " on node " + leader.node());
-            CompletableFuture<Void> asked = operator.stepDown(leader.epoch(), -1);
-            pollUntil(operator, network, () -> asked.isDone() || rig.clock().nowNs() - atNs > VICTIM_TIMEOUT_NS);
-            strikes.add(new Strike(fault, atNs, leader.node(), Saboteur::noSequel));
-        }
-    }
-
-    private static void pollUntil(Connection connection, Network network, BooleanSupplier done) {
-        while (!done.getAsBoolean()) {
-            if (connection.poll() == 0) {
-                network.await(Math.min(connection.patienceNs(), LOSS_LEAD_NS));
-            }
-        }
-    }
-
     private void inject(Fault fault) {
         try {
             if (fault.kind() == Fault.Kind.STEP_DOWN) {
@@ -110,8 +90,7 @@ final class Saboteur implements AutoCloseable {
             rig.clock().sleepUntil(fault.atNs());
             long atNs = rig.clock().nowNs();
             progress.accept("fault " + fault + (node < 0 ? "" : " on node " + node));
-            BiConsumer<ObjectNode, Latencies> sequel =
-                    node < 0 ? strikeReaders(fault, atNs) : strikeNode(fault, node, atNs);
+            Sequel sequel = node < 0 ? strikeFanOut(fault, atNs) : strikeNode(fault, node, atNs);
             strikes.add(new Strike(fault, atNs, node, sequel));
         } catch (InterruptedException _) {
             // The run is over.
@@ -120,7 +99,31 @@ final class Saboteur implements AutoCloseable {
         }
     }
 
-    private BiConsumer<ObjectNode, Latencies> strikeNode(Fault fault, int node, long atNs) throws InterruptedException {
+    /** No fault at all, but measured like one. The operator's sessions are open before the time comes. */
+    private void stepDown(Fault fault) throws InterruptedException {
+        rig.clock().sleepUntil(fault.atNs() - 4 * AIM_NS);
+        NodeState leader = Census.findLeader(rig, VICTIM_TIMEOUT_NS).orElseThrow();
+        try (Network network = rig.host().networks().get();
+                Connection operator =
+                        new Connection(rig.host(), network, rig.cluster(), rig.key(), Connection.Options.DEFAULTS)) {
+            pollUntil(operator, network, () -> rig.clock().nowNs() >= fault.atNs());
+            long atNs = rig.clock().nowNs();
+            progress.accept("fault " + fault + " on node " + leader.node());
+            CompletableFuture<Void> asked = operator.stepDown(leader.epoch(), -1);
+            pollUntil(operator, network, () -> asked.isDone() || rig.clock().nowNs() - atNs > VICTIM_TIMEOUT_NS);
+            strikes.add(new Strike(fault, atNs, leader.node(), Sequel.NONE));
+        }
+    }
+
+    private static void pollUntil(Connection connection, Network network, BooleanSupplier done) {
+        while (!done.getAsBoolean()) {
+            if (connection.poll() == 0) {
+                network.await(Math.min(connection.patienceNs(), MAX_SLEEP_NS));
+            }
+        }
+    }
+
+    private Sequel strikeNode(Fault fault, int node, long atNs) throws InterruptedException {
         Program victim = local.nodes().get(node);
         Runnable undo = switch (fault.kind()) {
             case PAUSE_LEADER, PAUSE_FOLLOWER -> {
@@ -140,21 +143,22 @@ final class Saboteur implements AutoCloseable {
                 local.wipe(node);
                 yield () -> local.restart(node);
             }
-            default -> {
+            case KILL_LEADER, KILL_FOLLOWER -> {
                 victim.kill().awaitEnd();
                 yield fault.forNs() == Fault.UNSAID ? null : () -> local.restart(node);
             }
+            default -> throw new IllegalArgumentException("it strikes no node");
         };
         if (undo == null) {
-            return Saboteur::noSequel;
+            return Sequel.NONE;
         }
         rig.clock().sleepUntil(undoneNs(fault, atNs));
         undo.run();
         victims.remove(node);
-        return fault.kind().strikesLeader() ? Saboteur::noSequel : Comeback.ofNode(rig, node)::writeTo;
+        return fault.kind().strikesLeader() ? Sequel.NONE : Comeback.ofNode(rig, node)::writeTo;
     }
 
-    private BiConsumer<ObjectNode, Latencies> strikeReaders(Fault fault, long atNs) throws InterruptedException {
+    private Sequel strikeFanOut(Fault fault, long atNs) throws InterruptedException {
         long undoneNs = undoneNs(fault, atNs);
         switch (fault.kind()) {
             case KILL_RELAY -> {
@@ -163,7 +167,7 @@ final class Saboteur implements AutoCloseable {
                     rig.clock().sleepUntil(undoneNs);
                     local.restartRelay(0);
                 }
-                return Saboteur::noSequel;
+                return Sequel.NONE;
             }
             case DROP_FOR_ALL_SUBSCRIBERS -> {
                 CommonLoss.Hole hole =
@@ -176,14 +180,16 @@ final class Saboteur implements AutoCloseable {
                     return (json, _) -> nagger.writeTo(json);
                 }
             }
-            default -> {
+            case STALL_SUBSCRIBER, SLOW_SUBSCRIBER -> {
                 boolean slow = fault.kind() == Fault.Kind.SLOW_SUBSCRIBER;
                 Reader laggard = subscribers.laggard();
+                // A slow one reads at half the stream's rate.
                 laggard.dawdle(slow ? (long) (2e9 / rig.traffic().rate()) : Long.MAX_VALUE);
                 rig.clock().sleepUntil(undoneNs);
                 laggard.dawdle(0);
                 return Comeback.ofSubscriber(rig, laggard::slowestPosition)::writeTo;
             }
+            default -> throw new IllegalArgumentException("it strikes no relay, feed or subscriber");
         }
     }
 
@@ -193,8 +199,6 @@ final class Saboteur implements AutoCloseable {
         long usualNs = fault.kind() == Fault.Kind.WIPE_FOLLOWER ? 0 : leftNs;
         return atNs + Math.min(leftNs, fault.forNs() == Fault.UNSAID ? usualNs : fault.forNs());
     }
-
-    private static void noSequel(ObjectNode json, Latencies acks) {}
 
     private long streamBytes(long durationNs) {
         return (long) (rig.traffic().rate() * Frame.bytes(rig.traffic().meanBytes()) * durationNs / 1e9);

@@ -20,15 +20,15 @@ public record Sketch(String line) {
     private static final int CURVE_FIELDS = 3;
 
     static Sketch of(Result result) {
-        Figures.Curves curves = Figures.Curves.of(result, STEPS_PER_NINE);
+        RunCharts.Curves curves = RunCharts.Curves.of(result, STEPS_PER_NINE);
         List<String> fields =
                 new ArrayList<>(List.of("" + curves.nines(), write(curves.acks()), write(curves.deliveries())));
         int struck =
                 result.strikes.isEmpty() ? -1 : (int) (result.strikes.getFirst().atNs() / Latencies.SLOT_NS);
         if (struck >= 0 && struck < result.tally.latencies.measuredSlots()) {
             int from = Math.max(0, struck - SLOTS_BEFORE);
-            Figures.Timeline timeline = Figures.Timeline.of(result, from, from + SLOTS);
-            Figures.Mark mark = timeline.marks().getFirst();
+            RunCharts.Timeline timeline = RunCharts.Timeline.of(result, from, from + SLOTS);
+            RunCharts.Mark mark = timeline.marks().getFirst();
             fields.add(String.format(Locale.ROOT, "%d,%s,%.3f,%.3f", from, mark.label(), mark.from(), mark.to()));
             for (double[] series : List.of(
                     timeline.p50(),
@@ -47,18 +47,20 @@ public record Sketch(String line) {
     public Map<String, String> charts() {
         try {
             String[] fields = line.strip().split(";", -1);
-            Figures.Curves curves = new Figures.Curves(Integer.parseInt(fields[0]), read(fields[1]), read(fields[2]));
-            String curve = Figures.percentiles(curves).svg();
+            RunCharts.Curves curves =
+                    new RunCharts.Curves(Integer.parseInt(fields[0]), read(fields[1]), read(fields[2]));
+            String curve = RunCharts.percentiles(curves).svg();
             if (fields.length == CURVE_FIELDS) {
                 return Map.of("curve", curve);
             }
             String[] fault = fields[CURVE_FIELDS].split(",");
-            Figures.Mark mark = new Figures.Mark(fault[1], Double.parseDouble(fault[2]), Double.parseDouble(fault[3]));
+            RunCharts.Mark mark =
+                    new RunCharts.Mark(fault[1], Double.parseDouble(fault[2]), Double.parseDouble(fault[3]));
             double[][] series = Arrays.stream(fields)
                     .skip(CURVE_FIELDS + 1)
                     .map(Sketch::read)
                     .toArray(double[][]::new);
-            Figures.Timeline timeline = new Figures.Timeline(
+            RunCharts.Timeline timeline = new RunCharts.Timeline(
                     Integer.parseInt(fault[0]),
                     List.of(mark),
                     series[0],
@@ -71,9 +73,9 @@ public record Sketch(String line) {
                     "curve",
                     curve,
                     "timeline",
-                    Figures.latency(timeline).svg(),
+                    RunCharts.latency(timeline).svg(),
                     "rate",
-                    Figures.rate(timeline).svg());
+                    RunCharts.rate(timeline).svg());
         } catch (NumberFormatException | IndexOutOfBoundsException e) {
             throw new KestrelException("That is not a run's sketch; copy the whole of `sketch` from its JSON.", e);
         }

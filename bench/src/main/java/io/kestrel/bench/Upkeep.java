@@ -39,7 +39,7 @@ record Upkeep(MetricsPage start, MetricsPage end) {
     }
 
     private void putLag(ObjectNode json, String position) {
-        json.put("start", Result.rounded((start.get("commit_position") - start.get(position)) / MIB, 0));
-        json.put("end", Result.rounded((end.get("commit_position") - end.get(position)) / MIB, 0));
+        json.put("start", Scorecard.rounded((start.get("commit_position") - start.get(position)) / MIB, 0));
+        json.put("end", Scorecard.rounded((end.get("commit_position") - end.get(position)) / MIB, 0));
     }
 }

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 
-/** A process's share of the machine, from its creation to the last {@link #sample} that found the process alive. */
+/** A process's share of the machine, from when this was made to the last {@link #sample} that found it alive. */
 final class Usage {
     private static final String PEAK_RESIDENT = "VmHWM:";
     private static final String RESIDENT = "VmRSS:";

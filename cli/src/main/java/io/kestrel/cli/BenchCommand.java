@@ -4,16 +4,13 @@ import io.kestrel.bench.Bench;
 import io.kestrel.bench.Fault;
 import io.kestrel.bench.Gallery;
 import io.kestrel.bench.Plan;
-import io.kestrel.bench.PoissonTraffic;
 import io.kestrel.bench.Result;
-import io.kestrel.bench.Schedule;
+import io.kestrel.bench.Scorecard;
 import io.kestrel.bench.Sketch;
-import io.kestrel.bench.Traffic;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.os.Quantities;
-import io.kestrel.log.Geometry;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -44,10 +41,6 @@ import picocli.CommandLine.Option;
             "  kestrel bench --fault 10s:kill-leader:5s --report failover.html --json"
         })
 final class BenchCommand implements Callable<Integer> {
-    private static final double RECYCLES_SOON_BYTES_PER_SECOND = 240e6;
-    private static final double DEFAULT_SECONDS = 30;
-    private static final double MAX_SECONDS = 6 * 3600;
-
     @Option(names = "--nodes", paramLabel = "3|5", description = "How many nodes to start. Default: 3.")
     Integer nodes;
 
@@ -72,70 +65,8 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--key", paramLabel = "FILE", description = "For --cluster. Default: the operator's key beside it.")
     Path keyFile;
 
-    @Option(
-            names = "--rate",
-            paramLabel = "N",
-            description = "Messages a second, as Poisson arrivals. Default: sized to the machine.")
-    Double rate;
-
-    @Option(
-            names = "--seconds",
-            paramLabel = "N",
-            description = "The measured time. Default: 30, or the whole schedule.")
-    Double seconds;
-
-    @Option(
-            names = "--warmup",
-            paramLabel = "TIME",
-            description = "Checked but unmeasured traffic beforehand. Default: 5s; from 240 MB/s, 10s, by when the"
-                    + " bench's own cluster is recycling its segments.")
-    Duration warmup;
-
-    @Option(
-            names = "--bytes",
-            paramLabel = "SIZE",
-            defaultValue = "120",
-            converter = SizeConverter.class,
-            description = "Of each message; under 8, deliveries are not timed. Default: ${DEFAULT-VALUE}.")
-    long bytes;
-
-    @Option(
-            names = "--gateways",
-            paramLabel = "N",
-            defaultValue = "400",
-            description = "Traffic is Zipf over them. Default: ${DEFAULT-VALUE}.")
-    int gateways;
-
-    @Option(
-            names = "--sockets",
-            paramLabel = "N",
-            description = "Connections that the gateways share. Default: one each.")
-    int sockets = Integer.MAX_VALUE;
-
-    @Option(
-            names = "--schedule",
-            paramLabel = "FILE",
-            description = "Traffic from CSV: at_us,gateway,count,bytes,over_us. --rate is then the warm-up's.")
-    Path schedule;
-
-    @Option(
-            names = "--publish-via",
-            paramLabel = "udp|shm",
-            defaultValue = "udp",
-            description = "How gateways reach the leader. Default: ${DEFAULT-VALUE}.")
-    Via publishVia;
-
-    @Option(
-            names = "--first-client",
-            paramLabel = "ID",
-            defaultValue = "1000000",
-            description = "The first gateway's client ID. Default: ${DEFAULT-VALUE}.")
-    int firstClient;
-
-    @Option(
-            names = "--runaway",
-            description = "One more gateway sends as fast as it can; the latencies are the others'.")
-    boolean runaway;
+    @Mixin
+    BenchLoad load;
 
     @Option(
             names = "--subscribers",
@@ -221,20 +152,29 @@ final class BenchCommand implements Callable<Integer> {
             draw(new Sketch(sketch));
             return 0;
         }
-        Plan.Target target = clusterFile == null ? null : existingCluster();
+        Plan.Existing existing = clusterFile == null ? null : existingCluster();
         if (subscribersOnly) {
-            return watch(target);
+            require(
+                    existing != null && subscribers >= 1 && faults.isEmpty() && report == null,
+                    "--subscribers-only needs --cluster and a subscriber, and takes no --fault or --report.");
+            return print(Gallery.watch(plan(existing), existing, System.err::println));
         }
-        Result result = Bench.run(plan(target), System.err::println);
-        output.print(result.summary(), result.json());
-        result.complaints().forEach(Errors::say);
+        Result result = Bench.run(plan(existing), System.err::println);
+        int exitCode = print(result.scorecard());
         if (report != null) {
             Files.writeString(report, result.html());
         }
         if (svgPrefix != null) {
             draw(result.sketch());
         }
-        return result.passed() ? 0 : Errors.FAILURE;
+        return exitCode;
+    }
+
+    /** Returns the exit code. */
+    private int print(Scorecard scorecard) {
+        output.print(scorecard.summary(), scorecard.json());
+        scorecard.complaints().forEach(Errors::say);
+        return scorecard.passed() ? 0 : Errors.FAILURE;
     }
 
     private void draw(Sketch drawn) throws IOException {
@@ -243,33 +183,19 @@ final class BenchCommand implements Callable<Integer> {
         }
     }
 
-    private int watch(Plan.Target target) throws InterruptedException {
-        if (!(target instanceof Plan.Existing existing) || subscribers < 1 || !faults.isEmpty() || report != null) {
-            throw new UsageException(
-                    "--subscribers-only needs --cluster and a subscriber, and takes no --fault or --report.");
-        }
-        Gallery gallery = new Gallery(plan(existing), existing, System.err::println);
-        output.print(gallery.summary(), gallery.json());
-        gallery.complaints().forEach(Errors::say);
-        return gallery.complaints().isEmpty() ? 0 : Errors.FAILURE;
-    }
-
-    /** Whatever is wrong here is bad usage. */
-    private Plan plan(Plan.Target existing) {
+    /** Whatever is wrong here is bad usage. {@code existing} is null if the run is to start a cluster. */
+    private Plan plan(Plan.Existing existing) {
         try {
             List<Fault> parsed = faults.stream().map(Fault::parse).toList();
             boolean drops = parsed.stream().anyMatch(fault -> fault.kind() == Fault.Kind.DROP_FOR_ALL_SUBSCRIBERS);
-            require(subscribers >= 0 && sockets >= 1, "Give --subscribers 0 or more, and --sockets 1 or more.");
+            require(subscribers >= 0 && load.sockets >= 1, "Give --subscribers 0 or more, and --sockets 1 or more.");
             require(
                     report == null || Files.isDirectory(report.toAbsolutePath().getParent()),
                     "The folder for --report is missing; create it.");
-            Traffic traffic = traffic();
-            require(
-                    firstClient >= 0 && firstClient + traffic.gateways() > 0,
-                    "--first-client leaves no room for the gateways; choose another.");
+            Plan.Load offered = load.plan();
             return new Plan(
                     existing == null ? ownCluster() : existing,
-                    new Plan.Load(traffic, sockets, publishVia, firstClient, runaway),
+                    offered,
                     new Plan.Audience(subscribers, via != null ? via : drops ? Via.UDP : Via.SHM, sources),
                     parsed);
         } catch (KestrelException e) {
@@ -277,28 +203,7 @@ final class BenchCommand implements Callable<Integer> {
         }
     }
 
-    private Traffic traffic() {
-        require(rate == null || (rate > 0 && rate <= 1e9), "Give --rate as messages a second, such as 100000.");
-        require(
-                seconds == null || (seconds >= 0.001 && seconds <= MAX_SECONDS),
-                "Give --seconds above 0, up to six hours.");
-        if (schedule != null) {
-            long limitNs = (long) (Objects.requireNonNullElse(seconds, MAX_SECONDS) * 1e9);
-            return new Schedule(schedule, limitNs, warmupNs(0), Objects.requireNonNullElse(rate, 0.0));
-        }
-        require(gateways >= 1, "Give --gateways 1 or more.");
-        require(bytes >= 1 && bytes <= Geometry.MAX_PAYLOAD_BYTES, "Give --bytes from 1 to 64KiB.");
-        long durationNs = (long) (Objects.requireNonNullElse(seconds, DEFAULT_SECONDS) * 1e9);
-        double perSecond = rate == null ? (double) Traffic.comfortableRate() : rate;
-        return new PoissonTraffic(perSecond, gateways, (int) bytes, warmupNs(perSecond * bytes), durationNs);
-    }
-
-    private long warmupNs(double bytesPerSecond) {
-        Duration usual = Duration.ofSeconds(bytesPerSecond >= RECYCLES_SOON_BYTES_PER_SECOND ? 10 : 5);
-        return Objects.requireNonNullElse(warmup, usual).toNanos();
-    }
-
-    private Plan.Target ownCluster() {
+    private Plan.Own ownCluster() {
         int count = Objects.requireNonNullElse(nodes, 3);
         require(count == 3 || count == 5, "Give --nodes 3 or 5.");
         require(relays >= 0 && relays <= 100, "Give --relays from 0 to 100.");
@@ -314,7 +219,7 @@ final class BenchCommand implements Callable<Integer> {
         return new Plan.Own(count, relays, relayFanOut, dir, freshDir, all, logs);
     }
 
-    private Plan.Target existingCluster() {
+    private Plan.Existing existingCluster() {
         require(
                 nodes == null && dir == null && relays == 0 && loss == null && delay == null && settings.isEmpty(),
                 "With --cluster, its file decides the nodes, relays and settings; leave those flags out.");
@@ -323,7 +228,7 @@ final class BenchCommand implements Callable<Integer> {
         return new Plan.Existing(option.cluster(), option.key(keyFile, KeyFile.OPERATOR));
     }
 
-    private static void require(boolean condition, String complaint) {
+    static void require(boolean condition, String complaint) {
         if (!condition) {
             throw new UsageException(complaint);
         }

@@ -8,12 +8,12 @@ import java.util.stream.IntStream;
 import org.HdrHistogram.AbstractHistogram;
 
 /** A run's charts: the percentile curve, and latency and rate over time with the faults marked. */
-final class Figures {
+final class RunCharts {
     private static final String BLUE = "#1f63b5";
     private static final String PALE_BLUE = "#8db8e8";
     private static final String ORANGE = "#d9822b";
     private static final String GREY = "#a0a6ad";
-    static final double SLOT_SECONDS = Latencies.SLOT_NS / 1e9;
+    private static final double SLOT_SECONDS = Latencies.SLOT_NS / 1e9;
 
     /** Microseconds at even steps from the 0th percentile to that many nines. */
     record Curves(int nines, double[] acks, double[] deliveries) {
@@ -68,7 +68,7 @@ final class Figures {
         }
     }
 
-    private Figures() {}
+    private RunCharts() {}
 
     static Chart percentiles(Curves curves) {
         int points = curves.acks.length;
