@@ -1,6 +1,6 @@
 package io.kestrel.sim;
 
-/** The kinds of trouble from which a seed draws. */
+/** The kinds of trouble from which a seed draws. {@link Strikes} carries them out. */
 enum Fault {
     KILL,
     KILL_MAJORITY,
@@ -42,6 +42,7 @@ enum Fault {
     RESTART_READER,
     STALL_READER;
 
+    /** Those that leave a node faulty, which only a minority may be at a time. */
     boolean damagesStorage() {
         return compareTo(WIPE) >= 0 && compareTo(SPOIL_FILE) <= 0;
     }

@@ -12,7 +12,7 @@ import io.kestrel.transport.Address;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Trouble for processes, links and drives that lasts a while and then ends, or is ended early by {@link #heal}. */
+/** Passing trouble for processes, links, drives and the store. It ends by itself, or early by {@link #heal}. */
 final class Faults {
     private final Venue venue;
     private final World world;

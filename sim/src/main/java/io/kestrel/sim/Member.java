@@ -28,10 +28,10 @@ final class Member {
     final int id;
     final Machine machine;
     final Drive drive;
+    final Holder holder;
+
     /** What its own cluster file says, if that is not what the others' do. */
     Cluster ownCluster;
-
-    final Holder holder;
 
     private final Venue venue;
     private final World world;

@@ -54,10 +54,6 @@ final class Reader extends Actor {
         return start(venue, venue.anyHost(), world.oneOf(places), options);
     }
 
-    long position() {
-        return subscriber.position();
-    }
-
     Via via() {
         return subscriber.via();
     }
@@ -93,6 +89,6 @@ final class Reader extends Actor {
 
     @Override
     public String toString() {
-        return check + " via " + via() + " at " + (subscriber.isLocated() ? position() : "no position");
+        return check + " via " + via() + " at " + (subscriber.isLocated() ? subscriber.position() : "no position");
     }
 }

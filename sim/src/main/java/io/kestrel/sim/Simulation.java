@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 /** One seed's run: a random installation, load and faults, and then recovery. */
 public final class Simulation {
     /** The counters that show that a node took a rare path. */
-    static final List<Counter> RARE = List.of(
+    private static final List<Counter> RARE = List.of(
             Counter.MALFORMED_DATAGRAMS,
             Counter.ELECTIONS_WON,
             Counter.UNANIMOUS_ELECTIONS,

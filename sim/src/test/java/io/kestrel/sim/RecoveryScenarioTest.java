@@ -143,6 +143,20 @@ class RecoveryScenarioTest {
         assertThat(leader.count(Counter.TRUNCATIONS)).isEqualTo(2);
     }
 
+    @Test
+    void followerCatchesUpPastDamageOfWhichOnlyARecoveringNodeHasAWholeCopy() {
+        second.kill();
+        long missed = stage.venue.chronicle.end() + stage.venue.plan.settings().segmentBytes();
+        stage.awaitSegments(8);
+        first.losePower();
+        stage.damage.flipBit(leader, missed);
+
+        first.start();
+        second.start();
+
+        stage.finish();
+    }
+
     /** Cuts one node off from its peers, and then the winner that follows, before it has replicated anything. */
     private Member electAndSilence(Member absent) {
         List<Machine> nodes =
@@ -160,20 +174,6 @@ class RecoveryScenarioTest {
         stage.venue.aim(null);
         stage.world.runFor(300 * MS);
         return winners.getFirst();
-    }
-
-    @Test
-    void followerCatchesUpPastDamageOfWhichOnlyARecoveringNodeHasAWholeCopy() {
-        second.kill();
-        long missed = stage.venue.chronicle.end() + stage.venue.plan.settings().segmentBytes();
-        stage.awaitSegments(8);
-        first.losePower();
-        stage.damage.flipBit(leader, missed);
-
-        first.start();
-        second.start();
-
-        stage.finish();
     }
 
     private interface Forgetting {

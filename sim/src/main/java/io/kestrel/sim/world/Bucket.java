@@ -49,13 +49,13 @@ public final class Bucket {
     }
 
     public Store connect(Program program) {
-        return new Link(program);
+        return new Client(program);
     }
 
-    private final class Link implements Store {
+    private final class Client implements Store {
         private final Program program;
 
-        Link(Program program) {
+        Client(Program program) {
             this.program = program;
         }
 

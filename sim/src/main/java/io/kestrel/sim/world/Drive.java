@@ -19,7 +19,7 @@ public final class Drive {
     double syncFailures;
     double otherFailures;
 
-    private int callsUntilCrash;
+    private int stepsUntilCrash;
     private Runnable crash;
 
     /** The cause of every failure that a drive reports. */
@@ -77,12 +77,12 @@ public final class Drive {
 
     /** Runs the crash just before or just after the effect of a coming call. A null crash disarms. */
     public void crashAfter(int steps, Runnable newCrash) {
-        callsUntilCrash = steps;
+        stepsUntilCrash = steps;
         crash = newCrash;
     }
 
     void step() {
-        if (crash != null && --callsUntilCrash <= 0) {
+        if (crash != null && --stepsUntilCrash <= 0) {
             Runnable due = crash;
             crash = null;
             world.mark(Mark.CRASHED_IN_DISK_CALL);

@@ -9,7 +9,8 @@ final class Link {
     long bytesPerSecond;
 
     long queueBytes;
-    long busyUntilNs;
+
+    private long busyUntilNs;
 
     /** How long the datagram waits and takes to send; negative if the queue has no room for it. */
     long enqueue(int bytes, long nowNs) {

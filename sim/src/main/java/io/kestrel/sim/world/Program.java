@@ -42,10 +42,8 @@ public final class Program {
         return host;
     }
 
-    public Task run(Worker worker) {
-        Task task = new Task(this, worker);
-        tasks.add(task);
-        return task;
+    public void run(Worker worker) {
+        tasks.add(new Task(this, worker));
     }
 
     public List<Task> tasks() {
@@ -84,7 +82,7 @@ public final class Program {
         return tasks.stream().anyMatch(Task::isInCycle);
     }
 
-    public boolean isPaused() {
+    boolean isPaused() {
         return paused;
     }
 

@@ -49,7 +49,7 @@ public final class Task {
         afterCycle = action;
     }
 
-    public void wake() {
+    void wake() {
         woken = true;
         if (!inCycle && dueNs - world.nowNs() > WAKE_NS) {
             runWithin(world.chance(PREEMPTIONS) ? PREEMPTION_NS : WAKE_NS);

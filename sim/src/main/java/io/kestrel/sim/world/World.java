@@ -118,7 +118,7 @@ public final class World {
         return marks[mark.ordinal()];
     }
 
-    public boolean isTraced() {
+    boolean isTraced() {
         return trace != null;
     }
 
