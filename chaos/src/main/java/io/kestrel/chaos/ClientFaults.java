@@ -53,8 +53,7 @@ record ClientFaults(Scene scene, Rig rig, Trial trial) {
 
     void loseRelay() {
         if (scene.random().nextBoolean()) {
-            rig.relay().kill();
-            rig.relay().awaitEnd();
+            rig.killRelay();
         } else {
             rig.relay().pause();
         }

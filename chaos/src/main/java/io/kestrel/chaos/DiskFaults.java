@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.agrona.IoUtil;
 
 /** A minority's disks lose, forget or garble what they held. Each episode sees the harm repaired before it ends. */
 record DiskFaults(Scene scene, Rig rig, Trial trial) {
@@ -21,7 +20,7 @@ record DiskFaults(Scene scene, Rig rig, Trial trial) {
     void wipe() {
         List<Integer> victims = scene.minority();
         stop(victims);
-        victims.forEach(node -> IoUtil.delete(rig.data(node).toFile(), true));
+        victims.forEach(rig::wipe);
     }
 
     void oldCopy() {
@@ -43,21 +42,21 @@ record DiskFaults(Scene scene, Rig rig, Trial trial) {
         trial.demandService("with a minority partitioned off");
         rig.kill(holders);
         stop(List.of(forgetful));
-        IoUtil.delete(rig.data(forgetful).toFile(), true);
+        rig.wipe(forgetful);
         if (copy != null) {
             putBack(copy, forgetful);
         }
         rig.mend();
-        new ProcessFaults(scene).restartAndAwaitAnswer(forgetful);
+        scene.restartAndAwaitAnswer(forgetful);
         trial.forbidService("with a majority only by counting a node that has forgotten");
     }
 
     void killInRecovery() {
         int node = victim();
         stop(List.of(node));
-        IoUtil.delete(rig.data(node).toFile(), true);
+        rig.wipe(node);
         for (int i = 0; i < 3; i++) {
-            new ProcessFaults(scene).restartAndAwaitAnswer(node);
+            scene.restartAndAwaitAnswer(node);
             scene.linger(100);
             trial.watch
                     .latest()
@@ -98,6 +97,7 @@ record DiskFaults(Scene scene, Rig rig, Trial trial) {
         victims.forEach(node -> awaitRepair(node, segment));
     }
 
+    /** Now and then it hits the start record instead. */
     void damageBallot() {
         int node = victim();
         stop(List.of(node));
@@ -143,7 +143,7 @@ record DiskFaults(Scene scene, Rig rig, Trial trial) {
 
     private void putBack(Path copy, int node) {
         trial.note("  an old copy is put back");
-        IoUtil.delete(rig.data(node).toFile(), true);
+        rig.wipe(node);
         try {
             Files.move(copy, rig.data(node));
         } catch (IOException e) {

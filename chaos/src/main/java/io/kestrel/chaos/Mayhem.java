@@ -2,7 +2,6 @@ package io.kestrel.chaos;
 
 import io.kestrel.client.NodeState;
 import java.util.List;
-import org.agrona.IoUtil;
 
 /** Faults on top of each other, too fast for the cluster to settle. Only one minority's disks are ever wiped. */
 record Mayhem(Scene scene) {
@@ -37,7 +36,7 @@ record Mayhem(Scene scene) {
             case 2 -> {
                 int wiped = scene.pick(wipeable);
                 rig.kill(List.of(wiped));
-                IoUtil.delete(rig.data(wiped).toFile(), true);
+                rig.wipe(wiped);
                 rig.start(wiped);
                 return "wipe " + wiped;
             }

@@ -46,14 +46,13 @@ record ProcessFaults(Scene scene, Rig rig, Trial trial) {
         List<Integer> victims = scene.majority();
         rig.kill(victims);
         rig.reboot(victims.subList(0, 1));
-        restartAndAwaitAnswer(victims.getFirst());
+        scene.restartAndAwaitAnswer(victims.getFirst());
         trial.forbidService("with a majority only by counting a rebooted node");
     }
 
     void rebootAll() {
         rig.kill(rig.everyNode());
-        rig.relay().kill();
-        rig.relay().awaitEnd();
+        rig.killRelay();
         IoUtil.delete(Hosts.sharedMemoryFolder(rig.cluster).toFile(), true);
     }
 
@@ -88,15 +87,5 @@ record ProcessFaults(Scene scene, Rig rig, Trial trial) {
     void stepDown() {
         Program command = rig.launch("step-down", "step-down", "--to", scene.pick(scene.followers()));
         scene.tally().accept("step-downs that " + (command.succeeds() ? "succeeded" : "reported failure"));
-    }
-
-    /** A node that has not started yet cannot be tempted to vote. */
-    void restartAndAwaitAnswer(int node) {
-        rig.start(node);
-        if (trial.watch
-                .await(Trial.PATIENCE_NS, view -> view.nodes().get(node).isPresent())
-                .isEmpty()) {
-            throw trial.stuck(6, "node " + node + " does not answer after a restart");
-        }
     }
 }

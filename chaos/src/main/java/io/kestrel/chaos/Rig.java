@@ -25,7 +25,7 @@ final class Rig implements AutoCloseable {
     final Key key;
     private final IsolationSwitch links;
     private final Site site;
-    private final Thread shutdownHook = new Thread(this::stop, "chaos-cleanup");
+    private final Thread shutdownHook;
     private final List<Link> dead = new ArrayList<>();
     private final Program[] nodes;
     private Program relay;
@@ -41,6 +41,7 @@ final class Rig implements AutoCloseable {
         site = new Site(folder, folder, size, 1, all);
         cluster = site.cluster();
         key = site.key();
+        shutdownHook = new Thread(site::close, "chaos-cleanup");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
@@ -76,6 +77,16 @@ final class Rig implements AutoCloseable {
     void kill(List<Integer> victims) {
         victims.forEach(node -> nodes[node].kill());
         victims.forEach(node -> nodes[node].awaitEnd());
+    }
+
+    void killRelay() {
+        relay.kill();
+        relay.awaitEnd();
+    }
+
+    /** Removes the data of a node that is not running. */
+    void wipe(int node) {
+        IoUtil.delete(data(node).toFile(), true);
     }
 
     /** Kills them, and takes away their share of the shared memory, as a reboot of their hosts would. */
@@ -145,16 +156,12 @@ final class Rig implements AutoCloseable {
 
     @Override
     public void close() {
-        stop();
+        site.close();
         try {
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
         } catch (IllegalStateException _) {
             // The JVM is stopping already.
         }
-    }
-
-    private void stop() {
-        site.close();
     }
 
     /** At both ends, because either may use a socket whose port is not one of the node's own. */

@@ -15,10 +15,6 @@ import java.util.random.RandomGenerator;
  * @param tally counts something that is worth knowing, but is no promise
  */
 record Scene(Rig rig, Trial trial, RandomGenerator random, NodeState leader, Consumer<String> tally) {
-    int minoritySize() {
-        return rig.cluster.size() / 2;
-    }
-
     /** Every node in random order, with the leader first half of the time. */
     List<Integer> victims() {
         List<Integer> nodes = followers();
@@ -46,6 +42,7 @@ record Scene(Rig rig, Trial trial, RandomGenerator random, NodeState leader, Con
         return rig.everyNode().stream().filter(node -> !some.contains(node)).toList();
     }
 
+    /** Notes in the record whom the episode strikes. */
     List<Integer> named(List<Integer> nodes) {
         trial.note("  on " + nodes);
         return nodes;
@@ -61,5 +58,19 @@ record Scene(Rig rig, Trial trial, RandomGenerator random, NodeState leader, Con
 
     boolean leaderChanged() {
         return trial.leader().epoch() != leader.epoch();
+    }
+
+    /** A node that has not started yet cannot be tempted to vote. */
+    void restartAndAwaitAnswer(int node) {
+        rig.start(node);
+        if (trial.watch
+                .await(Trial.PATIENCE_NS, view -> view.nodes().get(node).isPresent())
+                .isEmpty()) {
+            throw trial.stuck(6, "node " + node + " does not answer after a restart");
+        }
+    }
+
+    private int minoritySize() {
+        return rig.cluster.size() / 2;
     }
 }

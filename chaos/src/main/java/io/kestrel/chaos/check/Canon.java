@@ -48,8 +48,8 @@ final class Canon {
                         message);
                 verdict.require(before.timeNs() <= message.timeNs(), 2, "time never goes back", before, message);
             }
-            Delivered twin = byName.put(new Name(message.client(), message.seq()), message);
-            verdict.require(twin == null, 3, "a number is sequenced once", twin, message);
+            Delivered namesake = byName.put(new Name(message.client(), message.seq()), message);
+            verdict.require(namesake == null, 3, "a number is sequenced once", namesake, message);
             Delivered last = lastOfClient.put(message.client(), message);
             boolean inTurn = last == null ? message.seq() == 1 || !isWhole() : message.seq() == last.seq() + 1;
             verdict.require(inTurn, 3, "a client's messages keep their order", last, message);

@@ -2,9 +2,9 @@ package io.kestrel.chaos.clients;
 
 import io.kestrel.chaos.history.Diary;
 import io.kestrel.chaos.history.Event;
+import io.kestrel.client.Settings;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
-import io.kestrel.log.Geometry;
 import io.kestrel.transport.Network;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,8 +70,8 @@ public final class Audience {
                 reader.readWhile(() -> reader.deliveries() == 0 && System.nanoTime() < endNs);
                 stands.complete(null);
                 long position = release.join();
-                Geometry geometry = venue.cluster.settings().geometry();
-                long memoryBytes = (long) venue.cluster.settings().terms() * geometry.segmentBytes();
+                Settings settings = venue.cluster.settings();
+                long memoryBytes = (long) settings.terms() * settings.segmentBytes();
                 if (reader.deliveries() > 0 && position - reader.latest().position() > 2 * memoryBytes) {
                     diary.write(new Event.Lapped(System.nanoTime()));
                 }

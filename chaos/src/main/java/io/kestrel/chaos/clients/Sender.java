@@ -17,7 +17,7 @@ final class Sender implements Publisher.Listener {
     private static final int LANDMARK_GAP = 256;
     private static final int RECENT = 20;
 
-    final Account account;
+    private final Account account;
     private final Venue venue;
     private final Diary diary;
     private final RandomGenerator random;
