@@ -30,11 +30,11 @@ record Checkup(Settings settings, Path folder) {
     /** What retention keeps whatever the settings, and the one being written. */
     private static final int LEAST_SEGMENTS = 6;
 
-    Finding sync() {
+    Diagnosis sync() {
         String check = "sync time";
         try {
             if (isInMemory(Files.getFileStore(folder))) {
-                return Finding.warn(
+                return Diagnosis.warn(
                         check,
                         folder + " is in memory, so a sync keeps nothing through a power loss",
                         "put --data on a disk");
@@ -44,40 +44,40 @@ record Checkup(Settings settings, Path folder) {
             String seen = "median %d us, worst %d us, of %d writes in %s"
                     .formatted(medianUs, timesUs[timesUs.length - 1], timesUs.length, folder);
             return medianUs <= SLOW_SYNC_US
-                    ? Finding.ok(check, seen)
-                    : Finding.warn(
+                    ? Diagnosis.ok(check, seen)
+                    : Diagnosis.warn(
                             check,
                             seen,
                             "every acknowledgment waits for a sync; use a local NVMe disk with power-loss protection");
         } catch (IOException | UncheckedIOException e) {
-            return Finding.fail(
+            return Diagnosis.fail(
                     check,
                     "cannot write in " + folder + " (" + e.getMessage() + ")",
                     "give --data a folder that this user may write, with free space");
         }
     }
 
-    Finding socketBuffers() {
+    Diagnosis socketBuffers() {
         String check = "socket buffers";
         String remedy = "sysctl -w net.core.rmem_max=%d net.core.wmem_max=%<d".formatted(SOCKET_BUFFER_BYTES);
         try {
             long limitBytes = Math.min(sysctl("rmem_max"), sysctl("wmem_max"));
             String seen = "limited to " + Quantities.roughBytes(limitBytes);
             return limitBytes >= SOCKET_BUFFER_BYTES
-                    ? Finding.ok(check, seen)
-                    : Finding.warn(check, seen + ", so a node that is not root drops datagrams in bursts", remedy);
+                    ? Diagnosis.ok(check, seen)
+                    : Diagnosis.warn(check, seen + ", so a node that is not root drops datagrams in bursts", remedy);
         } catch (IOException e) {
-            return Finding.warn(check, "the limits are hidden here, as in a container", "on the host: " + remedy);
+            return Diagnosis.warn(check, "the limits are hidden here, as in a container", "on the host: " + remedy);
         }
     }
 
-    Finding cores() {
+    Diagnosis cores() {
         int cores = Runtime.getRuntime().availableProcessors();
         int wanted = settings.lanes() + OTHER_BUSY_THREADS;
         String seen = cores + ", for up to " + wanted + " busy threads";
         return cores >= wanted
-                ? Finding.ok("cores", seen)
-                : Finding.warn(
+                ? Diagnosis.ok("cores", seen)
+                : Diagnosis.warn(
                         "cores",
                         seen,
                         "give the node " + wanted
@@ -85,7 +85,7 @@ record Checkup(Settings settings, Path folder) {
     }
 
     /** A running node's own region counts as used, so {@code heldBytes} adds it back. */
-    Finding sharedMemory(long heldBytes) {
+    Diagnosis sharedMemory(long heldBytes) {
         String check = "shared memory";
         long neededBytes = (long) settings.terms() * settings.segmentBytes();
         try {
@@ -97,39 +97,39 @@ record Checkup(Settings settings, Path folder) {
                             settings.sharedMemory(),
                             Quantities.roughBytes(neededBytes));
             if (freeBytes <= neededBytes) {
-                return Finding.fail(
+                return Diagnosis.fail(
                         check,
                         seen,
                         "enlarge it (mount -o remount,size=..., or a container's --shm-size), or lower terms");
             }
             return isInMemory(store)
-                    ? Finding.ok(check, seen)
-                    : Finding.warn(
+                    ? Diagnosis.ok(check, seen)
+                    : Diagnosis.warn(
                             check,
                             settings.sharedMemory() + " is on a disk, where a witness could outlive a reboot",
                             "set shared_memory to a tmpfs, such as /dev/shm");
         } catch (IOException e) {
-            return Finding.fail(
+            return Diagnosis.fail(
                     check, "there is no " + settings.sharedMemory(), "set shared_memory to a tmpfs, such as /dev/shm");
         }
     }
 
     /** {@code heldBytes} is what the node's files fill already. */
-    Finding freeSpace(long heldBytes) {
+    Diagnosis freeSpace(long heldBytes) {
         String check = "free space";
         long freeBytes = folder.toFile().getUsableSpace();
         long leastBytes = (long) (LEAST_SEGMENTS + settings.spareSegments()) * settings.segmentBytes();
         long budgetBytes = settings.diskBudgetBytes();
         String seen = Quantities.roughBytes(freeBytes) + " in " + folder;
         if (freeBytes + heldBytes < leastBytes) {
-            return Finding.fail(check, seen, "make room for at least " + Quantities.roughBytes(leastBytes));
+            return Diagnosis.fail(check, seen, "make room for at least " + Quantities.roughBytes(leastBytes));
         }
         if (budgetBytes != Long.MAX_VALUE && freeBytes + heldBytes < budgetBytes) {
-            return Finding.warn(check, seen + ", which is short of disk_budget", "make room, or lower disk_budget");
+            return Diagnosis.warn(check, seen + ", which is short of disk_budget", "make room, or lower disk_budget");
         }
         return freeBytes < folder.toFile().getTotalSpace() / 10
-                ? Finding.warn(check, seen + ", under a tenth of the disk", "make room, or shorten retention")
-                : Finding.ok(check, seen);
+                ? Diagnosis.warn(check, seen + ", under a tenth of the disk", "make room, or shorten retention")
+                : Diagnosis.ok(check, seen);
     }
 
     /** As the node writes: direct, into blocks that were written before. Returns them sorted. */

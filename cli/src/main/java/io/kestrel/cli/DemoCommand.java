@@ -50,7 +50,7 @@ final class DemoCommand implements Callable<Integer> {
             throw new UsageException("The demo keeps its trades in memory; give --seconds a number from 1 to 600.");
         }
         CompletableFuture<Void> stop = Termination.intercept();
-        Path launcher = DevNodes.launcher();
+        Path launcher = Launcher.path();
         Path folder = Files.createTempDirectory("kestrel-demo-");
         try {
             Duration length = Duration.ofSeconds(seconds);

@@ -23,7 +23,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -147,12 +146,10 @@ final class DevCommand implements Callable<Integer> {
 
     /** Returns the leader, or nothing if asked to stop first. */
     private static Optional<NodeState> awaitReady(Operator operator, DevNodes nodes, CompletableFuture<Void> stop) {
-        Predicate<Operator.Answers> ready = answers -> answers.leader().isPresent()
-                && answers.inGoodStanding().size() == answers.nodes().size();
         for (Deadline deadline = new Deadline(START_PATIENCE); !stop.isDone(); ) {
             nodes.requireAllAlive();
-            Operator.Answers answers = operator.survey(ready, LOOK_AROUND);
-            if (ready.test(answers)) {
+            Operator.Answers answers = operator.survey(Operator.Answers::isHealthy, LOOK_AROUND);
+            if (answers.isHealthy()) {
                 return answers.leader();
             }
             if (deadline.hasPassed()) {
@@ -172,7 +169,7 @@ final class DevCommand implements Callable<Integer> {
             members.addObject().put("id", id).put("pid", nodes.pid(id)).put("address", address);
             text.append("  node %d  pid %d  %s  log %s\n".formatted(id, nodes.pid(id), address, nodes.log(id)));
         }
-        String flag = file.equals(ClusterOption.defaultFile()) ? "" : " --cluster " + DevNodes.quote(file.toString());
+        String flag = file.equals(ClusterOption.defaultFile()) ? "" : " --cluster " + Launcher.quote(file.toString());
         text.append("""
 
                 Try these in another terminal:
@@ -182,7 +179,7 @@ final class DevCommand implements Callable<Integer> {
                   kill -9 %3$d    # the leader
 
                 Ctrl-C stops the cluster.\
-                """.formatted(DevNodes.launcherAsTyped(), flag, nodes.pid(leader.node())));
+                """.formatted(Launcher.asTyped(), flag, nodes.pid(leader.node())));
         output.print(text.toString(), json);
     }
 }

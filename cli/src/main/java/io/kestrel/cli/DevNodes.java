@@ -21,7 +21,6 @@ import java.util.stream.Stream;
 final class DevNodes implements AutoCloseable {
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(3);
     private static final long WATCH_GAP_NS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final String ERROR_PREFIX = "kestrel: ";
 
     private final Path clusterFile;
     private final List<Process> processes = new ArrayList<>();
@@ -34,22 +33,10 @@ final class DevNodes implements AutoCloseable {
         return clusterFile.resolveSibling("node-" + id);
     }
 
-    static String launcherAsTyped() {
-        Path launcher = launcher();
-        return Path.of("").toAbsolutePath().equals(launcher.getParent())
-                ? "./" + launcher.getFileName()
-                : quote(launcher.toString());
-    }
-
-    /** Makes a word safe to paste into a shell. */
-    static String quote(String word) {
-        return word.matches("[\\w./:=@+-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
-    }
-
     /** Nodes are started in the order of their ids. */
     void start(int id) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(
-                        Stream.concat(Stream.of(launcher().toString()), arguments(id))
+                        Stream.concat(Stream.of(Launcher.path().toString()), arguments(id))
                                 .toList())
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log(id).toFile()));
@@ -102,10 +89,10 @@ final class DevNodes implements AutoCloseable {
     }
 
     private void reportDeath(int id) {
-        String restart = arguments(id).map(DevNodes::quote).collect(Collectors.joining(" "));
+        String restart = arguments(id).map(Launcher::quote).collect(Collectors.joining(" "));
         System.err.printf(
                 "Node %d (pid %d) ended with exit code %d. The others carry on. To restart it:%n  %s %s%n",
-                id, pid(id), processes.get(id).exitValue(), launcherAsTyped(), restart);
+                id, pid(id), processes.get(id).exitValue(), Launcher.asTyped(), restart);
     }
 
     private Stream<String> arguments(int id) {
@@ -117,19 +104,11 @@ final class DevNodes implements AutoCloseable {
         String fallback = "see " + log(id) + ".";
         try (Stream<String> lines = Files.lines(log(id))) {
             return lines.reduce((_, later) -> later)
-                    .filter(line -> line.startsWith(ERROR_PREFIX))
-                    .map(line -> line.substring(ERROR_PREFIX.length()))
+                    .filter(line -> line.startsWith(Errors.PREFIX))
+                    .map(line -> line.substring(Errors.PREFIX.length()))
                     .orElse(fallback);
         } catch (IOException | UncheckedIOException e) {
             return fallback;
         }
-    }
-
-    static Path launcher() {
-        String launcher = System.getProperty("kestrel.launcher");
-        if (launcher == null) {
-            throw new KestrelException("This needs the launcher to start its nodes; run it through `./kestrel`.");
-        }
-        return Path.of(launcher);
     }
 }

@@ -51,7 +51,7 @@ final class DoctorCommand implements Runnable {
                 .orElseGet(() -> Settings.defaults(Runtime.getRuntime().availableProcessors()));
         Checkup checkup =
                 new Checkup(settings, nearestFolder(data.toAbsolutePath().normalize()));
-        List<Finding> findings = List.of(
+        List<Diagnosis> diagnoses = List.of(
                 checkup.sync(),
                 checkup.socketBuffers(),
                 checkup.cores(),
@@ -59,26 +59,26 @@ final class DoctorCommand implements Runnable {
                         .map(DoctorCommand::fileBytes)
                         .orElse(0L)),
                 checkup.freeSpace(fileBytes(data)));
-        print(findings);
-        if (findings.stream().anyMatch(finding -> finding.level() == Finding.Level.FAIL)) {
+        print(diagnoses);
+        if (diagnoses.stream().anyMatch(diagnosis -> diagnosis.level() == Diagnosis.Level.FAIL)) {
             throw new KestrelException("A node cannot run here yet; apply the remedy for each check that failed.");
         }
     }
 
-    private void print(List<Finding> findings) {
+    private void print(List<Diagnosis> diagnoses) {
         ObjectNode json = Output.object();
         ArrayNode checks = json.putArray("checks");
         List<String> lines = new ArrayList<>();
-        for (Finding finding : findings) {
-            String level = finding.level().name().toLowerCase(Locale.ROOT);
+        for (Diagnosis diagnosis : diagnoses) {
+            String level = diagnosis.level().name().toLowerCase(Locale.ROOT);
             checks.addObject()
-                    .put("check", finding.check())
+                    .put("check", diagnosis.check())
                     .put("level", level)
-                    .put("seen", finding.seen())
-                    .put("remedy", finding.remedy());
-            lines.add("%-5s %-15s %s".formatted(level, finding.check(), finding.seen()));
-            if (finding.remedy() != null) {
-                lines.add("%-5s %-15s %s".formatted("", "  remedy:", finding.remedy()));
+                    .put("seen", diagnosis.seen())
+                    .put("remedy", diagnosis.remedy());
+            lines.add("%-5s %-15s %s".formatted(level, diagnosis.check(), diagnosis.seen()));
+            if (diagnosis.remedy() != null) {
+                lines.add("%-5s %-15s %s".formatted("", "  remedy:", diagnosis.remedy()));
             }
         }
         output.print(String.join("\n", lines), json);

@@ -9,6 +9,7 @@ import picocli.CommandLine.ParameterException;
 final class Errors {
     static final int FAILURE = 1;
     static final int BAD_USAGE = 2;
+    static final String PREFIX = "kestrel: ";
     private static final String TRACE_VARIABLE = "KESTREL_TRACE";
 
     private Errors() {}
@@ -30,7 +31,7 @@ final class Errors {
 
     /** Progress and warnings go the same way as errors. */
     static void say(String sentence) {
-        System.err.println("kestrel: " + sentence.replace('\n', ' ') + (sentence.endsWith(".") ? "" : "."));
+        System.err.println(PREFIX + sentence.replace('\n', ' ') + (sentence.endsWith(".") ? "" : "."));
     }
 
     private static String describe(Throwable failure) {

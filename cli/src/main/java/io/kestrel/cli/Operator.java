@@ -25,8 +25,16 @@ final class Operator {
 
     /** What the nodes said to one inquiry. */
     record Answers(List<Optional<NodeState>> nodes, Optional<NodeState> leader) {
-        boolean isComplete() {
-            return nodes.stream().allMatch(Optional::isPresent);
+        /** There is a leader, and every node is in good standing. */
+        boolean isHealthy() {
+            return leader.isPresent() && inGoodStanding().size() == nodes.size();
+        }
+
+        void requireAny() {
+            if (nodes.stream().allMatch(Optional::isEmpty)) {
+                throw new KestrelException(
+                        "No node answered; check that the cluster runs and that this key is still valid.");
+            }
         }
 
         List<NodeState> inGoodStanding() {
@@ -63,15 +71,18 @@ final class Operator {
         }
     }
 
+    /** Asks until every node has answered and a leader is confirmed, or the time is up. */
+    Answers surveyAll(Duration limit) {
+        return survey(some -> some.leader().isPresent() && some.nodes().stream().allMatch(Optional::isPresent), limit);
+    }
+
     /** A leader that a majority confirmed after this call began. */
     NodeState requireLeader(Duration limit) {
         Answers answers = survey(some -> some.leader().isPresent(), limit);
-        boolean silent = answers.nodes().stream().allMatch(Optional::isEmpty);
+        answers.requireAny();
         return answers.leader()
                 .orElseThrow(() -> new KestrelException(
-                        silent
-                                ? "No node answered; check that the cluster runs and that this key is still valid."
-                                : "The cluster has no leader that a majority confirms; see `kestrel status`."));
+                        "The cluster has no leader that a majority confirms; see `kestrel status`."));
     }
 
     /** Sends one of {@link Connection}'s commands, and waits until the leader has done it. */

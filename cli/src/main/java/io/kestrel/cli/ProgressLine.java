@@ -35,7 +35,15 @@ final class ProgressLine implements AutoCloseable {
         System.err.flush();
     }
 
-    static String describe(double share, long bytes, double seconds) {
+    @Override
+    public void close() {
+        if (drawn) {
+            System.err.print(ERASE);
+            System.err.flush();
+        }
+    }
+
+    private static String describe(double share, long bytes, double seconds) {
         String text = String.format(Locale.ROOT, "%.0f MB, %.0f MB/s", bytes / 1e6, bytes / 1e6 / seconds);
         if (share <= 0) {
             return text;
@@ -45,14 +53,6 @@ final class ProgressLine implements AutoCloseable {
         String bar = "#".repeat(filled) + "-".repeat(BAR - filled);
         return String.format(
                 Locale.ROOT, "[%s] %d%% %s, %.0f s left", bar, (int) (done * 100), text, seconds / done - seconds);
-    }
-
-    @Override
-    public void close() {
-        if (drawn) {
-            System.err.print(ERASE);
-            System.err.flush();
-        }
     }
 
     private static boolean isTerminal(int descriptor) {

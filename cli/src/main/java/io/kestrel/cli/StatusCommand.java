@@ -1,8 +1,6 @@
 package io.kestrel.cli;
 
-import io.kestrel.client.KestrelException;
 import java.time.Duration;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -21,13 +19,9 @@ final class StatusCommand implements Runnable {
 
     @Override
     public void run() {
-        Operator.Answers answers = client.operator()
-                .survey(some -> some.isComplete() && some.leader().isPresent(), PATIENCE);
+        Operator.Answers answers = client.operator().surveyAll(PATIENCE);
         Status status = new Status(client.cluster(), answers);
         output.print(status.text(), status.json());
-        if (answers.nodes().stream().allMatch(Optional::isEmpty)) {
-            throw new KestrelException(
-                    "No node answered; check that the cluster runs and that this key is still valid.");
-        }
+        answers.requireAny();
     }
 }

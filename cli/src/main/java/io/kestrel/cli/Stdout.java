@@ -13,8 +13,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Standard output for verbs that print millions of lines: bytes in a buffer, and a failure that is not swallowed. */
 final class Stdout {
     private static final int FLUSH_BYTES = 64 << 10;
-    private static final int POLL_DESCRIPTOR = 0;
+    private static final int STDOUT = 1;
+    /** A {@code struct pollfd}, which starts with the descriptor. */
     private static final int POLL_BYTES = 8;
+
     private static final LibcFunction POLL = LibcFunction.named("poll");
 
     private final OutputStream out = new FileOutputStream(FileDescriptor.out);
@@ -73,7 +75,7 @@ final class Stdout {
 
     /** Asks the system, so that it shows even with nothing to write. With no events requested, only errors count. */
     boolean checkAbandoned() {
-        pollRequest.putInt(POLL_DESCRIPTOR, 1);
+        pollRequest.putInt(0, STDOUT);
         abandoned |= POLL.call(pollRequest.addressOffset(), 1, 0) > 0;
         return abandoned;
     }

@@ -43,7 +43,7 @@ final class TopCommand implements Runnable {
                 .filter(Console::isTerminal)
                 .isPresent();
         long earlierNs = System.nanoTime();
-        Operator.Answers earlier = survey(operator);
+        Operator.Answers earlier = operator.surveyAll(MAX_PATIENCE);
         for (long shown = 0; shown < count && !System.out.checkError(); shown++) {
             stop.copy()
                     .completeOnTimeout(null, interval.toNanos(), TimeUnit.NANOSECONDS)
@@ -52,15 +52,11 @@ final class TopCommand implements Runnable {
                 return;
             }
             long nowNs = System.nanoTime();
-            Operator.Answers answers = survey(operator);
+            Operator.Answers answers = operator.surveyAll(MAX_PATIENCE);
             Activity activity = new Activity(new Status(client.cluster(), answers), earlier, nowNs - earlierNs);
             output.print((redraws ? HOME_AND_ERASE : "") + activity.text() + "\n", activity.json());
             earlier = answers;
             earlierNs = nowNs;
         }
-    }
-
-    private static Operator.Answers survey(Operator operator) {
-        return operator.survey(some -> some.isComplete() && some.leader().isPresent(), MAX_PATIENCE);
     }
 }
