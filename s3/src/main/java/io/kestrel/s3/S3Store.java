@@ -70,8 +70,11 @@ public final class S3Store implements Store {
                         request -> request.bucket(bucket).key(prefix + name).range(range))) {
             byte[] chunk = new byte[Math.min(length, CHUNK_BYTES)];
             int done = 0;
-            for (int count;
-                    done < length && (count = body.read(chunk, 0, Math.min(chunk.length, length - done))) > 0; ) {
+            while (done < length) {
+                int count = body.read(chunk, 0, Math.min(chunk.length, length - done));
+                if (count <= 0) {
+                    break;
+                }
                 into.putBytes(done, chunk, 0, count);
                 done += count;
             }

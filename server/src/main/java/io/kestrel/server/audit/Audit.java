@@ -90,28 +90,13 @@ public final class Audit {
     }
 
     private void check(long segment, boolean withBytes) {
-        long end = segment + geometry.segmentBytes();
         Imprint imprint = agreedImprint(segment);
         if (imprint != null) {
-            // A running node may have sealed it since.
-            if (unchained >= 0 && agreedImprint(unchained) == null) {
-                throw new Finding(unchained, "the segment's seal is missing, so nothing ties it to those after it");
-            }
-            if (previous != null && !previous.equals(imprint.previous())) {
-                throw new Finding(segment, "the segment's seal is not chained to the segment before it");
-            }
-            previous = imprint.previous();
-            meetKept(segment, previous);
+            join(imprint, segment);
         }
         Hash digest = imprint == null ? null : imprint.digest();
-        for (Copy copy : copies) {
-            Hash found =
-                    withBytes && copy.start() <= segment && segment < ends.get(copy) ? digest(copy, segment) : null;
-            if (found != null && digest != null && !found.equals(digest)) {
-                String other = imprint == null ? "differs from another node's" : "is not the one that was sealed";
-                throw new Finding(segment, "the segment in " + copy.name() + " passes its checksums but " + other);
-            }
-            digest = digest == null ? found : digest;
+        if (withBytes) {
+            digest = agreedDigest(segment, digest);
         }
         if (previous == null && digest != null && unchained < 0) {
             unchained = segment;
@@ -119,11 +104,39 @@ public final class Audit {
         if (keptWasMet && digest == null && !withBytes) {
             throw new Finding(segment, "no seal is left here to lead from the kept head to the present");
         }
+        long end = segment + geometry.segmentBytes();
         previous = previous == null || digest == null ? null : new Imprint(segment, end, previous, digest).head();
         if (previous != null) {
             meetKept(end, previous);
             sealed = imprint == null ? sealed : new Head(end, previous);
         }
+    }
+
+    /** Ties a segment's seal to the chain so far, or starts the chain from it. */
+    private void join(Imprint imprint, long segment) {
+        // A running node may have sealed it since.
+        if (unchained >= 0 && agreedImprint(unchained) == null) {
+            throw new Finding(unchained, "the segment's seal is missing, so nothing ties it to those after it");
+        }
+        if (previous != null && !previous.equals(imprint.previous())) {
+            throw new Finding(segment, "the segment's seal is not chained to the segment before it");
+        }
+        previous = imprint.previous();
+        meetKept(segment, previous);
+    }
+
+    /** Hashes every copy that holds the segment. Null if it has no seal, and no copy holds all of it. */
+    private Hash agreedDigest(long segment, Hash asSealed) {
+        Hash digest = asSealed;
+        for (Copy copy : copies) {
+            Hash found = copy.start() <= segment && segment < ends.get(copy) ? digest(copy, segment) : null;
+            if (found != null && digest != null && !found.equals(digest)) {
+                String other = asSealed == null ? "differs from another node's" : "is not the one that was sealed";
+                throw new Finding(segment, "the segment in " + copy.name() + " passes its checksums but " + other);
+            }
+            digest = digest == null ? found : digest;
+        }
+        return digest;
     }
 
     private void meetKept(long position, Hash hash) {

@@ -15,7 +15,9 @@ final class NodeCopy implements Copy {
     private static final long NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final ClusterAudit cluster;
-    private final Account first;
+    /** What it said when the audit began. */
+    private final Account atStart;
+
     private final Host host;
     private final Network network;
     private final Upstream upstream;
@@ -23,9 +25,9 @@ final class NodeCopy implements Copy {
 
     private long next = -1;
 
-    NodeCopy(ClusterAudit cluster, Account first, Host host, Network network, Upstream upstream, int strideBytes) {
+    NodeCopy(ClusterAudit cluster, Account atStart, Host host, Network network, Upstream upstream, int strideBytes) {
         this.cluster = cluster;
-        this.first = first;
+        this.atStart = atStart;
         this.host = host;
         this.network = network;
         this.upstream = upstream;
@@ -34,22 +36,22 @@ final class NodeCopy implements Copy {
 
     @Override
     public String name() {
-        return "node " + first.node();
+        return "node " + atStart.node();
     }
 
     @Override
     public long start() {
-        return first.oldest();
+        return atStart.oldest();
     }
 
     @Override
     public long end() {
-        return first.commit();
+        return atStart.commit();
     }
 
     @Override
     public Imprint imprint(long segment) {
-        Imprint imprint = cluster.accounts(segment).get(first.node()).imprint();
+        Imprint imprint = cluster.accounts(segment).get(atStart.node()).imprint();
         return imprint != null && imprint.segment() == segment ? imprint : null;
     }
 
@@ -57,19 +59,18 @@ final class NodeCopy implements Copy {
     @Override
     public int read(long stride, UnsafeBuffer into) {
         long nowNs = host.clock().nanoTime();
-        long wanted = Math.min(stride + into.capacity(), first.commit());
+        long wanted = Math.min(stride + into.capacity(), atStart.commit());
         if (stride != next) {
             upstream.follow(ring, stride, nowNs);
         }
         long deadlineNs = nowNs + PATIENCE_NS;
-        for (;
-                upstream.received() < wanted && nowNs < deadlineNs;
-                nowNs = host.clock().nanoTime()) {
+        while (upstream.received() < wanted && nowNs < deadlineNs) {
             if (upstream.poll(wanted, nowNs) > 0) {
                 deadlineNs = nowNs + PATIENCE_NS;
             } else {
                 network.await(NAP_NS);
             }
+            nowNs = host.clock().nanoTime();
         }
         next = upstream.received();
         ring.get(stride, into, 0, (int) (next - stride));
@@ -78,14 +79,14 @@ final class NodeCopy implements Copy {
 
     @Override
     public void requireUnmended(long segment) {
-        Account now = cluster.freshAccounts(segment).get(first.node());
-        if (now.damageCount() > first.damageCount() && now.lastDamaged() >= first.oldest()) {
+        Account now = cluster.freshAccounts(segment).get(atStart.node());
+        if (now.damageCount() > atStart.damageCount() && now.lastDamaged() >= atStart.oldest()) {
             throw new Finding(now.lastDamaged(), name() + " found the stride damaged, and is repairing it");
         }
     }
 
     @Override
     public boolean hasLetGo(long segment) {
-        return cluster.freshAccounts(segment).get(first.node()).oldest() > segment;
+        return cluster.freshAccounts(segment).get(atStart.node()).oldest() > segment;
     }
 }
