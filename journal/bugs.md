@@ -20,7 +20,7 @@ soon after. The process tests and the benchmark found none of them.
 | One node's wall clock jumping forward expired its whole archive | reading | f8fc4ae |
 | A relay's key could pose as a node's feed, and supply a false history to a node that was catching up | reading | e8f9475 |
 | A new leader served a session whose key had been revoked while it trailed the log | simulator | f5ebdbc |
-| `verify --cluster` could be served strides that an earlier reader had left in the feed's cache, however long ago, and so miss or misplace damage on the disk | `ArchiveIT`, held to 2 cores | `StrideCache.forgetIdle` |
+| `verify --cluster` could be served strides that an earlier reader had left in the feed's cache, however long ago, and so miss or misplace damage on the disk | a test that is now in `SealsIT`, held to 2 cores | `StrideCache.forgetIdle` |
 | `verify --data --head` passed a forgery in the oldest segments, once their seals had been blanked | an independent reading | `Audit.unchained` |
 | A leader whose clock was behind stamped young messages as old, and the majority's right clocks expired them | an independent reading | `Roster.stampNs` |
 | After clocks had been briefly ahead, one damaged object made a node call it, and all that the store held before it, expired | an independent reading | `Steward.passGap` |

@@ -42,7 +42,7 @@ takes four more steps, of four times the bytes each; that was not measured.
 
 **Where a stopped node's log ends.** Recovery ends the log at the first batch that fails, but `verify` must call a flipped
 bit there damage. A header names both its own position and the checksum before it, and one bit spoils only one of them.
-So a batch that fails but still has either is reported, as is an end that newer batches follow. `ArchiveIT` flips a bit in
+So a batch that fails but still has either is reported, as is an end that newer batches follow. `SealsIT` flips a bit in
 every byte of the last batch.
 
 **A node repairs what `verify --cluster` is about to find,** since reading is how it notices rot. So an account also

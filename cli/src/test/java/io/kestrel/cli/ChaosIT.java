@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,9 +49,6 @@ class ChaosIT {
     }
 
     private Run chaos(Object... flags) {
-        return new Run(
-                folder,
-                Run.launcher(Stream.concat(Stream.of("chaos", "--json"), Stream.of(flags))
-                        .toArray()));
+        return new Run(folder, Run.launcher("chaos", "--json", flags));
     }
 }

@@ -9,9 +9,7 @@ import io.kestrel.client.Delivery;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
-import io.kestrel.client.Message;
 import io.kestrel.client.Outcome;
-import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Subscription;
 import io.kestrel.client.Via;
@@ -30,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -98,7 +95,7 @@ class ClientIT {
         Host host = Hosts.of(cluster.cluster);
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         try (Network network = host.networks().get();
-                RoundTrips trips = new RoundTrips(host, network, via)) {
+                RoundTrips trips = new RoundTrips(cluster, host, network, via)) {
             Run.until("a round that allocates nothing", () -> {
                 long before = threads.getCurrentThreadAllocatedBytes();
                 trips.make(5000);
@@ -234,67 +231,5 @@ class ClientIT {
 
     private static byte[] bytes(String text) {
         return text.getBytes(StandardCharsets.UTF_8);
-    }
-
-    /** The non-blocking client, publishing and reading its own messages on one thread. */
-    private static final class RoundTrips implements Publisher.Listener, Subscriber.Handler, AutoCloseable {
-        private static final int IN_FLIGHT = 50;
-
-        private final UnsafeBuffer payload = new UnsafeBuffer(new byte[120]);
-        private final Network network;
-        private final Connection connection;
-        private final Publisher publisher;
-        private final Subscriber subscriber;
-        private long offered;
-        private long acknowledged;
-        private long delivered;
-
-        RoundTrips(Host host, Network network, Via via) {
-            this.network = network;
-            Connection.Options options = new Connection.Options(via, Run.PATIENCE.toNanos(), 1 << 20);
-            connection = new Connection(host, network, cluster.cluster, cluster.key(), options);
-            publisher = connection.publisher(70 + via.ordinal(), this);
-            subscriber = new Subscriber(
-                    host, network, cluster.cluster, cluster.key(), From.LIVE, new Subscriber.Options(via, List.of()));
-            Run.until("a source", () -> subscriber.poll(this) >= 0 && subscriber.isLocated());
-        }
-
-        void make(int count) {
-            long endNs = System.nanoTime() + Run.PATIENCE.toNanos();
-            for (long target = offered + count; Math.min(acknowledged, delivered) < target; ) {
-                while (offered < Math.min(target, acknowledged + IN_FLIGHT)
-                        && publisher.offer(payload, 0, payload.capacity()) == Publisher.Offer.ACCEPTED) {
-                    offered++;
-                }
-                if (connection.poll() + subscriber.poll(this) == 0) {
-                    network.await(Math.min(connection.patienceNs(), subscriber.patienceNs()));
-                }
-                if (System.nanoTime() - endNs > 0) {
-                    throw new AssertionError(
-                            acknowledged + " acknowledged and " + delivered + " delivered of " + target);
-                }
-            }
-        }
-
-        @Override
-        public void onSequenced(long seq, long position, boolean duplicate) {
-            acknowledged++;
-        }
-
-        @Override
-        public void onFailed(long seq, Failure failure) {
-            throw new AssertionError(seq + " failed: " + failure);
-        }
-
-        @Override
-        public void onMessage(Message message) {
-            delivered += message.client() == publisher.client() ? 1 : 0;
-        }
-
-        @Override
-        public void close() {
-            subscriber.close();
-            connection.close();
-        }
     }
 }

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -131,11 +130,7 @@ class FanOutIT {
     }
 
     private JsonNode run(String flags) {
-        Stream<String> verb = Stream.of("bench", "--dir", folder.resolve("data").toString());
-        bench = new Run(
-                folder,
-                Run.launcher(Stream.concat(verb, Stream.of((SMALL + flags).split(" ")))
-                        .toArray()));
+        bench = new Run(folder, Run.launcher("bench", "--dir", folder.resolve("data"), (SMALL + flags).split(" ")));
         return bench.succeeds().json().getLast();
     }
 

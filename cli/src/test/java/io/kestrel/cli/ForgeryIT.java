@@ -37,7 +37,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.agrona.sbe.MessageDecoderFlyweight;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -129,7 +128,7 @@ class ForgeryIT implements Publisher.Listener {
     void aForgedGoodbyeClosesNoSession() {
         Publisher publisher = open(4);
         Datagram order = intercept(publisher, "still open");
-        wire.begin(new ByeEncoder()).session(sessionOf(order));
+        wire.begin(new ByeEncoder()).session(order.session());
 
         sendAndSeeDropped(List.of(seal(order.peer(), cluster.key().write())));
 
@@ -147,7 +146,11 @@ class ForgeryIT implements Publisher.Listener {
                 new Subscriber(tap.host, tap.network, cluster.cluster, cluster.key(), From.LIVE, options)) {
             Run.until("a subscription", () -> subscriber.poll(_ -> {}) >= 0 && subscriber.isLocated());
             HelloDecoder hello = new HelloDecoder();
-            read(tap.sent.stream().filter(it -> it.peer() == silent).findFirst().orElseThrow(), hello);
+            tap.sent.stream()
+                    .filter(it -> it.peer() == silent)
+                    .findFirst()
+                    .orElseThrow()
+                    .readWith(hello);
             long session = hello.session();
 
             for (Rejection fatal : List.of(Rejection.REVOKED, Rejection.BAD_KEY)) {
@@ -162,7 +165,7 @@ class ForgeryIT implements Publisher.Listener {
 
     @Test
     void noKeyButTheNodesCanCanvassVoteOrReport() {
-        NodeState leader = leader();
+        NodeState leader = cluster.leaderState();
         int epoch = leader.epoch() + 100;
         int sender = (leader.node() + 1) % 3;
         long to = cluster.cluster.peerAddress(leader.node());
@@ -178,7 +181,7 @@ class ForgeryIT implements Publisher.Listener {
                 draft.run();
                 sendAndSeeDropped(List.of(seal(to, outsider)));
             }
-            assertThat(leader().epoch()).isEqualTo(leader.epoch());
+            assertThat(cluster.leaderState().epoch()).isEqualTo(leader.epoch());
 
             tap.send(seal(to, genuine));
             cluster.await(
@@ -222,12 +225,11 @@ class ForgeryIT implements Publisher.Listener {
         Key key = KeyFile.read(cluster.folder.resolve(KeyFile.NODE)).issue(new Grant(66, Grant.Role.PUBLISH, 6, 6));
         Datagram order = intercept(open(key, 6), "not mine");
         WelcomeDecoder welcome = new WelcomeDecoder();
-        read(
-                ofType(tap.received, WelcomeDecoder.TEMPLATE_ID).stream()
-                        .filter(it -> it.peer() == order.peer())
-                        .toList()
-                        .getLast(),
-                welcome);
+        ofType(tap.received, WelcomeDecoder.TEMPLATE_ID).stream()
+                .filter(it -> it.peer() == order.peer())
+                .toList()
+                .getLast()
+                .readWith(welcome);
         Secret session = key.write().derive("session", welcome.session(), welcome.attempt(), welcome.nonce());
         wire.begin(new PieceEncoder());
         wire.extend(order.bytes().length - Seal.TAG_BYTES - wire.extend(0));
@@ -282,11 +284,6 @@ class ForgeryIT implements Publisher.Listener {
         Run.until(what, () -> connection.poll() >= 0 && condition.getAsBoolean());
     }
 
-    private void read(Datagram datagram, MessageDecoderFlyweight into) {
-        wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length);
-        assertThat(wire.read(into)).isTrue();
-    }
-
     private Datagram seal(long peer, Secret secret) {
         byte[] bytes = new byte[wire.finish(new Seal(secret))];
         wire.out().getBytes(0, bytes);
@@ -296,16 +293,6 @@ class ForgeryIT implements Publisher.Listener {
     private static void offer(Publisher publisher, String text) {
         UnsafeBuffer bytes = new UnsafeBuffer(text.getBytes(StandardCharsets.US_ASCII));
         assertThat(publisher.offer(bytes, 0, bytes.capacity())).isEqualTo(Publisher.Offer.ACCEPTED);
-    }
-
-    private static NodeState leader() {
-        return cluster.await("a leader", answers -> answers.leader().isPresent())
-                .leader()
-                .orElseThrow();
-    }
-
-    private static long sessionOf(Datagram datagram) {
-        return new UnsafeBuffer(datagram.bytes()).getLong(Wire.HEADER_BYTES);
     }
 
     private static List<Datagram> ofType(List<Datagram> datagrams, int type) {

@@ -6,7 +6,6 @@ import io.kestrel.client.os.KeyFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -88,9 +87,7 @@ class KeysIT {
 
     private static Path add(String name, String... flags) {
         Path key = cluster.folder.resolve(name);
-        cluster.run(Stream.concat(Stream.of("key", "add", "--out", key), Stream.of(flags))
-                        .toArray())
-                .succeeds();
+        cluster.run("key", "add", "--out", key, flags).succeeds();
         return key;
     }
 }

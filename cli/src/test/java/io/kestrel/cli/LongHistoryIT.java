@@ -32,12 +32,7 @@ class LongHistoryIT {
             LongHistory history = new LongHistory(cluster.cluster, cluster.data(0), SEGMENTS);
             history.shareWith(cluster.data(1));
             history.shareWith(cluster.data(2));
-            for (int id : cluster.ids()) {
-                long startNs = System.nanoTime();
-                cluster.start(id, "--json").awaitJson(1);
-                System.out.printf(
-                        "%d segments: node %d started in %.2f s%n", SEGMENTS, id, (System.nanoTime() - startNs) / 1e9);
-            }
+            cluster.ids().forEach(id -> startTimed(cluster, id));
             cluster.awaitHealthy();
             assertThat(cluster.metric("kestrel_archive_bytes_read_total")).isLessThan(3.0 * Tampering.SEGMENT);
 
@@ -59,14 +54,24 @@ class LongHistoryIT {
             assertThat(stridesPerSeek).isLessThan(Math.log(history.positions.length) / Math.log(2) + 16);
             print("position", byPosition);
             print("time", byTime);
-            String heap = Path.of(System.getProperty("java.home"), "bin/jcmd").toString();
-            Run histogram = new Run(
-                    cluster.folder,
-                    new ProcessBuilder(
-                            heap, String.valueOf(cluster.node(0).process.pid()), "GC.class_histogram"));
-            System.out.println("live heap (objects, bytes): "
-                    + histogram.succeeds().stdout().lines().toList().getLast());
+            printLiveHeap(cluster);
         }
+    }
+
+    private static void startTimed(ProcessCluster cluster, int id) {
+        long startNs = System.nanoTime();
+        cluster.start(id, "--json").awaitJson(1);
+        System.out.printf(
+                "%d segments: node %d started in %.2f s%n", SEGMENTS, id, (System.nanoTime() - startNs) / 1e9);
+    }
+
+    private static void printLiveHeap(ProcessCluster cluster) {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin/jcmd").toString();
+        Run histogram = new Run(
+                cluster.folder,
+                new ProcessBuilder(jcmd, String.valueOf(cluster.node(0).process.pid()), "GC.class_histogram"));
+        System.out.println("live heap (objects, bytes): "
+                + histogram.succeeds().stdout().lines().toList().getLast());
     }
 
     /** Returns how long it took, handshake included, until the place was known. */

@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
+import io.kestrel.client.NodeState;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
@@ -114,16 +115,22 @@ final class ProcessCluster implements AutoCloseable {
 
     /** Runs {@code pub --json} on that input. */
     Run pub(String input, Object... flags) {
-        return run(Stream.concat(Stream.of("pub", "--json"), Stream.of(flags)).toArray())
-                .type(input)
-                .endInput();
+        return run("pub", "--json", flags).type(input).endInput();
+    }
+
+    /** Publishes those lines, and returns the position of the first. */
+    long publish(int client, String lines) {
+        return pub(lines, "--client", client)
+                .succeeds()
+                .json()
+                .getFirst()
+                .get("position")
+                .asLong();
     }
 
     /** Everything that is committed, by way of {@code sub}. */
     List<Entry> replay(Object... flags) {
-        return Entry.all(run(Stream.concat(Stream.of("sub", "--json", "--from=start", "--to-end"), Stream.of(flags))
-                        .toArray())
-                .succeeds());
+        return Entry.all(run("sub", "--json", "--from=start", "--to-end", flags).succeeds());
     }
 
     JsonNode status() {
@@ -139,8 +146,7 @@ final class ProcessCluster implements AutoCloseable {
     }
 
     Run start(int id, String... flags) {
-        nodes[id] = run(Stream.concat(Stream.of("node", "--id", id, "--data", data(id)), Stream.of(flags))
-                .toArray());
+        nodes[id] = run("node", "--id", id, "--data", data(id), flags);
         return nodes[id];
     }
 
@@ -160,17 +166,17 @@ final class ProcessCluster implements AutoCloseable {
     }
 
     int leader() {
+        return leaderState().node();
+    }
+
+    NodeState leaderState() {
         return await("a leader", answers -> answers.leader().isPresent())
                 .leader()
-                .orElseThrow()
-                .node();
+                .orElseThrow();
     }
 
     void awaitHealthy() {
-        await(
-                "a leader and every node in good standing",
-                answers ->
-                        answers.leader().isPresent() && answers.inGoodStanding().size() == nodes.length);
+        await("a leader and every node in good standing", Operator.Answers::isHealthy);
     }
 
     Operator.Answers await(String what, Predicate<Operator.Answers> condition) {

@@ -40,11 +40,10 @@ final class Run implements AutoCloseable {
         }
     }
 
+    /** An array among the arguments stands for its elements. */
     static ProcessBuilder launcher(Object... arguments) {
         ProcessBuilder builder = new ProcessBuilder(
-                Stream.concat(Stream.of(System.getProperty("kestrel.launcher")), Stream.of(arguments))
-                        .map(String::valueOf)
-                        .toList());
+                words(System.getProperty("kestrel.launcher"), arguments).toList());
         // Nodes then end with this JVM, however it ends.
         builder.environment().put(Termination.STOP_AT_EOF, "1");
         return builder;
@@ -135,6 +134,11 @@ final class Run implements AutoCloseable {
     @Override
     public void close() {
         process.destroyForcibly().onExit().join();
+    }
+
+    private static Stream<String> words(Object... arguments) {
+        return Stream.of(arguments)
+                .flatMap(it -> it instanceof Object[] more ? words(more) : Stream.of(String.valueOf(it)));
     }
 
     private static JsonNode parse(String line) {

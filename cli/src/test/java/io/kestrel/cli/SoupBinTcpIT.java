@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -241,9 +240,7 @@ class SoupBinTcpIT {
 
     private static void addUser(String name, String... flags) {
         Path key = users.resolve(name + ".key");
-        cluster.run(Stream.concat(Stream.of("key", "add", "--out", key), Stream.of(flags))
-                        .toArray())
-                .succeeds();
+        cluster.run("key", "add", "--out", key, flags).succeeds();
         PASSWORDS.put(
                 name, cluster.run("key", "password", key).succeeds().stdout().strip());
     }

@@ -19,9 +19,9 @@ final class SoupClient implements SoupBinTCPClientStatusListener, AutoCloseable 
     String session;
     long first;
     char rejection;
-    boolean disconnected;
 
     private final SoupBinTCPClient nassau;
+    private boolean disconnected;
 
     /** Waits for the answer to its login. */
     SoupClient(int port, String user, String password, String requestedSession, long next) throws IOException {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -109,12 +110,7 @@ class VerbsIT {
 
     @Test
     void statusNamesTheLeaderAndWhereTheMetricsAre() {
-        long position = cluster.pub("one\n", "--client=6")
-                .succeeds()
-                .json()
-                .getFirst()
-                .get("position")
-                .asLong();
+        long position = cluster.publish(6, "one\n");
 
         JsonNode status = cluster.status();
 
@@ -142,12 +138,7 @@ class VerbsIT {
                     relay,
                     () -> ProcessCluster.get("http://" + relay + "/ready").equals("ready\n"));
         }
-        long from = cluster.pub("a\nb\n", "--client=7")
-                .succeeds()
-                .json()
-                .getFirst()
-                .get("position")
-                .asLong();
+        long from = cluster.publish(7, "a\nb\n");
 
         Run sub = cluster.run("sub", "--json", "--from", from, "--to-end", "--via=udp", "--relay", far);
 
@@ -159,9 +150,10 @@ class VerbsIT {
 
     @Test
     void everyVerbHasHelpWithAnExample() {
-        List.of("dev", "init", "format", "node", "relay", "pub", "sub", "status", "step-down", "key add", "key revoke")
-                .stream()
-                .map(verb -> cluster.run((Object[]) (verb + " --help").split(" ")))
+        String verbs = "dev,demo,init,format,node,relay,pub,sub,status,top,step-down,doctor,"
+                + "key add,key revoke,key password,verify,bench,sim,chaos";
+        Stream.of(verbs.split(","))
+                .map(verb -> cluster.run(verb.split(" "), "--help"))
                 .toList()
                 .forEach(help -> assertThat(help.succeeds().stdout()).contains("Usage: kestrel", "Example"));
     }

@@ -1,5 +1,7 @@
 package io.kestrel.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.transport.Host;
@@ -16,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
 
 /** An attacker on the path of one client: it sees every datagram, can hold them back, and can send in the client's name. */
 final class Wiretap implements AutoCloseable {
@@ -23,6 +26,16 @@ final class Wiretap implements AutoCloseable {
     record Datagram(long peer, byte[] bytes) {
         int type() {
             return new Wire(1 << 16).open(new UnsafeBuffer(bytes), 0, bytes.length);
+        }
+
+        long session() {
+            return new UnsafeBuffer(bytes).getLong(Wire.HEADER_BYTES);
+        }
+
+        void readWith(MessageDecoderFlyweight decoder) {
+            Wire wire = new Wire(1 << 16);
+            wire.open(new UnsafeBuffer(bytes), 0, bytes.length);
+            assertThat(wire.read(decoder)).isTrue();
         }
 
         boolean carries(String text) {
