@@ -196,9 +196,9 @@ public final class Connection implements AutoCloseable {
         return requests.outbox.hasRoomForControl();
     }
 
-    boolean enqueue(Publisher owner, int type, long seq, boolean isNew, DirectBuffer buffer, int offset, int length) {
+    boolean enqueue(Publisher owner, long seq, boolean isNew, DirectBuffer buffer, int offset, int length) {
         touch();
-        return requests.add(owner, type, seq, isNew, buffer, offset, length);
+        return requests.add(owner, seq, isNew, buffer, offset, length);
     }
 
     private void touch() {

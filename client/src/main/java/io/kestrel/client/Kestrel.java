@@ -141,10 +141,7 @@ public final class Kestrel implements AutoCloseable {
 
     private synchronized Gateway open(int client, boolean twin) {
         requireOpen();
-        if (client < 0 || !key.grant().mayPublishAs(client)) {
-            throw new KestrelException(
-                    "This key may not publish as client " + client + "; make one that may with `kestrel key add`.");
-        }
+        Requests.requireMayPublish(key.grant(), client);
         if (dispatcher == null) {
             Dispatcher started = new Dispatcher(host, cluster, key, options);
             thread = WorkerThread.start(started, 0, e -> started.end("the client failed (" + e + "); connect again"));

@@ -12,7 +12,6 @@ import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.UdpPipe;
 import io.kestrel.transport.Wire;
-import io.kestrel.transport.wire.ByeEncoder;
 import io.kestrel.transport.wire.PieceDecoder;
 import java.util.concurrent.TimeUnit;
 
@@ -116,8 +115,7 @@ final class Line {
 
     void close() {
         if (session != null) {
-            wire.begin(new ByeEncoder()).session(session.id());
-            session.send(wire, socket);
+            session.sayBye(wire, socket);
         }
         withdrawOffer();
         dropRegion();

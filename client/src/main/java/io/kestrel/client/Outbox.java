@@ -37,10 +37,6 @@ final class Outbox {
         this.ring = ring;
     }
 
-    Ring ring() {
-        return ring;
-    }
-
     boolean isEmpty() {
         return head == tail;
     }

@@ -127,7 +127,7 @@ public final class Publisher {
             return Offer.SKIPS_AHEAD;
         }
         boolean isNew = seq == nextSeq() && seq > highestUnsettled && token != Request.TWIN_TOKEN;
-        if (!connection.enqueue(this, Request.MESSAGE, seq, isNew, buffer, offset, length)) {
+        if (!connection.enqueue(this, seq, isNew, buffer, offset, length)) {
             return Offer.BACK_PRESSURED;
         }
         highestOffered = Math.max(highestOffered, seq);

@@ -36,6 +36,13 @@ final class Requests {
         this.outbox = new Outbox(ring);
     }
 
+    static void requireMayPublish(Grant grant, int client) {
+        if (client < 0 || !grant.mayPublishAs(client)) {
+            throw new KestrelException(
+                    "This key may not publish as client " + client + "; make one that may with `kestrel key add`.");
+        }
+    }
+
     boolean isEmpty() {
         return outbox.isEmpty();
     }
@@ -45,10 +52,7 @@ final class Requests {
     }
 
     Publisher open(Connection connection, int client, boolean twin, Publisher.Listener listener) {
-        if (client < 0 || !grant.mayPublishAs(client)) {
-            throw new KestrelException(
-                    "This key may not publish as client " + client + "; make one that may with `kestrel key add`.");
-        }
+        requireMayPublish(grant, client);
         long token = twin ? Request.TWIN_TOKEN : host.random().nextLong() | Long.MIN_VALUE;
         Publisher publisher = new Publisher(connection, publishers.size(), client, token, listener);
         addControl(publisher.index, Request.OPEN, client, 0, token);
@@ -66,12 +70,12 @@ final class Requests {
         return done;
     }
 
-    boolean add(Publisher owner, int type, long seq, boolean isNew, DirectBuffer buffer, int offset, int length) {
+    boolean add(Publisher owner, long seq, boolean isNew, DirectBuffer buffer, int offset, int length) {
         long at = outbox.add(owner.index, isNew, length, newDeadlineNs());
         if (at < 0) {
             return false;
         }
-        Request.putHeader(ring, at, type, owner.client(), seq, owner.token, length);
+        Request.putHeader(ring, at, Request.MESSAGE, owner.client(), seq, owner.token, length);
         ring.put(at + Request.HEADER_BYTES, buffer, offset, length);
         return true;
     }

@@ -5,7 +5,6 @@ import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
-import io.kestrel.transport.wire.ByeEncoder;
 import io.kestrel.transport.wire.OfferDecoder;
 
 /** What an {@link Upstream} knows of one node's or relay's feed. */
@@ -60,8 +59,7 @@ final class Source {
     /** Tells it to forget this reader. */
     void leave(Wire wire, Socket socket) {
         if (session != null) {
-            wire.begin(new ByeEncoder()).session(session.id());
-            session.send(wire, socket);
+            session.sayBye(wire, socket);
             session = null;
         }
         askedSinceNs = Long.MAX_VALUE;

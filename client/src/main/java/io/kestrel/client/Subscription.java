@@ -119,7 +119,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         try {
             pollUntil(() -> subscriber.position() >= end, timeoutNs);
             if (subscriber.position() < end) {
-                throw new KestrelException("No node or relay answered; check `kestrel status`.");
+                throw unanswered();
             }
             return subscriber.lastNumber();
         } finally {
@@ -132,10 +132,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         try {
             pollUntil(subscriber::isLocated, timeoutNs);
             if (!closed && !subscriber.isLocated()) {
-                throw subscriber
-                        .rejection()
-                        .map(Subscription::turnedAway)
-                        .orElseGet(() -> new KestrelException("No node or relay answered; check `kestrel status`."));
+                throw subscriber.rejection().map(Subscription::turnedAway).orElseGet(Subscription::unanswered);
             }
         } catch (RuntimeException e) {
             close();
@@ -159,6 +156,10 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
                 network.await(Math.min(leftNs, subscriber.patienceNs()));
             }
         }
+    }
+
+    private static KestrelException unanswered() {
+        return new KestrelException("No node or relay answered; check `kestrel status`.");
     }
 
     private static KestrelException turnedAway(Rejection why) {

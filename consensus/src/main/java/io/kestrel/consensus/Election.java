@@ -97,10 +97,6 @@ public final class Election {
         return incarnation;
     }
 
-    public boolean hasStanding() {
-        return standing;
-    }
-
     public void gainStanding() {
         standing = true;
     }

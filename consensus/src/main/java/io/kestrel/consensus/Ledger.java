@@ -7,7 +7,6 @@ import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Hashing;
@@ -78,11 +77,6 @@ public final class Ledger implements Appender.Checkpoints {
     /** For any thread. */
     public boolean isRevoked(long keyId) {
         return revokedKeys.contains(keyId);
-    }
-
-    /** For any thread. */
-    public Set<Long> revokedKeys() {
-        return revokedKeys;
     }
 
     /** How far this log is known to be committed. */

@@ -30,7 +30,7 @@ class LedgerTest {
         history.starts.stream().filter(at -> at >= cut).forEach(at -> undone.undo(history.batchAt(at)));
 
         Ledger untouched = history.replay(0, cut);
-        assertThat(describe(undone)).isEqualTo(describe(untouched));
+        assertThat(describe(undone, history)).isEqualTo(describe(untouched, history));
         for (int id = 0; id < CLIENTS; id++) {
             for (long seq = 1;
                     undone.client(id) != null && seq <= undone.client(id).lastSeq() + 1;
@@ -47,7 +47,7 @@ class LedgerTest {
 
         Ledger restored = history.replay((long) segment * GEOMETRY.segmentBytes(), Long.MAX_VALUE);
 
-        assertThat(describe(restored)).isEqualTo(describe(history.leader));
+        assertThat(describe(restored, history)).isEqualTo(describe(history.leader, history));
     }
 
     @Test
@@ -94,8 +94,9 @@ class LedgerTest {
         assertThat(Batch.HEADER_BYTES + Frame.bytes(ledger.checkpointBytes())).isLessThan(geometry.strideBytes());
     }
 
-    private static List<Object> describe(Ledger ledger) {
-        List<Object> all = new ArrayList<>(List.of(ledger.revokedKeys(), ledger.checkpointBytes()));
+    private static List<Object> describe(Ledger ledger, History history) {
+        List<Object> all = new ArrayList<>(List.of(ledger.checkpointBytes()));
+        all.add(history.everRevoked.stream().filter(ledger::isRevoked).toList());
         for (int id = 0; id < CLIENTS; id++) {
             Client client = ledger.client(id);
             all.add(client == null ? "none" : List.of(client.generation(), client.token(), client.lastSeq()));
@@ -110,6 +111,7 @@ class LedgerTest {
     private static final class History {
         final Ledger leader = new Ledger(42, GEOMETRY);
         final List<Long> starts = new ArrayList<>();
+        final List<Long> everRevoked = new ArrayList<>();
         private final TermBuffers terms =
                 TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(4096, 8)]), 4096);
 
@@ -151,6 +153,7 @@ class LedgerTest {
             } else if (dice < 22 && leader.hasRoomForRevocation()) {
                 appender.claim(Frame.REVOCATION, 0, word, 0);
                 leader.onRevocation(word);
+                everRevoked.add(word);
             } else if (dice < 30) {
                 long generation = client == null ? 1 : client.generation() + 1L;
                 int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, generation, Ledger.FENCE_BYTES));

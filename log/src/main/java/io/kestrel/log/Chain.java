@@ -50,11 +50,11 @@ public final class Chain {
     /** Verifies the batch that should be at {@link #position}, and moves past it. It is then in {@link #batch}. */
     public Link extend(DirectBuffer buffer, int offset, long availableBytes) {
         Link link = check(buffer, offset, availableBytes);
-        int count = link == Link.JOINED ? countMessages(buffer, offset) : 0;
-        if (count < 0) {
-            return Link.BROKEN;
-        }
         if (link == Link.JOINED) {
+            int count = countMessages(buffer, offset);
+            if (count < 0) {
+                return Link.BROKEN;
+            }
             pass(buffer, offset, count);
         }
         return link;

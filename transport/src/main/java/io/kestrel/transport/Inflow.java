@@ -18,7 +18,7 @@ public final class Inflow {
     private static final long MAX_RETRY_NS = 200_000_000;
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** Start, end, when it is to be asked for next, and when it was first asked for; in order of position. */
+    /** The first {@link #gapCount}, in order of position. The rest are spares. */
     private final Gap[] gaps = new Gap[MAX_GAPS];
 
     private int gapCount;

@@ -1,5 +1,6 @@
 package io.kestrel.transport;
 
+import io.kestrel.transport.wire.ByeEncoder;
 import java.util.HexFormat;
 
 /**
@@ -22,5 +23,11 @@ public record Session(long id, int attempt, long nonce, Grant grant, long addres
     /** Seals and sends the datagram that has been begun. */
     public void send(Wire wire, Socket socket) {
         wire.send(socket, address, seal);
+    }
+
+    /** Tells the server to forget this session. */
+    public void sayBye(Wire wire, Socket socket) {
+        wire.begin(new ByeEncoder()).session(id);
+        send(wire, socket);
     }
 }

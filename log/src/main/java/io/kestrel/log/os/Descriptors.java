@@ -14,10 +14,10 @@ public final class Descriptors {
     public static final int O_DIRECT = LibcFunction.AARCH64 ? 0x10000 : 0x4000;
 
     public static final int ENOENT = 2;
-    public static final int EINTR = 4;
     public static final int EAGAIN = 11;
     public static final int EACCES = 13;
     public static final int EINVAL = 22;
+    private static final int EINTR = 4;
     private static final int EOPNOTSUPP = 95;
 
     private static final int OWNER_ONLY = 0b110_000_000;

@@ -27,10 +27,6 @@ public final class HostMemory implements Memory {
         this.folder = new SharedFolder(folder);
     }
 
-    public Path folder() {
-        return folder.path();
-    }
-
     /** Makes the folder now, with the permissions that it would get on first use. */
     public Path makeFolder() throws IOException {
         folder.makeOrRefuse();

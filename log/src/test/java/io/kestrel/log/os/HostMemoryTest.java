@@ -20,8 +20,12 @@ class HostMemoryTest {
     @TempDir
     Path parent;
 
+    private Path folder() {
+        return parent.resolve("shared");
+    }
+
     private HostMemory memory() {
-        return new HostMemory(parent.resolve("shared"));
+        return new HostMemory(folder());
     }
 
     @Test
@@ -48,7 +52,7 @@ class HostMemoryTest {
                 assertThat(first.buffer().getLong(0)).isEqualTo(1);
             }
         }
-        assertThat(memory().folder()).isEmptyDirectory();
+        assertThat(folder()).isEmptyDirectory();
     }
 
     @Test
@@ -65,17 +69,17 @@ class HostMemoryTest {
     @Test
     void filesArePrivateUnlessTheFolderIsSharedWithAGroup() throws IOException {
         memory().create("mine", 64).close();
-        assertThat(permissions(memory().folder())).isEqualTo("rwx------");
-        assertThat(permissions(memory().folder().resolve("mine"))).isEqualTo("rw-------");
-        Files.setPosixFilePermissions(memory().folder(), PosixFilePermissions.fromString("rwxr-x---"));
+        assertThat(permissions(folder())).isEqualTo("rwx------");
+        assertThat(permissions(folder().resolve("mine"))).isEqualTo("rw-------");
+        Files.setPosixFilePermissions(folder(), PosixFilePermissions.fromString("rwxr-x---"));
         memory().create("ours", 64).close();
-        assertThat(permissions(memory().folder().resolve("ours"))).isEqualTo("rw-r-----");
+        assertThat(permissions(folder().resolve("ours"))).isEqualTo("rw-r-----");
     }
 
     @Test
     void aFolderThatAnyoneCanWriteIsRefused() throws IOException {
         memory().create("stream", 64).close();
-        Files.setPosixFilePermissions(memory().folder(), PosixFilePermissions.fromString("rwxrwxrwx"));
+        Files.setPosixFilePermissions(folder(), PosixFilePermissions.fromString("rwxrwxrwx"));
         assertThat(memory().open("stream", false)).isNull();
         assertThatThrownBy(() -> memory().create("stream", 64)).hasMessageContaining("open to other users");
     }
@@ -84,9 +88,9 @@ class HostMemoryTest {
     void anotherUsersFolderIsRefusedUntilItIsShared() throws IOException {
         assumeTrue(Files.getAttribute(parent, "unix:uid").equals(0), "only root can give a folder away");
         memory().create("stream", 64).close();
-        Files.setAttribute(memory().folder(), "unix:uid", 12_345);
+        Files.setAttribute(folder(), "unix:uid", 12_345);
         assertThat(memory().open("stream", false)).isNull();
-        Files.setPosixFilePermissions(memory().folder(), PosixFilePermissions.fromString("rwxr-x---"));
+        Files.setPosixFilePermissions(folder(), PosixFilePermissions.fromString("rwxr-x---"));
         try (Memory.Region region = memory().open("stream", false)) {
             assertThat(region).isNotNull();
         }

@@ -81,8 +81,8 @@ final class Doorbell implements AutoCloseable {
     }
 
     void ring() {
-        // What the caller has published must be visible before it relies on an earlier ring that is about to be used
-        // up.
+        // What the caller has published must be visible before it relies on an earlier ring,
+        // which may be about to be used up.
         VarHandle.fullFence();
         if (state.get() != RUNG && state.getAndSet(RUNG) == ASLEEP) {
             signal();
