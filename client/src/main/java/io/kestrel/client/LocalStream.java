@@ -1,16 +1,26 @@
 package io.kestrel.client;
 
+import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The term buffers of whichever node or relay on this host is current or has what comes next, mapped read-only. */
 final class LocalStream implements AutoCloseable {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Small enough to stay in the nearest cache while it is verified and handled. */
+    private static final int COPY_BYTES = 16 << 10;
+
+    /** What {@link #copyNext} last took. An array, because the JDK checksums one in place. */
+    final UnsafeBuffer copy = new UnsafeBuffer(new byte[COPY_BYTES]);
+
     private final Memory memory;
+    private final Geometry geometry;
     private final List<String> names;
     private final int marginBytes;
 
@@ -21,6 +31,7 @@ final class LocalStream implements AutoCloseable {
 
     LocalStream(Memory memory, List<Long> feeds, Geometry geometry) {
         this.memory = memory;
+        this.geometry = geometry;
         this.names = feeds.stream().map(Cluster::streamName).toList();
         this.marginBytes = 2 * geometry.segmentBytes();
     }
@@ -48,6 +59,31 @@ final class LocalStream implements AutoCloseable {
         return false;
     }
 
+    /**
+     * Copies from the chain's position, and moves the chain past the first batch. Returns the end of the sound batches
+     * in {@link #copy}, or -1 if the first could not be copied whole and sound.
+     */
+    long copyNext(Chain chain, long commit) {
+        long start = chain.position();
+        long available = Math.min(commit, geometry.strideEnd(start)) - start;
+        int copied = 0;
+        Chain.Link link = Chain.Link.INCOMPLETE;
+        while (link == Chain.Link.INCOMPLETE && copied < available) {
+            int bytes = (int) Math.min(available - copied, Math.max(COPY_BYTES, copied));
+            if (copied + bytes > copy.capacity()) {
+                copy.wrap(Arrays.copyOf(copy.byteArray(), 2 * copied));
+            }
+            boolean intact = terms.copy(start + copied, copy, copied, bytes);
+            copied += bytes;
+            link = intact ? chain.extendWithCopy(copy, 0, copied) : Chain.Link.BROKEN;
+        }
+        if (link != Chain.Link.JOINED) {
+            return -1;
+        }
+        int first = chain.batch().length();
+        return chain.position() + chain.verifyCopies(copy, first, copied - first);
+    }
+
     /** What it holds there does not verify, so the reader must get past that elsewhere, however long it takes. */
     void distrust(long position) {
         damagedAt = position;
@@ -57,7 +93,7 @@ final class LocalStream implements AutoCloseable {
      * Whether its writer is doing all that a reader could do for itself. If each reader on the host of a relay that
      * trails fetched a copy of its own, they would fill the very link that it is waiting on.
      */
-    static boolean isTended(TermBuffers terms, long nowNs) {
+    boolean isTended(long nowNs) {
         return terms.isCurrent(nowNs) || terms.isServed(nowNs);
     }
 

@@ -1,8 +1,6 @@
 package io.kestrel.client;
 
-import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
-import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Place;
@@ -13,7 +11,6 @@ import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -36,13 +33,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  * }</pre>
  */
 public final class Subscriber implements AutoCloseable {
-    /** Small enough to stay in the nearest cache while it is verified and handled. */
-    private static final int COPY_BYTES = 16 << 10;
-
     private static final int POLL_BYTES = 256 << 10;
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final int MAX_RELAYS = 3;
 
@@ -67,7 +61,6 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private final NanoClock clock;
-    private final Geometry geometry;
     private final long standstillNs;
     private final From from;
     private final Via via;
@@ -76,23 +69,11 @@ public final class Subscriber implements AutoCloseable {
     private final LocalStream local;
     private final Ring ring;
     private final Chain chain;
-    private final Message message;
-
-    /** What was last taken from shared memory. An array, because the JDK checksums one in place. */
-    private final UnsafeBuffer copy = new UnsafeBuffer(new byte[COPY_BYTES]);
+    private final Cursor cursor;
 
     private Upstream upstream;
     private boolean located;
-
-    /** Everything before this has been handled or was not wanted. */
-    private long position;
-
-    private boolean inBatch;
-    private boolean live;
-    private boolean behind;
-    private long liveAt = Long.MAX_VALUE;
     private long busyNs;
-    private boolean closed;
 
     public Subscriber(Host host, Network network, Cluster cluster, Key key, From from, Options options) {
         if (!key.grant().maySubscribe()) {
@@ -107,7 +88,7 @@ public final class Subscriber implements AutoCloseable {
         }
         List<Long> anyFeed = named.isEmpty() ? cluster.feeds(Integer.MAX_VALUE, host.random()) : named;
         this.clock = host.clock();
-        this.geometry = cluster.settings().geometry();
+        Geometry geometry = cluster.settings().geometry();
         this.standstillNs = 4 * cluster.settings().electionTimeoutNs();
         this.from = from;
         this.via = options.via();
@@ -117,7 +98,7 @@ public final class Subscriber implements AutoCloseable {
         this.local = new LocalStream(host.memory(), via == Via.UDP ? List.of() : anyFeed, geometry);
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.chain = new Chain(geometry);
-        this.message = new Message(chain.batch());
+        this.cursor = new Cursor(chain.batch(), from);
     }
 
     /**
@@ -127,15 +108,15 @@ public final class Subscriber implements AutoCloseable {
      * @throws KestrelException if the starting place is not in the stream, or the next position is no longer kept
      */
     public int poll(Handler handler) {
-        if (closed) {
+        if (cursor.isClosed()) {
             return 0;
         }
         long nowNs = clock.nanoTime();
         int work;
         if (!located) {
             work = locate(nowNs);
-        } else if (inBatch) {
-            deliver(handler);
+        } else if (cursor.isInBatch()) {
+            cursor.deliver(handler);
             work = 1;
         } else {
             work = local.terms() != null ? pollMemory(handler, nowNs) : pollUpstream(handler, nowNs);
@@ -151,12 +132,12 @@ public final class Subscriber implements AutoCloseable {
 
     /** Every message before this has been delivered. A new subscriber can resume here. */
     public long position() {
-        return position;
+        return cursor.position();
     }
 
     /** Once it has read a batch: the {@link Message#number} of the last message before {@link #position}. */
     long lastNumber() {
-        return message.number;
+        return cursor.lastNumber();
     }
 
     /** How the stream is being read at present. */
@@ -176,13 +157,13 @@ public final class Subscriber implements AutoCloseable {
             return Math.clamp((nowNs - busyNs) / 8, MIN_NAP_NS, MAX_NAP_NS);
         }
         long dueNs = upstream == null ? Long.MAX_VALUE : upstream.dueNs();
-        return dueNs <= nowNs ? 0 : Math.min(RETRY_NS, dueNs - Math.max(nowNs, dueNs - RETRY_NS));
+        return dueNs <= nowNs ? 0 : Math.min(dueNs, nowNs + MAX_SLEEP_NS) - nowNs;
     }
 
     @Override
     public void close() {
-        if (!closed) {
-            closed = true;
+        if (!cursor.isClosed()) {
+            cursor.close();
             locator.close();
             local.close();
             if (upstream != null) {
@@ -212,8 +193,7 @@ public final class Subscriber implements AutoCloseable {
     private void start(Place place) {
         locator.close();
         located = true;
-        live = from.kind() == From.Kind.LIVE;
-        position = place.position();
+        cursor.startAt(place.position());
         chain.startAt(place.batch());
     }
 
@@ -222,52 +202,40 @@ public final class Subscriber implements AutoCloseable {
         long start = chain.position();
         long commit = terms.commit();
         if (commit <= start) {
-            if (!LocalStream.isTended(terms, nowNs) && nowNs - busyNs >= standstillNs) {
+            if (!local.isTended(nowNs) && nowNs - busyNs >= standstillNs) {
                 leaveMemory(nowNs);
             }
             return 0;
         }
-        while (!closed && chain.position() < commit && chain.position() - start < POLL_BYTES) {
-            if (!copyAndDeliver(handler, terms, commit)) {
+        while (!cursor.isClosed() && chain.position() < commit && chain.position() - start < POLL_BYTES) {
+            if (!copyAndDeliver(handler, commit)) {
                 boolean lapped = chain.position() < terms.floor();
                 if (!lapped) {
                     local.distrust(chain.position());
                 }
                 leaveMemory(nowNs);
                 if (lapped) {
-                    fallBehind(handler);
+                    cursor.fallBehind(handler);
                 }
                 return 1;
             }
         }
-        noteProgress(handler, commit);
+        cursor.noteProgress(handler, commit);
         return 1;
     }
 
     /** Returns false if the next batch could not be copied whole and sound. */
-    private boolean copyAndDeliver(Handler handler, TermBuffers terms, long commit) {
+    private boolean copyAndDeliver(Handler handler, long commit) {
         long start = chain.position();
-        long available = Math.min(commit, geometry.strideEnd(start)) - start;
-        int copied = 0;
-        Chain.Link link = Chain.Link.INCOMPLETE;
-        while (link == Chain.Link.INCOMPLETE && copied < available) {
-            int bytes = (int) Math.min(available - copied, Math.max(COPY_BYTES, copied));
-            if (copied + bytes > copy.capacity()) {
-                copy.wrap(Arrays.copyOf(copy.byteArray(), 2 * copied));
-            }
-            boolean intact = terms.copy(start + copied, copy, copied, bytes);
-            copied += bytes;
-            link = intact ? chain.extendWithCopy(copy, 0, copied) : Chain.Link.BROKEN;
-        }
-        if (link != Chain.Link.JOINED) {
+        long soundEnd = local.copyNext(chain, commit);
+        if (soundEnd < 0) {
             return false;
         }
-        int first = chain.batch().length();
-        long soundEnd = chain.position() + chain.verifyCopies(copy, first, copied - first);
-        beginBatch(handler);
-        while (!closed && chain.position() < soundEnd) {
+        cursor.beginBatch(handler);
+        UnsafeBuffer copy = local.copy;
+        while (!cursor.isClosed() && chain.position() < soundEnd) {
             chain.passVerified(copy, (int) (chain.position() - start));
-            beginBatch(handler);
+            cursor.beginBatch(handler);
         }
         return true;
     }
@@ -286,10 +254,10 @@ public final class Subscriber implements AutoCloseable {
         }
         long start = chain.position();
         int work = upstream.poll(start + ring.capacity(), nowNs);
-        while (!closed && chain.position() - start < POLL_BYTES && chain.position() < upstream.received()) {
+        while (!cursor.isClosed() && chain.position() - start < POLL_BYTES && chain.position() < upstream.received()) {
             long at = chain.position();
-            if (live && upstream.cameFromArchive(at)) {
-                fallBehind(handler);
+            if (cursor.isLive() && upstream.cameFromArchive(at)) {
+                cursor.fallBehind(handler);
                 return 1;
             }
             Chain.Link link = chain.extend(ring.buffer(), ring.offset(at), upstream.received() - at);
@@ -299,64 +267,16 @@ public final class Subscriber implements AutoCloseable {
             if (link != Chain.Link.JOINED) {
                 break;
             }
-            beginBatch(handler);
+            cursor.beginBatch(handler);
             work++;
         }
-        if (!closed && upstream.isCurrent() && !upstream.cameFromArchive(chain.position() - 1)) {
-            noteProgress(handler, upstream.commit());
+        if (!cursor.isClosed() && upstream.isCurrent() && !upstream.cameFromArchive(chain.position() - 1)) {
+            cursor.noteProgress(handler, upstream.commit());
         }
-        if (!closed && work == 0 && upstream.expiredBefore() >= 0) {
+        if (!cursor.isClosed() && work == 0 && upstream.expiredBefore() >= 0) {
             throw Locator.expired(upstream.expiredBefore());
         }
         return work;
-    }
-
-    private void beginBatch(Handler handler) {
-        message.number = chain.batch().messagesBefore();
-        inBatch = true;
-        deliver(handler);
-    }
-
-    private void deliver(Handler handler) {
-        Batch batch = chain.batch();
-        boolean tooEarly = from.kind() == From.Kind.TIME && batch.timeNs() < from.value();
-        while (!closed && batch.nextFrame()) {
-            if (batch.type() == Frame.MESSAGE) {
-                message.number++;
-                if (batch.framePosition() >= position && !tooEarly) {
-                    position = batch.frameEnd();
-                    handler.onMessage(message);
-                }
-            }
-        }
-        if (!closed) {
-            inBatch = false;
-            position = Math.max(position, batch.end());
-        }
-    }
-
-    private void fallBehind(Handler handler) {
-        live = false;
-        liveAt = Long.MAX_VALUE;
-        if (!behind) {
-            behind = true;
-            handler.onFellBehind(position);
-        }
-    }
-
-    /** It is live once it has read, from memory, all that was committed when it came back to memory. */
-    private void noteProgress(Handler handler, long commit) {
-        if (live || closed) {
-            return;
-        }
-        liveAt = Math.min(liveAt, commit);
-        if (position >= liveAt) {
-            live = true;
-            if (behind) {
-                behind = false;
-                handler.onCaughtUp(position);
-            }
-        }
     }
 
     private Upstream upstream() {

@@ -1,0 +1,110 @@
+package io.kestrel.client;
+
+import io.kestrel.client.Subscriber.Handler;
+import io.kestrel.log.Batch;
+import io.kestrel.log.Frame;
+import io.kestrel.log.From;
+
+/**
+ * How far a {@link Subscriber}'s handler has got, wherever the bytes come from. Every call of the handler is made here,
+ * after the state has moved on, because the handler may throw or close the subscriber.
+ */
+final class Cursor {
+    private final Batch batch;
+    private final From from;
+    private final Message message;
+
+    /** Everything before this has been handled or was not wanted. */
+    private long position;
+
+    private boolean inBatch;
+    private boolean live;
+    private boolean behind;
+    private long liveAt = Long.MAX_VALUE;
+    private boolean closed;
+
+    /** {@code batch} is the view that the subscriber's chain moves to each batch that it has verified. */
+    Cursor(Batch batch, From from) {
+        this.batch = batch;
+        this.from = from;
+        this.message = new Message(batch);
+    }
+
+    void startAt(long start) {
+        live = from.kind() == From.Kind.LIVE;
+        position = start;
+    }
+
+    long position() {
+        return position;
+    }
+
+    long lastNumber() {
+        return message.number;
+    }
+
+    /** Whether the handler broke off a batch, whose rest {@link #deliver} must hand over before the chain moves. */
+    boolean isInBatch() {
+        return inBatch;
+    }
+
+    boolean isLive() {
+        return live;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    void beginBatch(Handler handler) {
+        message.number = batch.messagesBefore();
+        inBatch = true;
+        deliver(handler);
+    }
+
+    void deliver(Handler handler) {
+        Batch frames = batch;
+        boolean tooEarly = from.kind() == From.Kind.TIME && frames.timeNs() < from.value();
+        while (!closed && frames.nextFrame()) {
+            if (frames.type() == Frame.MESSAGE) {
+                message.number++;
+                if (frames.framePosition() >= position && !tooEarly) {
+                    position = frames.frameEnd();
+                    handler.onMessage(message);
+                }
+            }
+        }
+        if (!closed) {
+            inBatch = false;
+            position = Math.max(position, frames.end());
+        }
+    }
+
+    void fallBehind(Handler handler) {
+        live = false;
+        liveAt = Long.MAX_VALUE;
+        if (!behind) {
+            behind = true;
+            handler.onFellBehind(position);
+        }
+    }
+
+    /** It is live once it has read, from memory, all that was committed when it came back to memory. */
+    void noteProgress(Handler handler, long commit) {
+        if (live || closed) {
+            return;
+        }
+        liveAt = Math.min(liveAt, commit);
+        if (position >= liveAt) {
+            live = true;
+            if (behind) {
+                behind = false;
+                handler.onCaughtUp(position);
+            }
+        }
+    }
+}
