@@ -6,6 +6,7 @@ import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.OfferDecoder;
+import java.util.concurrent.TimeUnit;
 
 /** What an {@link Upstream} knows of one node's or relay's feed. */
 final class Source {
@@ -25,25 +26,67 @@ final class Source {
         RELAY
     }
 
+    private static final long SHUN_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
     final long address;
     final Handshake handshake;
     Session session;
     long heardNs;
-    /** Since when an answer has been owed; {@link Long#MAX_VALUE} if none is. */
-    long askedSinceNs = Long.MAX_VALUE;
-
-    long askedNs;
     long serial;
     long oldest;
     long commit;
     int flags;
-    long shunnedUntilNs = Long.MIN_VALUE;
     /** The position that it last failed to read. */
     long stuckAt = -1;
+
+    /** Since when an answer has been owed; {@link Long#MAX_VALUE} if none is. */
+    private long askedSinceNs = Long.MAX_VALUE;
+
+    private long askedNs;
+    private long shunnedUntilNs = Long.MIN_VALUE;
 
     Source(long address, Handshake handshake) {
         this.address = address;
         this.handshake = handshake;
+    }
+
+    /** Shakes hands if need be. Returns true if it can be asked and has not been for that long; the caller then must. */
+    boolean beginAsking(long gapNs, long nowNs) {
+        if (session == null || isSilentFor(2 * Scout.SILENCE_NS, nowNs)) {
+            handshake.start(nowNs);
+            handshake.poll(false, nowNs);
+        }
+        if (session == null || nowNs - askedNs < gapNs) {
+            return false;
+        }
+        askedNs = nowNs;
+        askedSinceNs = Math.min(askedSinceNs, nowNs);
+        return true;
+    }
+
+    void askSoon(long nowNs) {
+        askedNs = nowNs - Scout.GAP_NS;
+    }
+
+    void onSession(Session opened, long nowNs) {
+        session = opened;
+        serial = 0;
+        onAnswer();
+        askSoon(nowNs);
+    }
+
+    /** It owes no answer any more. */
+    void onAnswer() {
+        askedSinceNs = Long.MAX_VALUE;
+    }
+
+    void onStuck(long position, long nowNs) {
+        shun(nowNs);
+        stuckAt = position;
+    }
+
+    void shun(long nowNs) {
+        shunnedUntilNs = nowNs + SHUN_NS;
     }
 
     void onOffer(OfferDecoder offer, long nowNs) {
@@ -65,7 +108,7 @@ final class Source {
         askedSinceNs = Long.MAX_VALUE;
     }
 
-    boolean isSilentFor(long durationNs, long nowNs) {
+    private boolean isSilentFor(long durationNs, long nowNs) {
         return askedSinceNs != Long.MAX_VALUE && nowNs - askedSinceNs >= durationNs;
     }
 

@@ -92,8 +92,14 @@ public final class Subscriber implements AutoCloseable {
         this.standstillNs = 4 * cluster.settings().electionTimeoutNs();
         this.from = from;
         this.via = options.via();
-        this.upstreams = () -> new Upstream(host, network, cluster.settings(), key, feeds, wantsRelay)
-                .borrowing(via == Via.UDP ? null : new Borrower(host.memory(), geometry));
+        this.upstreams = () -> new Upstream(
+                host,
+                network,
+                cluster.settings(),
+                key,
+                feeds,
+                wantsRelay,
+                via == Via.UDP ? null : new Borrower(host.memory(), geometry));
         this.locator = new Locator(from, () -> new Survey(host, network, cluster, key));
         this.local = new LocalStream(host.memory(), via == Via.UDP ? List.of() : anyFeed, geometry);
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));

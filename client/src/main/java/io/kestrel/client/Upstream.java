@@ -13,11 +13,9 @@ import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
-import io.kestrel.transport.wire.DemandEncoder;
 import io.kestrel.transport.wire.FoundDecoder;
 import io.kestrel.transport.wire.LoanDecoder;
 import io.kestrel.transport.wire.OfferDecoder;
-import io.kestrel.transport.wire.SeekEncoder;
 import io.kestrel.transport.wire.SupplyDecoder;
 import java.util.List;
 import java.util.Optional;
@@ -29,29 +27,26 @@ import org.agrona.DirectBuffer;
 /**
  * Pulls the committed stream over UDP from the fittest of several feeds, into a ring. Subscribers, relays, and nodes
  * that catch up or repair all read through this. When its source fails, or a fitter one appears, it moves at the same
- * position. The bytes are authentic but not yet verified: that is for the owner's {@link Chain}.
+ * position. The bytes are authentic but not yet verified: that is for the owner's {@link io.kestrel.log.Chain}.
  */
 public final class Upstream implements AutoCloseable {
-    private static final long MIN_STATUS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long ASK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final long SHUN_NS = TimeUnit.MILLISECONDS.toNanos(300);
-
-    private static final int STATUS_BYTES = 64 << 10;
     private static final long NEVER = Long.MAX_VALUE;
 
     private final RandomGenerator random;
     private final Socket socket;
     private final Wire wire;
     private final Scout scout;
+    private final Demands demands;
+    private final Search search = new Search();
     private final Inflow inflow = new Inflow();
     private final Socket.Listener receiver = this::onDatagram;
-    private final DemandEncoder demand = new DemandEncoder();
     private final SupplyDecoder supply = new SupplyDecoder();
     private final LoanDecoder loan = new LoanDecoder();
     private final OfferDecoder offer = new OfferDecoder();
 
     /** Null unless it may read shared memory. */
-    private Borrower borrower;
+    private final Borrower borrower;
 
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
@@ -62,16 +57,23 @@ public final class Upstream implements AutoCloseable {
     private int flow;
     private Ring ring;
     private long limit;
-    private long toldReceived;
-    private long toldLimit;
-    private long toldNs;
     private long archiveEnd;
     private long suppliedNs;
-    private From seeking;
-    private Place place;
 
     /** Tries the addresses in order of preference. With {@code wantsRelay}, it keeps looking for one, and goes back to the first. */
     public Upstream(Host host, Network network, Settings settings, Key key, List<Long> addresses, boolean wantsRelay) {
+        this(host, network, settings, key, addresses, wantsRelay, null);
+    }
+
+    /** With a borrower, replays are lent through shared memory whenever the source is on this host. */
+    Upstream(
+            Host host,
+            Network network,
+            Settings settings,
+            Key key,
+            List<Long> addresses,
+            boolean wantsRelay,
+            Borrower borrower) {
         this.random = new SplittableRandom(host.random().nextLong());
         this.socket = network.open(0);
         this.wire = new Wire(settings.datagramBytes());
@@ -79,23 +81,18 @@ public final class Upstream implements AutoCloseable {
                 .map(to -> new Source(to, new Handshake(host.random().nextLong(), key, key.read(), to, wire, socket)))
                 .toArray(Source[]::new);
         this.scout = new Scout(sources, wantsRelay);
-    }
-
-    /** Has replays lent through shared memory, whenever the source is on this host. */
-    Upstream borrowing(Borrower with) {
-        borrower = with;
-        return this;
+        this.borrower = borrower;
+        this.demands = new Demands(wire, socket, inflow, borrower);
     }
 
     /** Stops any flow and looks for a place, which {@link #place} then returns. */
     public void seek(From from, long atNs) {
         restart(null, atNs);
-        seeking = from;
-        place = null;
+        search.start(from);
     }
 
     public Place place() {
-        return place;
+        return search.place();
     }
 
     /** Starts to fill the ring from that position, as far as each {@link #poll} allows. */
@@ -109,7 +106,7 @@ public final class Upstream implements AutoCloseable {
     /** Stops, and tells the sources to forget this reader. */
     public void stop() {
         ring = null;
-        seeking = null;
+        search.stop();
         for (Source source : scout.sources) {
             source.leave(wire, socket);
         }
@@ -118,7 +115,7 @@ public final class Upstream implements AutoCloseable {
 
     /** What the present source sent did not verify: starts again from there, elsewhere if possible. */
     public void distrust(long position, long atNs) {
-        scout.active().shunnedUntilNs = atNs + SHUN_NS;
+        scout.active().shun(atNs);
         follow(ring, position, atNs);
     }
 
@@ -164,11 +161,13 @@ public final class Upstream implements AutoCloseable {
         limit = newLimit;
         long before = inflow.received();
         int datagrams = socket.receive(receiver);
-        if ((ring != null || seeking != null) && (datagrams > 0 || moved || atNs >= dueNs)) {
+        if (isWanted() && (datagrams > 0 || moved || atNs >= dueNs)) {
             if (atNs >= reviewDueNs) {
                 review();
             }
-            dueNs = Math.min(reviewDueNs, ring != null && scout.active().session != null ? report() : NEVER);
+            Source active = scout.active();
+            boolean flows = ring != null && active.session != null;
+            dueNs = Math.min(reviewDueNs, flows ? demands.report(active, flow, limit, spreadNs, nowNs) : NEVER);
             socket.flush();
         }
         return inflow.received() > before ? datagrams : 0;
@@ -176,7 +175,7 @@ public final class Upstream implements AutoCloseable {
 
     /** When to poll again if no datagram comes. */
     public long dueNs() {
-        return ring != null || seeking != null ? dueNs : NEVER;
+        return isWanted() ? dueNs : NEVER;
     }
 
     @Override
@@ -190,7 +189,7 @@ public final class Upstream implements AutoCloseable {
 
     private void restart(Ring into, long atNs) {
         ring = into;
-        seeking = null;
+        search.stop();
         startedNs = atNs;
         scout.restart();
         nowNs = atNs;
@@ -200,17 +199,18 @@ public final class Upstream implements AutoCloseable {
     private void newFlow() {
         flow++;
         inflow.restartAt(inflow.received());
-        toldLimit = -1;
-        scout.active().askedNs = nowNs - Scout.GAP_NS;
+        demands.onNewFlow();
+        scout.active().askSoon(nowNs);
         reviewDueNs = Long.MIN_VALUE;
         dueNs = Long.MIN_VALUE;
     }
 
+    private boolean isWanted() {
+        return ring != null || search.isOn();
+    }
+
     private long needed() {
-        if (ring != null) {
-            return inflow.received();
-        }
-        return seeking != null && seeking.kind() == From.Kind.POSITION ? seeking.value() : -1;
+        return ring != null ? inflow.received() : search.needed();
     }
 
     private Scout judge() {
@@ -225,9 +225,8 @@ public final class Upstream implements AutoCloseable {
             newFlow();
             ask(left, 0);
         }
-        if (seeking != null && expiredBefore() >= 0) {
-            place = Place.failure(Place.Result.EXPIRED, expiredBefore());
-            seeking = null;
+        if (search.isOn() && expiredBefore() >= 0) {
+            search.end(Place.failure(Place.Result.EXPIRED, expiredBefore()));
         }
         long gapNs = ASK_GAP_NS + spreadNs;
         // While bytes keep coming, they show that the source lives and reveal any loss, so a busy one is asked less.
@@ -243,55 +242,17 @@ public final class Upstream implements AutoCloseable {
     }
 
     private void ask(Source source, long gapNs) {
-        if (source.session == null || source.isSilentFor(2 * Scout.SILENCE_NS, nowNs)) {
-            source.handshake.start(nowNs);
-            source.handshake.poll(false, nowNs);
-        }
-        if (source.session == null || nowNs - source.askedNs < gapNs) {
+        if (!source.beginAsking(gapNs, nowNs)) {
             return;
         }
-        source.askedNs = nowNs;
-        source.askedSinceNs = Math.min(source.askedSinceNs, nowNs);
-        sendDemand(source, true);
-        if (source == scout.active() && seeking != null) {
-            wire.begin(new SeekEncoder())
-                    .session(source.session.id())
-                    .value(seeking.value())
-                    .request(flow)
-                    .kind(seeking.kind().ordinal());
-            source.session.send(wire, socket);
+        if (source == scout.active() && ring != null) {
+            demands.send(source, flow, limit, true, nowNs);
+        } else {
+            demands.sendWithoutFlow(source, flow);
         }
-    }
-
-    /** Tells the source of progress and gaps when it is time, and returns when that is next. */
-    private long report() {
-        long news = Math.max(inflow.received() - toldReceived, limit - toldLimit);
-        // A node times the answers of those that trail, and would take a late one for a queue on its link.
-        boolean trails = commit() - inflow.received() >= STATUS_BYTES;
-        long statusDueNs = news > 0 ? toldNs + MIN_STATUS_GAP_NS + (trails ? 0 : 2 * spreadNs) : NEVER;
-        if (news >= STATUS_BYTES || toldLimit < 0 || nowNs >= Math.min(statusDueNs, inflow.nakDueNs())) {
-            sendDemand(scout.active(), false);
-            statusDueNs = NEVER;
+        if (source == scout.active() && search.isOn()) {
+            search.send(source.session, flow, wire, socket);
         }
-        return Math.min(statusDueNs, inflow.nakDueNs());
-    }
-
-    private void sendDemand(Source source, boolean wantsOffer) {
-        boolean flows = source == scout.active() && ring != null;
-        wire.begin(demand)
-                .session(source.session.id())
-                .received(flows ? inflow.received() : -1)
-                .window(flows ? (int) Math.max(0, limit - inflow.received()) : 0)
-                .flow(flow)
-                .wantsOffer(Wire.flag(wantsOffer))
-                .borrows(Wire.flag(flows && borrower != null && borrower.borrowsFrom(source, nowNs)));
-        if (flows) {
-            inflow.writeGaps(wire, nowNs);
-            toldReceived = inflow.received();
-            toldLimit = limit;
-            toldNs = nowNs;
-        }
-        source.session.send(wire, socket);
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
@@ -313,13 +274,10 @@ public final class Upstream implements AutoCloseable {
     private void onHandshake(Source source, int type) {
         Session opened = source.handshake.onDatagram(type, nowNs);
         if (opened != null) {
-            source.session = opened;
-            source.serial = 0;
-            source.askedSinceNs = NEVER;
+            source.onSession(opened, nowNs);
             if (source == scout.active()) {
                 newFlow();
             }
-            source.askedNs = nowNs - Scout.GAP_NS;
             ask(source, 0);
         }
         source.handshake.poll(false, nowNs);
@@ -348,7 +306,7 @@ public final class Upstream implements AutoCloseable {
     }
 
     private void onSupplied(Source source, long archivedEnd) {
-        source.askedSinceNs = NEVER;
+        source.onAnswer();
         suppliedNs = nowNs;
         archiveEnd = Math.max(archiveEnd, archivedEnd);
     }
@@ -363,7 +321,7 @@ public final class Upstream implements AutoCloseable {
         source.onOffer(offer, nowNs);
         if (source == scout.active() && offer.flow() == flow && ring != null) {
             if (source.has(Feeds.STUCK)) {
-                onStuck(source);
+                source.onStuck(needed(), nowNs);
             }
             spreadNs = TimeUnit.MICROSECONDS.toNanos(offer.spreadUs());
             inflow.delayNaks(spreadNs > 0 ? random.nextLong(spreadNs) : 0);
@@ -371,26 +329,10 @@ public final class Upstream implements AutoCloseable {
         }
     }
 
-    private void onStuck(Source source) {
-        source.shunnedUntilNs = nowNs + SHUN_NS;
-        source.stuckAt = needed();
-    }
-
     private void onFound(Source source) {
-        FoundDecoder found = new FoundDecoder();
-        if (source != scout.active() || seeking == null || !wire.read(found) || found.request() != flow) {
-            return;
-        }
-        Place.Result[] results = Place.Result.values();
-        boolean known = found.result() >= 0 && found.result() < results.length;
-        Place.Result result = known ? results[found.result()] : Place.Result.UNAVAILABLE;
-        boolean othersMayKnow = result == Place.Result.EXPIRED && seeking.kind() == From.Kind.POSITION;
-        if (result == Place.Result.UNAVAILABLE) {
-            onStuck(source);
+        if (source == scout.active() && search.onFound(wire, flow) == Place.Result.UNAVAILABLE) {
+            source.onStuck(needed(), nowNs);
             reviewDueNs = Long.MIN_VALUE;
-        } else if (!othersMayKnow) {
-            place = new Place(result, found.batch(), found.position());
-            seeking = null;
         }
     }
 }

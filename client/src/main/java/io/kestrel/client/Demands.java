@@ -1,0 +1,72 @@
+package io.kestrel.client;
+
+import io.kestrel.transport.Inflow;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.DemandEncoder;
+import java.util.concurrent.TimeUnit;
+
+/** What an {@link Upstream} tells its sources of its progress, its room and its gaps, and when. */
+final class Demands {
+    private static final long MIN_STATUS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final int STATUS_BYTES = 64 << 10;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Wire wire;
+    private final Socket socket;
+    private final Inflow inflow;
+    private final Borrower borrower;
+    private final DemandEncoder demand = new DemandEncoder();
+
+    private long toldReceived;
+    private long toldLimit;
+    private long toldNs;
+
+    /** {@code borrower} may be null. */
+    Demands(Wire wire, Socket socket, Inflow inflow, Borrower borrower) {
+        this.wire = wire;
+        this.socket = socket;
+        this.inflow = inflow;
+        this.borrower = borrower;
+    }
+
+    void onNewFlow() {
+        toldLimit = -1;
+    }
+
+    /** Tells the active source of progress and gaps when it is time, and returns when that is next. */
+    long report(Source active, int flow, long limit, long spreadNs, long nowNs) {
+        long news = Math.max(inflow.received() - toldReceived, limit - toldLimit);
+        // A node times the answers of those that trail, and would take a late one for a queue on its link.
+        boolean trails = active.commit - inflow.received() >= STATUS_BYTES;
+        long statusDueNs = news > 0 ? toldNs + MIN_STATUS_GAP_NS + (trails ? 0 : 2 * spreadNs) : NEVER;
+        if (news >= STATUS_BYTES || toldLimit < 0 || nowNs >= Math.min(statusDueNs, inflow.nakDueNs())) {
+            send(active, flow, limit, false, nowNs);
+            statusDueNs = NEVER;
+        }
+        return Math.min(statusDueNs, inflow.nakDueNs());
+    }
+
+    /** Asks for the stream up to that limit. */
+    void send(Source active, int flow, long limit, boolean wantsOffer, long nowNs) {
+        begin(active, flow, wantsOffer)
+                .received(inflow.received())
+                .window((int) Math.max(0, limit - inflow.received()))
+                .borrows(Wire.flag(borrower != null && borrower.borrowsFrom(active, nowNs)));
+        inflow.writeGaps(wire, nowNs);
+        toldReceived = inflow.received();
+        toldLimit = limit;
+        toldNs = nowNs;
+        active.session.send(wire, socket);
+    }
+
+    /** Asks only what the source has to offer. */
+    void sendWithoutFlow(Source source, int flow) {
+        begin(source, flow, true).received(-1).window(0).borrows(Wire.flag(false));
+        source.session.send(wire, socket);
+    }
+
+    private DemandEncoder begin(Source source, int flow, boolean wantsOffer) {
+        return wire.begin(demand).session(source.session.id()).flow(flow).wantsOffer(Wire.flag(wantsOffer));
+    }
+}
