@@ -33,8 +33,6 @@ import org.agrona.concurrent.NanoClock;
  * }</pre>
  */
 public final class Connection implements AutoCloseable {
-    private static final long MIN_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final long MAX_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long AGAIN_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long SHARED_MEMORY_POLL_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
@@ -51,6 +49,7 @@ public final class Connection implements AutoCloseable {
     private final Wire wire;
     private final Line[] lines;
     private final Requests requests;
+    private final Prober prober = new Prober();
     private final Socket.Listener receiver = this::onDatagram;
     private final int maxPayloadBytes;
 
@@ -64,8 +63,6 @@ public final class Connection implements AutoCloseable {
     private long attempt;
     private long beginDueNs = Long.MAX_VALUE;
     private boolean begun;
-    private long waitingSinceNs;
-    private long usualWaitNs;
     private boolean polling;
     private boolean closed;
 
@@ -132,8 +129,7 @@ public final class Connection implements AutoCloseable {
     private int cycle(long atNs) {
         nowNs = atNs;
         int work = socket.receive(receiver);
-        boolean watchesMemory = leader != null && leader.sharesMemory() && !requests.isEmpty();
-        if (work == 0 && atNs < dueNs && !watchesMemory) {
+        if (work == 0 && atNs < dueNs && !watchesMemory()) {
             return 0;
         }
         for (Line line : lines) {
@@ -144,7 +140,8 @@ public final class Connection implements AutoCloseable {
             return work;
         }
         work += sendRequests();
-        long nextNs = Math.min(Math.min(requests.deadlineNs(), probeIfOverdue()), Math.max(beginDueNs, atNs + 1));
+        long probeDueNs = prober.probeIfOverdue(requests.outbox, lines, leader, atNs);
+        long nextNs = Math.min(Math.min(requests.deadlineNs(), probeDueNs), Math.max(beginDueNs, atNs + 1));
         for (Line line : lines) {
             nextNs = Math.min(nextNs, line.poll(atNs));
         }
@@ -157,8 +154,7 @@ public final class Connection implements AutoCloseable {
     public long patienceNs() {
         long atNs = clock.nanoTime();
         long patienceNs = dueNs <= atNs ? 0 : dueNs - atNs;
-        boolean watchesMemory = leader != null && leader.sharesMemory() && !requests.isEmpty();
-        return watchesMemory ? Math.min(patienceNs, SHARED_MEMORY_POLL_NS) : patienceNs;
+        return watchesMemory() ? Math.min(patienceNs, SHARED_MEMORY_POLL_NS) : patienceNs;
     }
 
     /** How the leader is reached at present; {@link Via#AUTO} if none is known. */
@@ -199,6 +195,11 @@ public final class Connection implements AutoCloseable {
     boolean enqueue(Publisher owner, long seq, boolean isNew, DirectBuffer buffer, int offset, int length) {
         touch();
         return requests.add(owner, seq, isNew, buffer, offset, length);
+    }
+
+    /** No datagram announces an answer that comes through shared memory. */
+    private boolean watchesMemory() {
+        return leader != null && leader.sharesMemory() && !requests.isEmpty();
     }
 
     private void touch() {
@@ -248,8 +249,7 @@ public final class Connection implements AutoCloseable {
             requests.onLookUp(value);
             beginAgain(nowNs + AGAIN_NS);
         } else if (begun) {
-            usualWaitNs += (Math.min(nowNs - waitingSinceNs, MAX_PROBE_GAP_NS) - usualWaitNs) / 8;
-            waitingSinceNs = nowNs;
+            prober.onAnswer(nowNs);
             requests.onAnswer(kind, count, value);
         }
     }
@@ -263,7 +263,7 @@ public final class Connection implements AutoCloseable {
 
     private int sendRequests() {
         if (!requests.outbox.awaitsAnswer() && beginDueNs == Long.MAX_VALUE && leader != null && begun) {
-            waitingSinceNs = nowNs;
+            prober.waitFrom(nowNs);
         }
         if (leader == null || leader.pipe() != leaderPipe || leaderPipe == null) {
             return 0;
@@ -279,27 +279,8 @@ public final class Connection implements AutoCloseable {
             Request.putHeader(leaderPipe.out(), leaderPipe.written(), Request.BEGIN, epoch, attempt, 0, 0);
             leaderPipe.write(Request.HEADER_BYTES);
             beginDueNs = Long.MAX_VALUE;
-            waitingSinceNs = nowNs;
+            prober.waitFrom(nowNs);
         }
         return requests.sendInto(leaderPipe);
-    }
-
-    /** First the leader, for a lost datagram; soon all the nodes, for a new leader whose call was lost. */
-    private long probeIfOverdue() {
-        if (requests.isEmpty()) {
-            return Long.MAX_VALUE;
-        }
-        long waitedNs = nowNs - waitingSinceNs;
-        long firstGapNs = MIN_PROBE_GAP_NS + 2 * usualWaitNs;
-        if (waitedNs < firstGapNs && waitedNs >= 0 && requests.outbox.awaitsAnswer()) {
-            return waitingSinceNs + firstGapNs;
-        }
-        long gapNs = Math.max(firstGapNs, Math.min(waitedNs / 4, MAX_PROBE_GAP_NS));
-        for (Line line : lines) {
-            if (line == leader || leader == null || waitedNs >= 8 * firstGapNs) {
-                line.probe(gapNs, nowNs);
-            }
-        }
-        return nowNs + gapNs;
     }
 }
