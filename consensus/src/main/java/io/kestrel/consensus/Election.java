@@ -2,15 +2,11 @@ package io.kestrel.consensus;
 
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
-import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /**
- * Raft's elections, with a trial round first, for nodes whose disks may have forgotten.
- *
- * <p>A node that is not in good standing may have lost entries that it acknowledged, or a vote that it cast, so its
- * vote counts toward no majority. A candidate wins with a majority in good standing, or with every node: then no log
- * is ahead of its own and no node is in a later epoch, so it has whatever has survived anywhere.
+ * Raft's elections, with a trial round first, for nodes whose disks may have forgotten. {@link Tally} says
+ * which votes are enough.
  *
  * <p>A vote leaves, and a candidate leads, only once {@link #onSaved} has said that the ballot is on disk.
  */
@@ -48,7 +44,7 @@ public final class Election {
     private final ElectionTimer timer;
     private final Member member;
     private final Counters counters;
-    private final Vote[] grants;
+    private final Tally tally;
 
     private Ballot ballot;
     private boolean saved = true;
@@ -59,7 +55,6 @@ public final class Election {
     private int leader = Ballot.NOBODY;
     private long leaderHeardNs;
     private long canvassDueNs;
-    private boolean insistsOnEveryone;
     private Canvass voteOwed;
 
     /** What a node knows when it starts. Only a founder may stand with an empty log. */
@@ -76,7 +71,7 @@ public final class Election {
         this.timer = new ElectionTimer(id, size, timeoutNs, random);
         this.member = member;
         this.counters = counters;
-        this.grants = new Vote[size];
+        this.tally = new Tally(size);
         timer.waitForLeader(nowNs);
     }
 
@@ -188,8 +183,8 @@ public final class Election {
                 && vote.askedEpoch() == askedEpoch()
                 && vote.candidateIncarnation() == incarnation;
         if (current && vote.granted()) {
-            grants[vote.voter()] = vote;
-            tally(nowNs);
+            tally.add(vote);
+            advanceIfWon(nowNs);
         } else {
             onEpoch(vote.epoch(), nowNs);
         }
@@ -211,14 +206,14 @@ public final class Election {
             timer.waitForLeader(nowNs);
         } else if (phase == Phase.CANDIDATE) {
             timer.waitForVotes(nowNs);
-            tally(nowNs);
+            advanceIfWon(nowNs);
         }
     }
 
     /** The leader stands again and waits for every vote, so that all nodes gain good standing without a commit. */
     public void askEveryone(long nowNs) {
         begin(Phase.CANDIDATE, nowNs);
-        insistsOnEveryone = true;
+        tally.insistOnEveryone();
     }
 
     /** How long things may take at present. */
@@ -258,8 +253,7 @@ public final class Election {
             enter(new Ballot(epoch() + 1, id, incarnation));
         }
         phase = next;
-        insistsOnEveryone = false;
-        Arrays.fill(grants, null);
+        tally.clear();
         timer.waitForVotes(nowNs);
         canvass(nowNs);
     }
@@ -268,7 +262,7 @@ public final class Election {
         canvassDueNs = nowNs + timeoutNs / 8;
         Canvass canvass = new Canvass(id, incarnation, askedEpoch(), member.logEnd(), phase == Phase.TRIAL);
         for (int node = 0; node < size; node++) {
-            if (node != id && grants[node] == null) {
+            if (node != id && !tally.has(node)) {
                 member.send(node, canvass);
             }
         }
@@ -278,19 +272,9 @@ public final class Election {
         return phase == Phase.TRIAL ? epoch() + 1 : epoch();
     }
 
-    private void tally(long nowNs) {
-        int all = 1;
-        int inStanding = standing ? 1 : 0;
-        long[] everyone = new long[size];
-        for (Vote grant : grants) {
-            if (grant != null) {
-                all++;
-                inStanding += grant.standing() ? 1 : 0;
-                everyone[grant.voter()] = grant.incarnation();
-            }
-        }
-        boolean byMajority = standing && inStanding > size / 2 && !insistsOnEveryone;
-        if (all < size && !byMajority) {
+    private void advanceIfWon(long nowNs) {
+        boolean byMajority = tally.hasMajority(standing);
+        if (!byMajority && !tally.hasEveryone()) {
             return;
         }
         if (phase == Phase.TRIAL) {
@@ -301,7 +285,7 @@ public final class Election {
             timer.onLeader(id);
             counters.increment(Counter.ELECTIONS_WON);
             counters.add(Counter.UNANIMOUS_ELECTIONS, byMajority ? 0 : 1);
-            member.onElected(all == size ? everyone : null);
+            member.onElected(tally.everyone());
         }
     }
 
