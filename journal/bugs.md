@@ -48,7 +48,7 @@ soon after. The process tests and the benchmark found none of them.
 | A follower that heard the leader but no majority could confirm no seal, so it kept its turn to upload, and never recycled even what others had stored | simulator, seed 20638 | `Roster.goesFirst`, `Porter.doWork` |
 | A node that had lost its start record fetched the whole cold tier, only to recycle it | simulator, seed 5991 | `Steward.giveUpWhatHasGoneCold` |
 | An imprint that a kill had left unsynced was never synced | simulator, seed 8645 | `Catalog.settle` |
-| A new publisher was turned away on a measurement of room from before it asked | simulator | `Sequencer.roomWasMeasuredFor` |
+| A new publisher was turned away on a measurement of room from before it asked | simulator | `Registrar.roomWasMeasuredFor` |
 | With more old retries than the archive could look up, the same connections always won the free places, and the last got nothing for 20 s | independent check, at 30,000 msg/s on an overloaded host | `Recalls` serves them in turn, which ended only the bias; then [old-retries.md](old-retries.md) |
 | After an outage of the cold tier, publishes were refused for want of room while the leader's own metric showed room: uploads had resumed, but the thread that checks them was still resting | `ArchiveIT`, in 2 runs of 16 | an upload counts as progress in `Retention` |
 | On a busy host the first upload, with the S3 client still starting, took over 3 s, so publishes were refused though the store had never failed | independent check: `ArchiveIT` ten at once on 16 cores, 6 runs of 20 | 3 s only once a call has failed, and otherwise 20 s |
