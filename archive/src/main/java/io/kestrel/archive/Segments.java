@@ -23,8 +23,6 @@ public final class Segments implements Shelf {
     private static final String SUFFIX = ".segment";
     private static final int NAME_DIGITS = 16;
     private static final int MAX_DAMAGED = 1024;
-    /** A write that messages wait for may have to queue behind one read. */
-    private static final int READ_BYTES = 128 << 10;
 
     private final Disk disk;
     private final Geometry geometry;
@@ -90,14 +88,14 @@ public final class Segments implements Shelf {
     }
 
     @Override
-    public boolean read(long stride, UnsafeBuffer into) {
+    public boolean read(long stride, UnsafeBuffer into, int pieceBytes) {
         if (!forged.isEmpty() && forged.contains(stride)) {
             return false;
         }
         long segment = geometry.segmentStart(stride);
         try (Disk.File file = disk.open(name(segment))) {
             counters.add(Counter.ARCHIVE_BYTES_READ, geometry.strideBytes());
-            int piece = Math.min(READ_BYTES, into.capacity());
+            int piece = Math.min(pieceBytes, into.capacity());
             boolean whole = file != null;
             for (int at = 0; whole && at < into.capacity(); at += piece) {
                 whole = file.read(stride - segment + at, into, at, piece) == piece;

@@ -12,7 +12,7 @@ public interface Shelf {
         }
 
         @Override
-        public boolean read(long stride, UnsafeBuffer into) {
+        public boolean read(long stride, UnsafeBuffer into, int pieceBytes) {
             return false;
         }
 
@@ -23,8 +23,8 @@ public interface Shelf {
     /** The start of the oldest segment that is kept. It does not block. */
     long oldest();
 
-    /** Fills the buffer with a whole stride, unverified. False if it is missing or unreadable. */
-    boolean read(long stride, UnsafeBuffer into);
+    /** Fills the buffer with a whole stride, unverified, in reads of at most that size. False if it cannot. */
+    boolean read(long stride, UnsafeBuffer into, int pieceBytes);
 
     /** The stride should have been here and intact, but was not. */
     void onDamage(long stride);

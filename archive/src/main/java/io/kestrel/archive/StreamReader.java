@@ -20,12 +20,19 @@ public final class StreamReader {
     private final Shelf shelf;
     private final Geometry geometry;
     private final Chain chain;
+    private final ReadSize readSize;
 
     public StreamReader(TermBuffers terms, Shelf shelf, Geometry geometry) {
+        this(terms, shelf, geometry, 1);
+    }
+
+    /** For one of that many threads that keep up with the stream between them. */
+    public StreamReader(TermBuffers terms, Shelf shelf, Geometry geometry, int threads) {
         this.terms = terms;
         this.shelf = shelf;
         this.geometry = geometry;
         this.chain = new Chain(geometry);
+        this.readSize = new ReadSize(geometry.strideBytes(), threads);
     }
 
     public Geometry geometry() {
@@ -54,7 +61,7 @@ public final class StreamReader {
         if (terms.copy(stride, into, 0, bytes)) {
             return verifies(stride, into, bytes) ? bytes : UNREADABLE;
         }
-        if (stride >= shelf.oldest() && shelf.read(stride, into) && verifies(stride, into, geometry.strideBytes())) {
+        if (stride >= shelf.oldest() && readShelf(stride, into) && verifies(stride, into, geometry.strideBytes())) {
             return geometry.strideBytes();
         }
         // It may have been recycled, or the whole log dropped, while it was being read.
@@ -75,5 +82,12 @@ public final class StreamReader {
             offset = (int) (chain.position() - position);
         }
         return offset == bytes;
+    }
+
+    private boolean readShelf(long stride, UnsafeBuffer into) {
+        long commit = terms.commit();
+        boolean whole = shelf.read(stride, into, readSize.bytes());
+        readSize.onStrideRead(terms.commit() - commit);
+        return whole;
     }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.Inspector;
+import io.kestrel.archive.ReadSize;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.client.Upstream;
@@ -98,7 +99,7 @@ final class Mender {
             segments.settle(geometry.segmentStart(scrubAt));
             settledEnd = geometry.segmentStart(scrubAt) + geometry.segmentBytes();
         }
-        boolean intact = segments.read(scrubAt, scrubbed) && reader.verifies(scrubAt, scrubbed, scrubbed.capacity());
+        boolean intact = isIntact(scrubAt, scrubbed.capacity());
         node.counters().add(Counter.SCRUBBED_BYTES, scrubbed.capacity());
         if (intact) {
             inspector.onIntact(scrubAt, scrubbed, resetsBefore);
@@ -113,11 +114,15 @@ final class Mender {
     private void scrubTail(long end) {
         long start = geometry.strideStart(end);
         int bytes = (int) (end - start);
-        if (bytes > 0 && !(segments.read(start, scrubbed) && reader.verifies(start, scrubbed, bytes))) {
+        if (bytes > 0 && !isIntact(start, bytes)) {
             LOG.warn("The archive is damaged at or after position {}; it will be written again", start);
             node.counters().increment(Counter.DAMAGED_STRIDES);
             rewriteTail.run();
         }
+    }
+
+    private boolean isIntact(long start, int bytes) {
+        return segments.read(start, scrubbed, ReadSize.GENTLE_BYTES) && reader.verifies(start, scrubbed, bytes);
     }
 
     private void mend(long nowNs) {

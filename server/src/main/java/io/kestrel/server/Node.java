@@ -29,6 +29,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -114,11 +115,7 @@ public final class Node implements AutoCloseable {
         TermBuffers terms = storage.terms;
         vitals = new Vitals(node, segments);
         Keeping keeping = new Keeping(node, resources, storage, disk, store);
-        Librarian librarian = new Librarian(
-                host, resources.network(), new StreamReader(terms, segments, node.geometry()), keeping.annex);
-        for (int hired = 1; hired < LIBRARIANS; hired++) {
-            workers.add(librarian.hire(host, resources.network(), new StreamReader(terms, segments, node.geometry())));
-        }
+        Librarian librarian = hireLibrarians(node, storage, keeping.annex);
         Feed.Station station = new Feed.Station(
                 node.key(),
                 new Switchboard(host, settings, feedAddresses),
@@ -162,6 +159,17 @@ public final class Node implements AutoCloseable {
         core = new Core(node, coreNetwork, peers, parts, storage);
         workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), librarian, core));
         Collections.addAll(workers, feeds);
+    }
+
+    /** Returns the first, who takes the errands of all. */
+    private Librarian hireLibrarians(Context node, Storage storage, Annex annex) {
+        Supplier<StreamReader> readers =
+                () -> new StreamReader(storage.terms, storage.segments, node.geometry(), LIBRARIANS);
+        Librarian first = new Librarian(node.host(), resources.network(), readers.get(), annex);
+        for (int hired = 1; hired < LIBRARIANS; hired++) {
+            workers.add(first.hire(node.host(), resources.network(), readers.get()));
+        }
+        return first;
     }
 
     private Retention addHousekeeping(

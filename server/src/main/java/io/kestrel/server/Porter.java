@@ -40,7 +40,11 @@ final class Porter implements Worker {
         this.parts = parts;
         this.tier = parts.tier();
         this.cold = new ColdReader(store, node.geometry(), memory);
-        StreamReader reader = new StreamReader(parts.storage().terms, parts.storage().segments, node.geometry());
+        StreamReader reader = new StreamReader(
+                parts.storage().terms,
+                parts.storage().segments,
+                node.geometry(),
+                node.settings().cold().streams());
         this.packer = new Packer(store, reader, memory, node.id(), network::giveWay);
         this.catalog = new Catalog(disk, memory, node.geometry());
         this.isOurs = segment -> !parts.roster().isLeftToPeer(segment);

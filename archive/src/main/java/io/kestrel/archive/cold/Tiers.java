@@ -26,9 +26,9 @@ public final class Tiers implements Shelf {
     }
 
     @Override
-    public boolean read(long stride, UnsafeBuffer into) {
+    public boolean read(long stride, UnsafeBuffer into, int pieceBytes) {
         if (stride >= local.oldest()) {
-            return local.read(stride, into);
+            return local.read(stride, into, pieceBytes);
         }
         try {
             counters.increment(Counter.COLD_READS);
