@@ -6,6 +6,7 @@ import io.kestrel.client.os.Quantities;
 import io.kestrel.log.From;
 import io.kestrel.server.audit.Head;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -18,8 +19,9 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
         name = "kestrel",
         description = "A sequenced log for an exchange.",
-        footer = {"", "Start with `kestrel dev`. Every verb has a --help of its own."},
-        subcommands = {
+        footer = {"", "Start with `kestrel dev`. Every verb has a --help of its own."})
+public final class Main {
+    private static final List<Class<?>> VERBS = List.of(
             DevCommand.class,
             DemoCommand.class,
             InitCommand.class,
@@ -36,9 +38,8 @@ import picocli.CommandLine.TypeConversionException;
             VerifyCommand.class,
             BenchCommand.class,
             SimCommand.class,
-            ChaosCommand.class,
-        })
-public final class Main {
+            ChaosCommand.class);
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -49,8 +50,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        CommandLine line = new CommandLine(new Main())
-                .setCaseInsensitiveEnumValuesAllowed(true)
+        CommandLine line = new CommandLine(new Main());
+        verbsFor(args).forEach(line::addSubcommand);
+        line.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .registerConverter(Duration.class, converter(text -> Duration.ofNanos(Quantities.durationNs(text))))
                 .registerConverter(Endpoint.class, converter(Endpoint::parse))
@@ -62,6 +64,15 @@ public final class Main {
             line.usage(System.err);
         }
         Termination.exit(line.execute(args));
+    }
+
+    /** Only the verb that is named, if one is: reading the flags of all would add a quarter of a second to a start. */
+    private static List<Class<?>> verbsFor(String[] args) {
+        List<Class<?>> named = VERBS.stream()
+                .filter(verb -> args.length > 0
+                        && verb.getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        return named.isEmpty() ? VERBS : named;
     }
 
     /** Makes a parser's complaint one of bad usage. */

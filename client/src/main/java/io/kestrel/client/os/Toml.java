@@ -1,9 +1,14 @@
 package io.kestrel.client.os;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.toml.TomlFactory;
 import io.kestrel.client.KestrelException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -20,14 +25,14 @@ import java.util.function.Function;
 
 /** The reading and writing that the cluster file and key files have in common. */
 final class Toml {
-    private static final TomlMapper MAPPER = new TomlMapper();
+    private static final TomlFactory FORMAT = new TomlFactory();
 
     private Toml() {}
 
     /** Reads a file and interprets it. Every complaint names the file. */
     static <T> T read(Path file, String ifMissing, Function<JsonNode, T> interpret) {
-        try {
-            return interpret.apply(MAPPER.readTree(Files.readString(file)));
+        try (JsonParser parser = FORMAT.createParser(Files.readString(file))) {
+            return interpret.apply(tree(parser.nextToken(), parser));
         } catch (NoSuchFileException e) {
             throw new KestrelException("There is no " + file + "; " + ifMissing + ".", e);
         } catch (JacksonException e) {
@@ -87,5 +92,30 @@ final class Toml {
 
     static String quote(String text) {
         return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
+    }
+
+    /** A mapper would do this too, but making one adds a third of a second to every start. */
+    private static JsonNode tree(JsonToken token, JsonParser parser) throws IOException {
+        JsonNodeFactory nodes = JsonNodeFactory.instance;
+        return switch (token) {
+            case START_OBJECT -> {
+                ObjectNode table = nodes.objectNode();
+                for (String name; (name = parser.nextFieldName()) != null; ) {
+                    table.set(name, tree(parser.nextToken(), parser));
+                }
+                yield table;
+            }
+            case START_ARRAY -> {
+                ArrayNode array = nodes.arrayNode();
+                for (JsonToken next; (next = parser.nextToken()) != JsonToken.END_ARRAY; ) {
+                    array.add(tree(next, parser));
+                }
+                yield array;
+            }
+            case VALUE_NUMBER_INT -> nodes.numberNode(parser.getBigIntegerValue());
+            case VALUE_TRUE, VALUE_FALSE -> nodes.booleanNode(parser.getBooleanValue());
+            case VALUE_NUMBER_FLOAT -> nodes.pojoNode(parser.getText());
+            default -> nodes.textNode(parser.getText());
+        };
     }
 }
