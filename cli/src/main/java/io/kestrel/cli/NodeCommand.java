@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.archive.os.SlowDisk;
@@ -13,6 +14,7 @@ import io.kestrel.transport.Key;
 import io.kestrel.transport.os.IsolationSwitch;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -34,6 +36,7 @@ import picocli.CommandLine.Option;
 final class NodeCommand implements Runnable {
     private static final Duration HAND_OVER_PATIENCE = Duration.ofSeconds(1);
     private static final long HAND_OVER_POLL_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long CATCH_UP_POLL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int NO_LEADER = -1;
 
     @Mixin
@@ -63,10 +66,14 @@ final class NodeCommand implements Runnable {
         long address = cluster.peerAddress(options.node("--id", id));
         Key key = options.nodeKey(keyFile);
         CompletableFuture<Void> stop = Termination.intercept();
-        if (cluster.settings().spinNs() > 0) {
-            Rehearsal.run(cluster, id);
-            System.gc();
+        boolean wantsRehearsal = cluster.settings().spinNs() > 0;
+        // A node that returns is missed, and falls further behind with each moment, so it rehearses once it is level.
+        boolean returns = hasSegments();
+        if (wantsRehearsal && !returns) {
+            Rehearsal.run(cluster, id, stop::isDone);
         }
+        // What starting has left alive would otherwise be copied by the first collection, while messages wait.
+        System.gc();
         Store store = ColdStores.open(cluster, id);
         // The store closes first, or a thread that waits for it would hold up the rest.
         try (FolderDisk disk = new FolderDisk(data);
@@ -80,9 +87,28 @@ final class NodeCommand implements Runnable {
                             .put("id", id)
                             .put("pid", ProcessHandle.current().pid())
                             .put("metrics", metrics.url()));
+            if (wantsRehearsal && returns) {
+                awaitCatchUp(node, cluster, stop);
+                Rehearsal.run(cluster, id, stop::isDone);
+            }
             stop.join();
             handOver(node);
         }
+    }
+
+    private boolean hasSegments() {
+        String[] names = data.toFile().list();
+        return names != null && Arrays.stream(names).anyMatch(name -> Segments.positionOf(name) >= 0);
+    }
+
+    /** Until then it cannot win an election, and the copy needs the compiler and the cores. */
+    private static void awaitCatchUp(Node node, Cluster cluster, CompletableFuture<Void> stop) {
+        NodeState state;
+        do {
+            LockSupport.parkNanos(CATCH_UP_POLL_NS);
+            state = node.state();
+        } while (!stop.isDone()
+                && !(isReady(state) && state.behindBytes() < cluster.settings().segmentBytes()));
     }
 
     private static Disk impaired(Disk disk, Cluster cluster) {

@@ -17,7 +17,6 @@ import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.agrona.IoUtil;
@@ -35,7 +35,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.LoggerFactory;
 
 /**
- * A throw-away cluster inside this process, run for a moment before the node starts, so that the JIT has compiled the
+ * A throw-away cluster inside this process, run for a moment as the node starts, so that the JIT has compiled the
  * leader's code by the time a follower needs it. It has its own ID, keys, loopback address and folder in shared memory.
  */
 final class Rehearsal implements Publisher.Listener, AutoCloseable {
@@ -57,13 +57,13 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
     private Rehearsal() {}
 
     /** A rehearsal that fails costs only speed, so the node starts anyway. */
-    static void run(Cluster real, int id) {
+    static void run(Cluster real, int id, BooleanSupplier isCalledOff) {
         PrintStream log = System.err;
         Exception failure = null;
-        System.setErr(new PrintStream(OutputStream.nullOutputStream()));
+        System.setErr(withoutThisThread(log));
         try (Rehearsal rehearsal = new Rehearsal()) {
             rehearsal.found(real, id);
-            rehearsal.play();
+            rehearsal.play(isCalledOff);
         } catch (IOException | RuntimeException e) {
             failure = e;
         } finally {
@@ -86,6 +86,19 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
         while (!closers.isEmpty()) {
             closers.pop().run();
         }
+    }
+
+    /** The whole rehearsal is on one thread, and the real node may be logging on its own. */
+    private static PrintStream withoutThisThread(PrintStream log) {
+        Thread muted = Thread.currentThread();
+        return new PrintStream(log, true, log.charset()) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                if (Thread.currentThread() != muted) {
+                    super.write(bytes, offset, length);
+                }
+            }
+        };
     }
 
     private void found(Cluster real, int id) throws IOException {
@@ -134,9 +147,9 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
         }
     }
 
-    private void play() {
+    private void play(BooleanSupplier isCalledOff) {
         Deadline handover = new Deadline(BETWEEN_HANDOVERS);
-        for (Deadline end = new Deadline(LENGTH); !end.hasPassed(); ) {
+        for (Deadline end = new Deadline(LENGTH); !end.hasPassed() && !isCalledOff.getAsBoolean(); ) {
             Publisher publisher = publishers.get(random.nextInt(CONNECTIONS));
             for (int left = 1 + random.nextInt(1 + random.nextInt(MAX_BURST)); left > 0; left--) {
                 publisher.offer(payload, 0, 1 + random.nextInt(payload.capacity()));
