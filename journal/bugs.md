@@ -24,6 +24,7 @@ soon after. The process tests and the benchmark found none of them.
 | `verify --data --head` passed a forgery in the oldest segments, once their seals had been blanked | an independent reading | `Audit.unchained` |
 | A leader whose clock was behind stamped young messages as old, and the majority's right clocks expired them | an independent reading | `Roster.stampNs` |
 | After clocks had been briefly ahead, one damaged object made a node call it, and all that the store held before it, expired | an independent reading | `Steward.passGap` |
+| On a disk that was not yet full, the second look at the cold tier came long before the local copy went, so what the store lost in between was gone for good | independent check, deleting objects by hand | `Retention.fullFrom`; [cold-tier.md](cold-tier.md) |
 | A forged rejection could end a subscription | a test of forgeries | 8f2a09b |
 
 ## Could have stopped or starved something
@@ -92,7 +93,6 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 | bug | to repeat | what is known |
 |---|---|---|
 | At peak on a shared disk that other work also uses, a node that is behind copies at less than twice the live rate, and publishers slow down | [the audit](audit.md)'s second run at peak | [copying-against-recycling.md](copying-against-recycling.md) |
-| On a disk that is not yet full, the second look at the cold tier comes long before the local copy goes, so an object that the store loses in between is not uploaded again | the audit, finding 3 | `Steward.vouch` counts from the oldest segment, and should count from the next to be recycled. |
 | A follower that has just started may warn that publishes must stop, and they do not | the audit, with the store down | Its room is real, as it has not checked its segments yet; but only the leader's stops publishers. |
 
 ## Left as limits

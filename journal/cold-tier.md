@@ -47,6 +47,10 @@ for 2.5 s. The price is one more check a segment, and that an object which the s
 if its turn comes in an outage. That takes two faults of the store; the alternative stops the venue for one. We did not put the checks on disk: a node that restarts
 makes them anew, and the forecast counts the unchecked only while it is getting through them.
 
+"Before it goes" first meant "among the oldest 16", which on a disk that is still filling is at once. The audit deleted objects, and three segments were lost.
+The look now counts back from where a full disk would start. Two other rules had leaned on the early look, the head start of a fresh copy and the record of
+what expired unstored; both need only the first.
+
 **Cold reads have their own threads, queue and cache,** and peers are never offered them, so no catch-up waits for the
 store. Until the store has answered, a node claims everything from position 0: calling a position expired is worse than
 making its reader wait.

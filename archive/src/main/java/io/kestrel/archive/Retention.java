@@ -56,6 +56,7 @@ public final class Retention {
 
     private volatile long roomEnd = Long.MAX_VALUE;
     private volatile long measuredNs;
+    private volatile long fullFrom;
     private long datedSegment = -1;
     private long datedTimeNs;
     private volatile boolean makingRoom;
@@ -96,6 +97,11 @@ public final class Retention {
         return measuredNs;
     }
 
+    /** For any thread: where the log would have to start to fill the disk. With room to spare, that is before it does. */
+    public long fullFrom() {
+        return fullFrom;
+    }
+
     /** For any thread: the cold tier has freed room lately, so what does not fit should wait rather than be refused. */
     public boolean isMakingRoom() {
         return makingRoom;
@@ -107,14 +113,16 @@ public final class Retention {
         measureRoom(durable, nowNs);
         long next = segments.oldest() + geometry.segmentBytes();
         long settled = geometry.segmentStart(Math.min(durable, reader.commit()));
-        long wanted = geometry.segmentStart(durable) + bytes(1 + policy.spareSegments()) - segments.oldest();
+        long filesEnd = geometry.segmentStart(durable) + bytes(1 + policy.spareSegments());
+        long wanted = filesEnd - segments.oldest();
+        fullFrom = filesEnd - geometry.segmentStart(usableBytes);
         boolean makesRoom = policy.expireBySize()
                 ? wanted > policy.budgetBytes()
                 : next <= custody.heldEnd() && wanted > usableBytes;
         boolean expires = next + bytes(SEGMENTS_ALWAYS_KEPT) <= settled
                 && next <= custody.sealedEnd()
                 && (makesRoom || startedLongAgo(next));
-        if (expires && custody.heldEnd() >= 0 && next > custody.heldEnd()) {
+        if (expires && custody.checkedEnd() >= 0 && next > custody.checkedEnd()) {
             segments.expiry().extendTo(next);
         }
         segments.expiry().record();

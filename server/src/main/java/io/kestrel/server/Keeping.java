@@ -42,13 +42,13 @@ final class Keeping implements Retention.Custody {
         this.annex = store == null ? null : new Annex(node, resources, storage, tier, store);
     }
 
-    List<Worker> workers(DiskWriter writer, Roster roster) {
+    List<Worker> workers(DiskWriter writer, Roster roster, Retention retention) {
         Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size(), roster::leads);
         Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, roster, tier);
         List<Worker> workers = new ArrayList<>(List.of(new Notary(node, notaryNetwork, parts)));
         if (store != null) {
             workers.addAll(annex.librarians());
-            workers.add(new Steward(node, resources.network(), parts, store, disk));
+            workers.add(new Steward(node, resources.network(), parts, retention, store, disk));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
                 workers.add(new Porter(node, i, resources.network(), parts, store, disk));
             }

@@ -145,7 +145,7 @@ public final class Node implements AutoCloseable {
         });
         Roster roster = new Roster(node, vitals::leads);
         Retention retention = addHousekeeping(node, storage, writer, keeping, roster);
-        workers.addAll(keeping.workers(writer, roster));
+        workers.addAll(keeping.workers(writer, roster, retention));
         Handoff[] handoffs = addLanes(node, coreNetwork, storage.ledger);
         Core.Parts parts = new Core.Parts(
                 replica,

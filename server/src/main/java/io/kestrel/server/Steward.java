@@ -3,6 +3,7 @@ package io.kestrel.server;
 import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Imprint;
+import io.kestrel.archive.Retention;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
@@ -30,6 +31,7 @@ final class Steward implements Worker {
     private final Context node;
     private final Network network;
     private final Notary.Parts parts;
+    private final Retention retention;
     private final Store store;
     private final ColdTier tier;
     private final Segments segments;
@@ -48,11 +50,12 @@ final class Steward implements Worker {
 
     private long repaired = -1;
 
-    Steward(Context node, Network network, Notary.Parts parts, Store store, Disk disk) {
+    Steward(Context node, Network network, Notary.Parts parts, Retention retention, Store store, Disk disk) {
         Memory memory = node.host().memory();
         this.node = node;
         this.network = network;
         this.parts = parts;
+        this.retention = retention;
         this.store = store;
         this.tier = parts.tier();
         this.segments = parts.storage().segments;
@@ -195,12 +198,12 @@ final class Steward implements Worker {
         return true;
     }
 
-    /** Each segment is looked for twice: when it arrives, and when it is among the oldest on this disk. */
+    /** Each segment is looked for twice: when it arrives, and a window's worth of the stream before its room is needed. */
     private boolean vouch() {
         long oldest = segments.oldest();
         long checked = Math.max(tier.checkedEnd(), oldest);
-        long rechecked = Math.clamp(tier.recheckedEnd(), oldest, checked);
-        long dueEnd = oldest + windowBytes();
+        long dueEnd = Math.min(oldest, retention.fullFrom()) + windowBytes();
+        long rechecked = Math.clamp(Math.min(tier.recheckedEnd(), dueEnd), oldest, checked);
         long segment = rechecked < Math.min(checked, dueEnd) ? rechecked : checked;
         if (segment >= tier.storedEnd()) {
             tier.onChecked(checked, rechecked);

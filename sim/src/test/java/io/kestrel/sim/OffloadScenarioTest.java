@@ -134,6 +134,21 @@ class OffloadScenarioTest {
     }
 
     @Test
+    void objectThatTheStoreLosesLongBeforeTheDisksFillIsUploadedAgainToo() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD, 30 * DAY_NS, 64));
+        long lost = 5L * stage.venue.plan.settings().segmentBytes();
+        stage.awaitSegments(25);
+        assertThat(stage.venue.bucket.objects().remove(Index.name(lost))).isNotNull();
+
+        while (stage.venue.members.stream().anyMatch(member -> member.state().oldest() <= lost)) {
+            stage.awaitSegments(10);
+        }
+
+        assertThat(stage.venue.bucket.objects()).containsKey(Index.name(lost));
+        stage.finish();
+    }
+
+    @Test
     void uploadsThatArriveDamagedAreNeverTheOnlyCopy() {
         stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
         stage.faults.troubleStore(stage.venue.fabric.machines(), 0.03, 0, 60 * SECOND);
