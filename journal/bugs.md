@@ -73,7 +73,7 @@ soon after. The process tests and the benchmark found none of them.
 | In a crowd, a distant subscriber had 64 KiB for each round trip, and fell behind to the end of memory on an empty link | an independent reading | one that the allowance paces has its whole window; `FarReaderTest` |
 | One answer from a near reader made a distant one's round trip count as a queue for seconds, so short replays nearby kept it behind for good | an independent reading | `Distance`; `FarReaderTest` |
 | A follower whose calls to the store hung, and so never failed, kept its turn to upload for ever, so all disks filled | an independent reading | `Roster.hangs` |
-| With 128 objects that have no index at the start of the store, nothing there expired again | an independent reading | `Steward.namesThrough` |
+| With 128 objects that have no index at the start of the store, nothing there expired again | an independent reading | `ColdReader.oldestNames` |
 | With full disks, an outage of the cold tier stopped publishing after 16 segments, though the node reported far more room | independent check, on separate machines | [cold-tier.md](cold-tier.md) |
 | A subscriber tried a damaged batch in shared memory over and over | reading the code | `LocalStream.distrust` |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
@@ -93,7 +93,6 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 | bug | to repeat | what is known |
 |---|---|---|
 | At peak on a shared disk that other work also uses, a node that is behind copies at less than twice the live rate, and publishers slow down | [the audit](audit.md)'s second run at peak | [copying-against-recycling.md](copying-against-recycling.md) |
-| A follower that has just started may warn that publishes must stop, and they do not | the audit, with the store down | Its room is real, as it has not checked its segments yet; but only the leader's stops publishers. |
 
 ## Left as limits
 

@@ -53,6 +53,8 @@ public final class Retention {
     private final Counters counters;
     private final UnsafeBuffer stride;
     private final Forecast forecast = new Forecast();
+    private final Headway checking = new Headway(-1, FAILING_COLD_PATIENCE_NS);
+    private final Headway sealing = new Headway(0, FAILING_COLD_PATIENCE_NS);
 
     private volatile long roomEnd = Long.MAX_VALUE;
     private volatile long measuredNs;
@@ -63,10 +65,7 @@ public final class Retention {
     private long usableBytes;
     private long hadRoomNs;
     private long furthestStored;
-    private long lastCheckedEnd = -1;
-    private long checkedNs;
-    private long furthestSealed;
-    private long sealedNs;
+
     private long failuresWhileThereWasRoom;
 
     public Retention(
@@ -154,15 +153,20 @@ public final class Retention {
         makingRoom = custody.heldEnd() >= 0 && isWorthWaiting(durable < end || end != roomEnd, storedEnd, nowNs);
         roomEnd = end;
         measuredNs = nowNs;
+        foretell(needed, storedEnd, durable, nowNs);
+    }
+
+    /** Tells the operator how long the room will last, counting what the cold tier would free. */
+    private void foretell(long needed, long storedEnd, long durable, long nowNs) {
         long checkedEnd = storedEnd < 0 ? -1 : custody.checkedEnd();
-        long spareEnd = isChecking(checkedEnd, nowNs) ? storedEnd : checkedEnd;
+        long spareEnd = checking.goesOn(checkedEnd, nowNs) ? storedEnd : checkedEnd;
         long roomBytes = Math.max(0, roomEnd + Math.max(0, spareEnd - needed) - durable);
         boolean knowsColdTier = custody.heldEnd() < 0 || storedEnd >= 0 || !makingRoom;
         if (isSealingABacklog(durable, nowNs) || !reader.isCurrent(nowNs)) {
             forecast.restart();
         } else if (knowsColdTier && forecast.update(roomBytes, usableBytes, nowNs)) {
             LOG.warn(
-                    "The archive has room for {} more bytes, so publishes must stop {}; {}",
+                    "The archive has room for {} more bytes, so publishes must stop {} if this node leads; {}",
                     roomBytes,
                     roomBytes == 0 ? "now" : forecast.describe(),
                     custody.heldEnd() < 0 ? "add space, or set cold_store" : "check the cold tier, which is behind");
@@ -171,19 +175,10 @@ public final class Retention {
         counters.set(Counter.ARCHIVE_ROOM_SECONDS, TimeUnit.NANOSECONDS.toSeconds(forecast.timeLeftNs()));
     }
 
-    private boolean isChecking(long checkedEnd, long nowNs) {
-        checkedNs = checkedEnd > lastCheckedEnd ? nowNs : checkedNs;
-        lastCheckedEnd = checkedEnd;
-        return nowNs - checkedNs < FAILING_COLD_PATIENCE_NS;
-    }
-
     /** A node that has just caught up can recycle nothing until it has hashed its copy, which needs no operator. */
     private boolean isSealingABacklog(long durable, long nowNs) {
-        if (custody.sealedEnd() > furthestSealed) {
-            furthestSealed = custody.sealedEnd();
-            sealedNs = nowNs;
-        }
-        return durable - furthestSealed > bytes(SEGMENTS_ALWAYS_KEPT) && nowNs - sealedNs < FAILING_COLD_PATIENCE_NS;
+        long sealedEnd = custody.sealedEnd();
+        return sealing.goesOn(sealedEnd, nowNs) && durable - sealedEnd > bytes(SEGMENTS_ALWAYS_KEPT);
     }
 
     /** An upload is as good a sign as room, which follows once this node has checked it. */

@@ -111,10 +111,12 @@ final class Steward implements Worker {
         }
         reviewedExpiry = expired;
         long oldest = segments.oldest();
-        long first = cold.first();
+        List<String> names = cold.oldestNames(NAMES_PER_SWEEP);
+        long first = ColdReader.firstIn(names);
         passGap(tier.takeMissed(), first, oldest);
         tier.setStart(Math.min(oldest, Math.max(first, agedEnd)));
-        boolean deleted = expire(first, Math.min(oldest, parts.roster().oldestOnPeers()));
+        long limit = Math.min(oldest, parts.roster().oldestOnPeers());
+        boolean deleted = first < limit && expire(names, limit);
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
         reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
         return deleted;
@@ -147,16 +149,16 @@ final class Steward implements Worker {
     }
 
     /** Oldest first, and only once the expiry is on record. What has no index goes when a later index is too old. */
-    private boolean expire(long first, long limit) {
+    private boolean expire(List<String> names, long limit) {
         long timeNs = parts.roster().timeForExpiryNs();
-        if (timeNs < 0 || first >= limit) {
+        if (timeNs < 0) {
             return false;
         }
-        List<String> names = namesThrough(Index.name(first));
+
         int deleted = 0;
         for (int i = 0; i < names.size() && Index.segmentOf(names.get(i)) < limit; i++) {
             long segment = Index.segmentOf(names.get(i));
-            Index index = names.get(i).equals(Index.name(segment)) ? cold.index(segment) : null;
+            Index index = Index.isName(names.get(i)) ? cold.index(segment) : null;
             if (index != null && timeNs - index.endTimeNs() <= node.settings().retentionNs()) {
                 break;
             }
@@ -168,16 +170,6 @@ final class Steward implements Worker {
             }
         }
         return deleted > 0;
-    }
-
-    /** The first of our names. Any number of them may precede the oldest index, which dates them all. */
-    private List<String> namesThrough(String index) {
-        for (int limit = NAMES_PER_SWEEP; ; limit *= 2) {
-            List<String> names = store.list(limit);
-            if (names.size() < limit || names.getLast().compareTo(index) >= 0) {
-                return names.stream().filter(name -> Index.segmentOf(name) >= 0).toList();
-            }
-        }
     }
 
     /** Bisects once after a start, and steps back for the holes that parallel uploads may have left. */

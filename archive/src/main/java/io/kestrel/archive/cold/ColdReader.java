@@ -29,16 +29,24 @@ public final class ColdReader {
      * upload was cut short, and what follows it may have aged off every disk without ever being uploaded.
      */
     public long first() {
-        for (int limit = FIRST_NAMES; ; limit *= 2) {
+        return firstIn(oldestNames(FIRST_NAMES));
+    }
+
+    /** As {@link #first}, from what {@link #oldestNames} returned. */
+    public static long firstIn(List<String> names) {
+        return names.stream()
+                .filter(Index::isName)
+                .mapToLong(Index::segmentOf)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Our names among the first {@code wanted} in the store, or among as many as it takes to reach an index. */
+    public List<String> oldestNames(int wanted) {
+        for (int limit = wanted; ; limit *= 2) {
             List<String> names = store.list(limit);
-            for (String name : names) {
-                long segment = Index.segmentOf(name);
-                if (segment >= 0 && name.equals(Index.name(segment))) {
-                    return segment;
-                }
-            }
-            if (names.size() < limit) {
-                return Long.MAX_VALUE;
+            if (names.size() < limit || names.stream().anyMatch(Index::isName)) {
+                return names.stream().filter(name -> Index.segmentOf(name) >= 0).toList();
             }
         }
     }

@@ -40,6 +40,11 @@ public record Index(Imprint imprint, int uploader, long endTimeNs, int[] ends, i
         return ours ? HexFormat.fromHexDigitsToLong(name, FOLDER_DIGITS + 1, FOLDER_DIGITS + 17) : -1;
     }
 
+    /** Whether that is the name of an index, and not of an object or of something that is not ours. */
+    public static boolean isName(String name) {
+        return segmentOf(name) >= 0 && name.equals(name(segmentOf(name)));
+    }
+
     static int bytes(int pieces) {
         return PIECES + pieces * PIECE_BYTES + Integer.BYTES;
     }
