@@ -55,13 +55,13 @@ final class Handover {
     }
 
     /** To that node, or to the best if it is negative. */
-    void start(int wanted, long nowNs) {
+    void start(int wanted, String reason, long nowNs) {
         int chosen = wanted >= 0 ? wanted : quorum.bestSuccessor(nowNs - timeoutNs);
         if (!isUnderWay()
                 && chosen != Ballot.NOBODY
                 && chosen != node.id()
                 && chosen < node.cluster().size()) {
-            LOG.info("Node {} hands over to node {}", node.id(), chosen);
+            LOG.info("Node {} hands over to node {}, as {}", node.id(), chosen, reason);
             node.counters().increment(Counter.HANDOVERS);
             successor = chosen;
             deadlineNs = nowNs + 2 * timeoutNs;
@@ -76,7 +76,7 @@ final class Handover {
 
     void poll(long nowNs) {
         if (diskIsSlow(nowNs) && nowNs >= retryDueNs) {
-            start(Ballot.NOBODY, nowNs);
+            start(Ballot.NOBODY, "its disk is the slowest", nowNs);
         }
         if (retention.roomEnd() - replica.end() < node.geometry().segmentBytes() / 2 && nowNs >= retryDueNs) {
             makeWayForRoom(nowNs);
@@ -110,7 +110,7 @@ final class Handover {
             }
         }
         if (withRoom > roomEnds.length / 2) {
-            start(best, nowNs);
+            start(best, "its archive is short of room", nowNs);
         }
     }
 

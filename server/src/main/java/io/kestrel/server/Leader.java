@@ -56,7 +56,8 @@ final class Leader {
         this.quorum = new Quorum(node.id(), node.cluster().size(), unanimous, nowNs + 2 * election.patienceNs());
         this.replicators = parts.replicators();
         this.handover = new Handover(node, parts, peers, quorum, epoch);
-        this.sequencer = new Sequencer(node, parts, epoch, successor -> handover.start(successor, node.nowNs()));
+        this.sequencer = new Sequencer(
+                node, parts, epoch, successor -> handover.start(successor, "the operator asked", node.nowNs()));
         LOG.info("Node {} leads epoch {} from position {}", node.id(), epoch, replica.end());
         announce(reign);
     }
@@ -66,7 +67,7 @@ final class Leader {
     }
 
     void handOver(long nowNs) {
-        handover.start(Ballot.NOBODY, nowNs);
+        handover.start(Ballot.NOBODY, "it is stopping", nowNs);
     }
 
     void onStall(long stallNs) {
