@@ -16,7 +16,6 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -28,36 +27,21 @@ import io.kestrel.transport.wire.LoanEncoder;
 import io.kestrel.transport.wire.OfferEncoder;
 import io.kestrel.transport.wire.SeekDecoder;
 import io.kestrel.transport.wire.SupplyEncoder;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.NanoClock;
 
 /**
  * A thread that serves the committed stream over UDP, on a node or a relay. Readers take turns, and each has only a
  * position, so a slow one costs no memory and holds nobody back. Repairs and replays draw on budgets of their own.
  */
-final class Feed implements Worker, Gate.Sessions {
-    private static final int TURNS_PER_CYCLE = 32;
+final class Feed implements Worker {
     /** A turn may draw several answers, so a feed that listened no more than it spoke would drop NAKs when busiest. */
     private static final int RECEIVES_PER_CYCLE = 8;
 
     private static final long REPAIR_BYTES_PER_SECOND = 128 << 20;
     private static final int BURST_BYTES = 1 << 20;
-    /** Several times what a short turn costs here and at the reader, so that both have time for the bytes. */
-    private static final int SPREAD_US_PER_READER = 20;
-
-    /** What a crowd may have on its way, in all. A repair waits behind that, so any backlog is better kept here. */
-    private static final int CROWD_WINDOW_BYTES = 8 << 20;
-
-    private static final int MIN_WINDOW_BYTES = 64 << 10;
-
-    /** So few readers are sent whatever there is, at once. */
-    private static final int PROMPT_READERS = 16;
-
     private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
     /** About a quarter of what the thread can send. */
     private static final long BUSY_BYTES_PER_SWEEP = 20 << 20;
@@ -78,6 +62,7 @@ final class Feed implements Worker, Gate.Sessions {
     final Stragglers stragglers;
     final Budget repairs;
     final Switchboard switchboard;
+    final Outlets outlets;
     final SupplyEncoder supply = new SupplyEncoder();
     final LoanEncoder loan = new LoanEncoder();
 
@@ -88,26 +73,18 @@ final class Feed implements Worker, Gate.Sessions {
     private final Gate gate;
     private final Searches searches;
 
-    private final Long2ObjectHashMap<Outlet> byId = new Long2ObjectHashMap<>();
-    private final List<Outlet> outlets = new ArrayList<>();
     private final Socket.Listener receiver = this::onDatagram;
     private final DemandDecoder demand = new DemandDecoder();
     private final OfferEncoder offer = new OfferEncoder();
 
-    /** Whether each commit should wake this thread. One that gathers wakes by the clock. */
-    private volatile boolean isPrompt;
-
     private long nowNs;
     private long sweepDueNs;
     private long serial;
-    private int lastTurn;
+
     private long sweptCommit;
     private long unsweptBytes;
     private long earlierCommit;
     private long movingUntilNs = Long.MIN_VALUE;
-    private int readers;
-    private int readersBehind;
-    private volatile long gatherNs;
 
     /** The socket comes bound, so that a port in use is found before anything else is touched. */
     Feed(
@@ -138,18 +115,20 @@ final class Feed implements Worker, Gate.Sessions {
         this.switchboard = station.switchboard;
         this.stragglers = new Stragglers(switchboard.allowance);
         this.searches = new Searches(this, librarian);
+        this.outlets = new Outlets(this, station.ledger);
         Key key = station.key;
-        this.gate = new Gate(key.clusterId(), key::readProof, switchboard.cookies, host.random(), wire, socket, this);
+        this.gate =
+                new Gate(key.clusterId(), key::readProof, switchboard.cookies, host.random(), wire, socket, outlets);
     }
 
     /** For any thread: whether it has so many readers that it gathers, and gains nothing by hearing of bytes at once. */
     boolean gathers() {
-        return gatherNs > 0;
+        return outlets.gatherNs() > 0;
     }
 
     /** For the thread that publishes the commit position. */
     void onPublished() {
-        if (isPrompt) {
+        if (outlets.isPrompt()) {
             network.wake();
         }
     }
@@ -178,21 +157,7 @@ final class Feed implements Worker, Gate.Sessions {
         }
         searches.poll(nowNs);
         long commit = terms.commit();
-        long bytes = 0;
-        int turns = 0;
-        // The next cycle starts after the last that sent, or the same reader would always be first at a scarce budget.
-        for (int seen = 0, turn = lastTurn; seen < outlets.size() && turns < TURNS_PER_CYCLE; seen++) {
-            turn = turn + 1 >= outlets.size() ? 0 : turn + 1;
-            int sent = outlets.get(turn).takeTurn(commit, gatherNs, nowNs);
-            if (sent > 0) {
-                bytes += sent;
-                turns++;
-                lastTurn = turn;
-            }
-        }
-        int paced = stragglers.serve(commit, nowNs);
-        bytes += paced;
-        turns += paced > 0 ? 1 : 0;
+        int bytes = outlets.takeTurns(commit, nowNs) + stragglers.serve(commit, nowNs);
         replays.serve(nowNs);
         socket.flush();
         if (bytes > 0) {
@@ -202,72 +167,27 @@ final class Feed implements Worker, Gate.Sessions {
         if (nowNs >= sweepDueNs) {
             sweep();
         }
-        return turns;
+        return bytes > 0 ? 1 : 0;
     }
 
     @Override
     public boolean latencyMatters() {
-        return gatherNs == 0;
+        return !gathers();
     }
 
     @Override
     public long patienceNs() {
-        if (gatherNs > 0) {
-            return Math.min(gatherNs, BUDGET_WAIT_NS);
+        if (gathers()) {
+            return Math.min(outlets.gatherNs(), BUDGET_WAIT_NS);
         }
-        long commit = terms.commit();
-        for (int i = 0; i < outlets.size(); i++) {
-            if (outlets.get(i).isWaiting(commit)) {
-                return BUDGET_WAIT_NS;
-            }
-        }
-        return SWEEP_NS;
-    }
-
-    @Override
-    public Rejection screen(Grant grant) {
-        if (!grant.maySubscribe()) {
-            return Rejection.BAD_KEY;
-        }
-        return station.ledger.isRevoked(grant.keyId()) ? Rejection.REVOKED : null;
-    }
-
-    @Override
-    public int assignPort() {
-        return switchboard.assignPort();
-    }
-
-    @Override
-    public Session find(long id) {
-        Outlet outlet = byId.get(id);
-        return outlet == null ? null : outlet.session;
-    }
-
-    @Override
-    public boolean admit(Session session, boolean offersSharedMemory, long atNs) {
-        if (byId.containsKey(session.id())) {
-            close(byId.get(session.id()));
-        }
-        if (!switchboard.takePlace(session.grant())) {
-            return false;
-        }
-        Outlet outlet = new Outlet(session, this, atNs);
-        byId.put(session.id(), outlet);
-        outlets.add(outlet);
-        isPrompt = gatherNs == 0;
-        return true;
-    }
-
-    @Override
-    public boolean sharesMemory(long id) {
-        return false;
+        return outlets.anyIsWaiting(terms.commit()) ? BUDGET_WAIT_NS : SWEEP_NS;
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
         boolean understood = type == HelloDecoder.TEMPLATE_ID
                 ? gate.onHello(from, nowNs)
-                : type != Wire.MALFORMED && onSessionDatagram(type, byId.get(wire.session()));
+                : type != Wire.MALFORMED && onSessionDatagram(type, outlets.get(wire.session()));
         if (!understood) {
             counters.increment(Counter.MALFORMED_DATAGRAMS);
         }
@@ -286,18 +206,10 @@ final class Feed implements Worker, Gate.Sessions {
             return true;
         }
         if (type == ByeDecoder.TEMPLATE_ID) {
-            close(outlet);
+            outlets.close(outlet);
             return true;
         }
         return type == SeekDecoder.TEMPLATE_ID && searches.onSeek(outlet, nowNs);
-    }
-
-    /** The most that this reader may have on its way. A straggler is held by a rate, and may be far away. */
-    int windowBytesFor(Outlet outlet) {
-        boolean inCrowd = readers > PROMPT_READERS && !outlet.session.grant().keepsCopy() && !outlet.isBehind();
-        return inCrowd && !outlet.straggles()
-                ? Math.max(MIN_WINDOW_BYTES, CROWD_WINDOW_BYTES / readers)
-                : Integer.MAX_VALUE;
     }
 
     /** Whether that reader, once it trails, gets only what the link can spare: a subscriber on another host, of a node. */
@@ -334,7 +246,7 @@ final class Feed implements Worker, Gate.Sessions {
                 .sent(outlet.sent())
                 .serial(++serial)
                 .flow(outlet.flow)
-                .spreadUs(readers * SPREAD_US_PER_READER)
+                .spreadUs(outlets.spreadUs())
                 .flags((byte) flags);
         outlet.session.send(wire, socket);
     }
@@ -351,29 +263,6 @@ final class Feed implements Worker, Gate.Sessions {
         sweptCommit = commit;
         switchboard.setBusy(socket.address(), unsweptBytes > BUSY_BYTES_PER_SWEEP);
         unsweptBytes = 0;
-        int behind = 0;
-        int flowing = 0;
-        for (int i = outlets.size() - 1; i >= 0; i--) {
-            Outlet outlet = outlets.get(i);
-            behind += outlet.isBehind() ? 1 : 0;
-            flowing += outlet.isFlowing() ? 1 : 0;
-            if (nowNs - outlet.heardNs > Feeds.SESSION_TIMEOUT_NS || screen(outlet.session.grant()) != null) {
-                close(outlet);
-            }
-        }
-        counters.add(Counter.SUBSCRIBERS, flowing - readers);
-        counters.add(Counter.SUBSCRIBERS_BEHIND, behind - readersBehind);
-        readers = flowing;
-        readersBehind = behind;
-        gatherNs = readers > PROMPT_READERS ? TimeUnit.MICROSECONDS.toNanos((long) readers * SPREAD_US_PER_READER) : 0;
-        isPrompt = gatherNs == 0 && !outlets.isEmpty();
-    }
-
-    private void close(Outlet outlet) {
-        byId.remove(outlet.session.id());
-        outlets.remove(outlet);
-        outlet.leaveQueues();
-        switchboard.leavePlace();
-        isPrompt = gatherNs == 0 && !outlets.isEmpty();
+        outlets.sweep(nowNs);
     }
 }

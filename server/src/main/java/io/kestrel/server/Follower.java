@@ -2,7 +2,6 @@ package io.kestrel.server;
 
 import io.kestrel.archive.Retention;
 import io.kestrel.consensus.Election;
-import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
@@ -12,7 +11,6 @@ import io.kestrel.transport.Inflow;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.MatchDecoder;
-import io.kestrel.transport.wire.ProbeEncoder;
 import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.ReportEncoder;
 import io.kestrel.transport.wire.WantEncoder;
@@ -44,6 +42,7 @@ final class Follower {
     private final Retention.Custody custody;
     private final Peers peers;
     private final Election election;
+    private final Matching matching;
     private final CatchUp catchUp;
     private final int leader;
     private final int epoch;
@@ -55,8 +54,7 @@ final class Follower {
 
     private Stage stage = Stage.MATCHING;
     private int flow;
-    private long probeToken;
-    private boolean probeOwed = true;
+
     private long echoNs = Long.MIN_VALUE;
     private long leaderCommit;
     private long awaitedCommit;
@@ -82,7 +80,7 @@ final class Follower {
         this.epoch = election.epoch();
         this.replicatorAddress = node.cluster().replicatorAddress(leader, node.id());
         this.windowBytes = Math.min(MAX_WINDOW_BYTES, node.geometry().segmentBytes() / 2);
-        this.probeToken = node.host().random().nextLong();
+        this.matching = new Matching(node, replica, peers, leader, epoch);
         LOG.info("Node {} follows node {} in epoch {}", node.id(), leader, epoch);
     }
 
@@ -100,7 +98,7 @@ final class Follower {
         leaderFloor = heartbeat.floor();
         reportOwed = true;
         wantOwed = true;
-        probeOwed = true;
+        matching.onHeartbeat();
         if (heartbeat.incarnation() == election.incarnation()) {
             admitAt = Math.min(admitAt, heartbeat.admitAt());
         }
@@ -127,31 +125,11 @@ final class Follower {
         }
     }
 
-    /** Each round drops the epochs that the leader lacks, until both logs end in one that they share. */
     void onMatch(MatchDecoder match, long nowNs) {
-        if (stage == Stage.CATCHING_UP && match.token() == probeToken && match.oldest() > replica.end()) {
-            // Recycling has overtaken the copy.
-            probeToken++;
-            probeOwed = true;
+        if (stage == Stage.CATCHING_UP && matching.isOvertaken(match)) {
             enter(Stage.MATCHING, nowNs);
-        }
-        if (stage != Stage.MATCHING || match.token() != probeToken || !replica.isSettled()) {
-            return;
-        }
-        probeToken++;
-        probeOwed = true;
-        LogEnd own = replica.ledger.epochs().through(match.sharedEpoch(), replica.end());
-        long shared = Math.min(own.position(), match.sharedEnd());
-        boolean empty = replica.logEnd().equals(LogEnd.EMPTY);
-        leaderIsAnchored = match.anchored() != 0;
-        boolean startsWell = replica.end() >= match.oldest() && replica.end() <= match.freshStart();
-        if (empty ? !startsWell : own.equals(LogEnd.EMPTY) || shared < match.oldest()) {
-            replica.restartAt(match.freshStart());
-            enter(Stage.LIVE, nowNs);
-        } else if (!empty && shared < replica.end()) {
-            // The leader's end is a batch's end in this log too only if both mean the same epoch.
-            replica.truncateTo(own.epoch() == match.sharedEpoch() ? shared : own.position());
-        } else {
+        } else if (stage == Stage.MATCHING && matching.cutTo(match)) {
+            leaderIsAnchored = match.anchored() != 0;
             enter(Stage.LIVE, nowNs);
         }
     }
@@ -162,7 +140,7 @@ final class Follower {
         }
         long before = replica.end();
         switch (stage) {
-            case MATCHING -> probe();
+            case MATCHING -> matching.probe();
             case CATCHING_UP -> pull(nowNs);
             case LIVE -> absorb(nowNs);
         }
@@ -194,19 +172,6 @@ final class Follower {
         catchUp.stop();
     }
 
-    private void probe() {
-        if (probeOwed) {
-            probeOwed = false;
-            peers.wire
-                    .begin(new ProbeEncoder())
-                    .sender(node.id())
-                    .epoch(epoch)
-                    .token(probeToken)
-                    .lastEpoch(replica.ledger.epochs().last());
-            peers.send(leader);
-        }
-    }
-
     private void absorb(long nowNs) {
         long before = replica.end();
         if (replica.absorb(inflow.received()) == Chain.Link.BROKEN) {
@@ -221,7 +186,7 @@ final class Follower {
 
     /** It goes on probing, to hear at once if the leader recycles what is needed next. */
     private void pull(long nowNs) {
-        probe();
+        matching.probe();
         catchUp.poll(limit(), behindBytes(), nowNs);
         if (replica.end() >= leaderFloor && behindBytes() <= windowBytes / 2) {
             enter(Stage.LIVE, nowNs);

@@ -103,7 +103,7 @@ final class Outlet implements Outflow.Source {
         if (demand.flow() == flow && flowing) {
             borrows = demand.borrows() != 0;
             repairs.spend(-Math.max(0, Math.min(demand.received(), outflow.sent()) - outflow.acknowledged()));
-            outflow.onStatus(demand.received(), Math.min(demand.window(), feed.windowBytesFor(this)));
+            outflow.onStatus(demand.received(), Math.min(demand.window(), feed.outlets.windowBytesFor(this)));
             straggler.onReceived(demand.received(), atNs);
             if (feed.wire.restBytes() > 0) {
                 feed.counters.increment(Counter.NAKS_RECEIVED);

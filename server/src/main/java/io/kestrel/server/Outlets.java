@@ -1,0 +1,172 @@
+package io.kestrel.server;
+
+import io.kestrel.consensus.Ledger;
+import io.kestrel.log.Counter;
+import io.kestrel.transport.Feeds;
+import io.kestrel.transport.Gate;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Rejection;
+import io.kestrel.transport.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * A feed's readers: who is let in, and whose turn it is. A few are sent whatever there is, at once. A crowd's bytes are
+ * gathered into fewer turns, the longer the larger it is.
+ */
+final class Outlets implements Gate.Sessions {
+    private static final int TURNS_PER_CYCLE = 32;
+    private static final int PROMPT_READERS = 16;
+
+    /** Several times what a short turn costs here and at the reader, so that both have time for the bytes. */
+    private static final int SPREAD_US_PER_READER = 20;
+
+    /** What a crowd may have on its way, in all. A repair waits behind that, so any backlog is better kept here. */
+    private static final int CROWD_WINDOW_BYTES = 8 << 20;
+
+    private static final int MIN_WINDOW_BYTES = 64 << 10;
+
+    private final Feed feed;
+    private final Ledger ledger;
+    private final Long2ObjectHashMap<Outlet> byId = new Long2ObjectHashMap<>();
+    private final List<Outlet> inTurn = new ArrayList<>();
+
+    private volatile boolean isPrompt;
+    private volatile long gatherNs;
+    private int lastTurn;
+    private int readers;
+    private int readersBehind;
+
+    Outlets(Feed feed, Ledger ledger) {
+        this.feed = feed;
+        this.ledger = ledger;
+    }
+
+    /** Null if there is no such session. */
+    Outlet get(long id) {
+        return byId.get(id);
+    }
+
+    /** For any thread: whether there are readers, and so few that each commit should wake the feed. */
+    boolean isPrompt() {
+        return isPrompt;
+    }
+
+    /** For any thread: how long a little that is new waits for more; 0 unless there is a crowd. */
+    long gatherNs() {
+        return gatherNs;
+    }
+
+    /** How long a round of all the readers may take. */
+    int spreadUs() {
+        return readers * SPREAD_US_PER_READER;
+    }
+
+    /** The most that this reader may have on its way. A straggler is held by a rate, and may be far away. */
+    int windowBytesFor(Outlet outlet) {
+        boolean inCrowd = readers > PROMPT_READERS && !outlet.session.grant().keepsCopy() && !outlet.isBehind();
+        return inCrowd && !outlet.straggles()
+                ? Math.max(MIN_WINDOW_BYTES, CROWD_WINDOW_BYTES / readers)
+                : Integer.MAX_VALUE;
+    }
+
+    /**
+     * Returns how many bytes went. The next call starts after the last reader that sent, or the same one would always be
+     * first at a scarce budget.
+     */
+    int takeTurns(long commit, long nowNs) {
+        int bytes = 0;
+        for (int seen = 0, turns = 0, turn = lastTurn; seen < inTurn.size() && turns < TURNS_PER_CYCLE; seen++) {
+            turn = turn + 1 >= inTurn.size() ? 0 : turn + 1;
+            int sent = inTurn.get(turn).takeTurn(commit, gatherNs, nowNs);
+            if (sent > 0) {
+                bytes += sent;
+                turns++;
+                lastTurn = turn;
+            }
+        }
+        return bytes;
+    }
+
+    boolean anyIsWaiting(long commit) {
+        for (int i = 0; i < inTurn.size(); i++) {
+            if (inTurn.get(i).isWaiting(commit)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Counts the readers, and ends the sessions that are silent or whose keys have been revoked. */
+    void sweep(long nowNs) {
+        int behind = 0;
+        int flowing = 0;
+        for (int i = inTurn.size() - 1; i >= 0; i--) {
+            Outlet outlet = inTurn.get(i);
+            behind += outlet.isBehind() ? 1 : 0;
+            flowing += outlet.isFlowing() ? 1 : 0;
+            if (nowNs - outlet.heardNs > Feeds.SESSION_TIMEOUT_NS || screen(outlet.session.grant()) != null) {
+                close(outlet);
+            }
+        }
+        feed.counters.add(Counter.SUBSCRIBERS, flowing - readers);
+        feed.counters.add(Counter.SUBSCRIBERS_BEHIND, behind - readersBehind);
+        readers = flowing;
+        readersBehind = behind;
+        gatherNs = readers > PROMPT_READERS ? TimeUnit.MICROSECONDS.toNanos(spreadUs()) : 0;
+        onChanged();
+    }
+
+    void close(Outlet outlet) {
+        byId.remove(outlet.session.id());
+        inTurn.remove(outlet);
+        outlet.leaveQueues();
+        feed.switchboard.leavePlace();
+        onChanged();
+    }
+
+    @Override
+    public Rejection screen(Grant grant) {
+        if (!grant.maySubscribe()) {
+            return Rejection.BAD_KEY;
+        }
+        return ledger.isRevoked(grant.keyId()) ? Rejection.REVOKED : null;
+    }
+
+    @Override
+    public int assignPort() {
+        return feed.switchboard.assignPort();
+    }
+
+    @Override
+    public Session find(long id) {
+        Outlet outlet = byId.get(id);
+        return outlet == null ? null : outlet.session;
+    }
+
+    @Override
+    public boolean admit(Session session, boolean offersSharedMemory, long nowNs) {
+        if (byId.containsKey(session.id())) {
+            close(byId.get(session.id()));
+        }
+        if (!feed.switchboard.takePlace(session.grant())) {
+            return false;
+        }
+        Outlet outlet = new Outlet(session, feed, nowNs);
+        byId.put(session.id(), outlet);
+        inTurn.add(outlet);
+        onChanged();
+        return true;
+    }
+
+    @Override
+    public boolean sharesMemory(long id) {
+        return false;
+    }
+
+    private void onChanged() {
+        isPrompt = gatherNs == 0 && !inTurn.isEmpty();
+    }
+}
