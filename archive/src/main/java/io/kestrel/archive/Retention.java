@@ -21,6 +21,9 @@ public final class Retention {
     /** A store that has not failed may be only starting, or in the middle of a long upload. */
     private static final long SILENT_COLD_PATIENCE_NS = TimeUnit.SECONDS.toNanos(20);
 
+    /** Checking or sealing that has not advanced for this long is no longer counted on in the forecast. */
+    private static final long HEADWAY_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
+
     private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
 
     /**
@@ -53,8 +56,8 @@ public final class Retention {
     private final Counters counters;
     private final UnsafeBuffer stride;
     private final Forecast forecast = new Forecast();
-    private final Headway checking = new Headway(-1, FAILING_COLD_PATIENCE_NS);
-    private final Headway sealing = new Headway(0, FAILING_COLD_PATIENCE_NS);
+    private final Headway checking = new Headway(-1, HEADWAY_PATIENCE_NS);
+    private final Headway sealing = new Headway(0, HEADWAY_PATIENCE_NS);
 
     private volatile long roomEnd = Long.MAX_VALUE;
     private volatile long measuredNs;

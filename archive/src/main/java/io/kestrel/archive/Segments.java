@@ -218,7 +218,7 @@ public final class Segments implements Shelf {
 
     /** Turns an expired file into that segment's, if there is one. */
     synchronized boolean recycleAs(long segment) {
-        if (!hasExpiredFile() || !install(name(files.first()), segment)) {
+        if (files.isEmpty() || files.first() >= oldest || !install(name(files.first()), segment)) {
             return false;
         }
         files.pollFirst();
@@ -233,10 +233,6 @@ public final class Segments implements Shelf {
             disk.delete(name(files.pollFirst()));
         }
         return surplus;
-    }
-
-    synchronized boolean hasExpiredFile() {
-        return !files.isEmpty() && files.first() < oldest;
     }
 
     synchronized boolean has(long segment) {

@@ -1,2 +1,2 @@
-/** The log on disk: segments, the writer that makes them durable, recovery, seeking and retention. */
+/** The log on disk: segments, the writer that makes them durable, recovery, seeking, retention and seals. */
 package io.kestrel.archive;

@@ -91,9 +91,9 @@ public final class FolderStore implements Store {
     public List<String> list(int limit) {
         requireRoot();
         List<String> names = new ArrayList<>();
-        for (Path shelf : entries(folder)) {
-            if (names.size() < limit && Files.isDirectory(shelf)) {
-                entries(shelf).stream()
+        for (Path subfolder : entries(folder)) {
+            if (names.size() < limit && Files.isDirectory(subfolder)) {
+                entries(subfolder).stream()
                         .limit(limit - names.size())
                         .forEach(path -> names.add(folder.relativize(path).toString()));
             }

@@ -1,2 +1,2 @@
-/** A real data folder on Linux. */
+/** Real folders on Linux: a node's data folder, and a cold tier on a mount. */
 package io.kestrel.archive.os;
