@@ -10,8 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes leadership on, when the operator asks or when the leader's own disk stays behind the others' or fills up first. The leader stops
- * taking requests, lets its successor sync the rest of the log, and tells it to stand at once.
+ * Passes leadership on: when the operator asks, when the node is stopping, or when its own disk stays behind the others'
+ * or fills up first. The leader stops taking requests, lets its successor sync the rest of the log, and tells it to
+ * stand at once.
  */
 final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);

@@ -101,7 +101,7 @@ final class Intakes implements Gate.Sessions {
             inMemory.add(intake);
         }
         node.counters().increment(Counter.SESSIONS_OPENED);
-        lane.onAdmitted(intake);
+        lane.call(intake);
         return true;
     }
 

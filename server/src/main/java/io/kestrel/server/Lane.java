@@ -131,7 +131,8 @@ final class Lane implements Worker, AutoCloseable {
         return tickets;
     }
 
-    void onAdmitted(Intake intake) {
+    /** Tells that client that this node leads, if it does and has not said so yet. */
+    void call(Intake intake) {
         if (intake.announce(reign)) {
             markDirty(intake);
         }
@@ -240,7 +241,7 @@ final class Lane implements Worker, AutoCloseable {
         for (int slot = 0; slot < intakes.slots.size(); slot++) {
             Intake intake = intakes.slots.get(slot);
             if (intake != null) {
-                onAdmitted(intake);
+                call(intake);
             }
         }
     }

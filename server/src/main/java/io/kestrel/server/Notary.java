@@ -31,7 +31,7 @@ final class Notary implements Worker {
     private static final long LOOK_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** What it reads, and whom it wakes when more can be off-loaded. {@code tier} is null without a cold tier. */
+    /** What it shares with the porters and the steward. {@code tier} is null without a cold tier. */
     record Parts(Storage storage, DiskWriter writer, Sealer sealer, Agreement agreement, Roster roster, ColdTier tier) {
         /** For any thread: this node has all before this, and a majority has sealed it alike. */
         long agreedEnd() {

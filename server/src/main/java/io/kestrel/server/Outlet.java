@@ -39,7 +39,7 @@ final class Outlet implements Outflow.Source {
     private boolean flowing;
     private boolean borrows;
     private boolean stuck;
-    private boolean named;
+    private boolean wasThrottled;
     private long nowNs;
     private long turnDueNs = Long.MIN_VALUE;
 
@@ -163,8 +163,8 @@ final class Outlet implements Outflow.Source {
 
     private int repair() {
         int own = repairs.available(nowNs);
-        if (own == 0 && !named) {
-            named = true;
+        if (own == 0 && !wasThrottled) {
+            wasThrottled = true;
             feed.counters.increment(Counter.NAKERS_THROTTLED);
             LOG.warn(
                     "Throttling the reader at {} (key {}): it asks for too many repairs",
@@ -172,7 +172,7 @@ final class Outlet implements Outflow.Source {
                     session.grant().keyId());
         }
         int allowed = Math.min(own, feed.repairs.available(nowNs));
-        int bytes = allowed < feed.wire.datagramBytes() && (named || allowed == 0)
+        int bytes = allowed < feed.wire.datagramBytes() && (wasThrottled || allowed == 0)
                 ? 0
                 : outflow.repair(Math.min(REPAIR_TURN_BYTES, Math.max(allowed, feed.wire.datagramBytes())), this);
         repairs.spend(bytes);

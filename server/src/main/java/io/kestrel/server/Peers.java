@@ -13,7 +13,7 @@ import io.kestrel.transport.wire.CanvassEncoder;
 import io.kestrel.transport.wire.VoteDecoder;
 import io.kestrel.transport.wire.VoteEncoder;
 
-/** The core's socket, and the sealed datagrams that it exchanges with the other nodes. */
+/** The core's socket, and the tagged datagrams that it exchanges with the other nodes. */
 final class Peers {
     final Socket socket;
     final Wire wire;

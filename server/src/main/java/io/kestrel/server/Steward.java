@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The thread for the cold tier's small errands: finding where it starts and ends, vouching for each segment
+ * The thread for the cold tier's upkeep: finding where it starts and ends, vouching for each segment
  * before its local copy goes, expiry, and repairing the local disk from it.
  */
 final class Steward implements Worker {

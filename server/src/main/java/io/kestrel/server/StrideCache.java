@@ -45,7 +45,7 @@ final class StrideCache {
         boolean spent;
 
         private long stride;
-        private Errand<Integer> result;
+        private Errand<Integer> errand;
         private boolean reserved;
         private long askedNs;
         private long firstUsedNs;
@@ -55,7 +55,7 @@ final class StrideCache {
         }
 
         boolean hasFailed() {
-            return result.result() != bytes.capacity();
+            return errand.result() != bytes.capacity();
         }
 
         private boolean covers(long position) {
@@ -64,7 +64,7 @@ final class StrideCache {
 
         private boolean isFree(boolean anyWaits, long nowNs) {
             boolean hadItsTurn = anyWaits && firstUsedNs != NONE && nowNs - firstUsedNs >= TURN_NS;
-            return result.isDone()
+            return errand.isDone()
                     && (hadItsTurn || nowNs - askedNs >= (reserved ? RESERVED_NS : spent ? SPENT_NS : IDLE_NS));
         }
     }
@@ -90,7 +90,7 @@ final class StrideCache {
                 queued = queued || queue.add(this);
                 return null;
             }
-            if (!slot.result.isDone()) {
+            if (!slot.errand.isDone()) {
                 slot.askedNs = nowNs;
                 return null;
             }
@@ -206,7 +206,7 @@ final class StrideCache {
         slot.reserved = !queue.isEmpty();
         slot.spent = false;
         slot.bytes = space.prepare(slot.index, slot.bytes);
-        slot.result = librarian.read(stride, slot.bytes, network);
+        slot.errand = librarian.read(stride, slot.bytes, network);
         return true;
     }
 }

@@ -10,12 +10,10 @@ import java.util.Map;
 
 /** What the core tells the other threads, and the operator, of the node's state. */
 final class Vitals {
-    private static final NodeState.Role[] ROLES = NodeState.Role.values();
-
     private final Context node;
     private final Shelf shelf;
 
-    private volatile int role = NodeState.Role.RECOVERING.ordinal();
+    private volatile NodeState.Role role = NodeState.Role.RECOVERING;
     private volatile int epoch;
     private volatile int leader = Ballot.NOBODY;
     private volatile long commit;
@@ -34,7 +32,7 @@ final class Vitals {
             case FOLLOWER -> NodeState.Role.FOLLOWER;
             case TRIAL, CANDIDATE -> NodeState.Role.CANDIDATE;
         };
-        role = (replica.hasStanding() ? current : NodeState.Role.RECOVERING).ordinal();
+        role = replica.hasStanding() ? current : NodeState.Role.RECOVERING;
         epoch = election.epoch();
         leader = election.phase() == Election.Phase.TRIAL ? Ballot.NOBODY : election.leader();
         commit = replica.commit();
@@ -44,7 +42,7 @@ final class Vitals {
     }
 
     boolean leads() {
-        return role == NodeState.Role.LEADER.ordinal();
+        return role == NodeState.Role.LEADER;
     }
 
     NodeState state(boolean confirmed) {
@@ -54,7 +52,7 @@ final class Vitals {
         }
         return new NodeState(
                 node.id(),
-                ROLES[role],
+                role,
                 epoch,
                 leader,
                 commit,
