@@ -39,6 +39,12 @@ record Census(Optional<NodeState> leader, List<NodeState> nodes) {
         return leader.isPresent() && nodes.size() >= answers;
     }
 
+    /** Whether that leader has since begun a hand-over, and another node now leads. */
+    boolean showsHandoverBy(NodeState earlier) {
+        return count(earlier.node(), Counter.HANDOVERS) > earlier.counters().get(Counter.HANDOVERS)
+                && leader.filter(now -> now.node() != earlier.node()).isPresent();
+    }
+
     List<Integer> followers() {
         return nodes.stream()
                 .filter(node -> node.role() == NodeState.Role.FOLLOWER)

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Injects a plan's faults on time. Each has a thread, so that none waits for another. */
 final class Saboteur implements AutoCloseable {
@@ -102,7 +103,8 @@ final class Saboteur implements AutoCloseable {
     /** No fault at all, but measured like one. The operator's sessions are open before the time comes. */
     private void stepDown(Fault fault) throws InterruptedException {
         rig.clock().sleepUntil(fault.atNs() - 4 * AIM_NS);
-        NodeState leader = Census.findLeader(rig, VICTIM_TIMEOUT_NS).orElseThrow();
+        NodeState leader = Census.findLeader(rig, VICTIM_TIMEOUT_NS)
+                .orElseThrow(() -> new KestrelException("no leader was there to ask"));
         try (Network network = rig.host().networks().get();
                 Connection operator =
                         new Connection(rig.host(), network, rig.cluster(), rig.key(), Connection.Options.DEFAULTS)) {
@@ -111,6 +113,11 @@ final class Saboteur implements AutoCloseable {
             progress.accept("fault " + fault + " on node " + leader.node());
             CompletableFuture<Void> asked = operator.stepDown(leader.epoch(), -1);
             pollUntil(operator, network, () -> asked.isDone() || rig.clock().nowNs() - atNs > VICTIM_TIMEOUT_NS);
+            // The answer proves nothing: a leader also says "done" when it has no successor, or is of a later epoch.
+            Predicate<Census> happened = census -> census.showsHandoverBy(leader);
+            if (!happened.test(Census.take(rig, VICTIM_TIMEOUT_NS, happened))) {
+                throw new KestrelException("node " + leader.node() + " did not hand over");
+            }
             strikes.add(new Strike(fault, atNs, leader.node(), Sequel.NONE));
         }
     }
