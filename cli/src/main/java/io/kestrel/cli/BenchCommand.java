@@ -53,7 +53,7 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--fresh-dir",
             paramLabel = "D",
-            description = "Where a wiped follower starts over, such as on another disk.")
+            description = "Where a wiped follower starts over, such as on another disk. Ignored with --cluster.")
     Path freshDir;
 
     @Option(
@@ -87,8 +87,9 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--relay-fan-out",
             paramLabel = "N",
-            description = "Make them a tree, in which N read from the nodes and from each relay.")
-    int relayFanOut = Integer.MAX_VALUE;
+            description =
+                    "Make them a tree, in which N read from the nodes and from each relay. Ignored with --cluster.")
+    Integer relayFanOut;
 
     @Option(
             names = "--subscribers-only",
@@ -126,7 +127,8 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--svg",
             paramLabel = "PREFIX",
-            description = "Write PREFIX-curve.svg, and PREFIX-timeline.svg and PREFIX-rate.svg around the first fault.")
+            description =
+                    "Write PREFIX-curve.svg, and PREFIX-timeline.svg and PREFIX-rate.svg around the first fault. Ignored with --subscribers-only.")
     Path svgPrefix;
 
     @Option(
@@ -135,7 +137,10 @@ final class BenchCommand implements Callable<Integer> {
             description = "Run nothing, and draw --svg from `sketch` in an earlier run's JSON.")
     String sketch;
 
-    @Option(names = "--logs", paramLabel = "D", description = "Keep the nodes' and relays' logs there.")
+    @Option(
+            names = "--logs",
+            paramLabel = "D",
+            description = "Keep the nodes' and relays' logs there. Ignored with --cluster.")
     Path logs;
 
     @Mixin
@@ -157,6 +162,7 @@ final class BenchCommand implements Callable<Integer> {
             require(
                     existing != null && subscribers >= 1 && faults.isEmpty() && report == null,
                     "--subscribers-only needs --cluster and a subscriber, and takes no --fault or --report.");
+            warnIfGiven(svgPrefix, "--svg", "--subscribers-only measures no latency to draw");
             return print(Gallery.watch(plan(existing), existing, System.err::println));
         }
         Result result = Bench.run(plan(existing), System.err::println);
@@ -207,7 +213,8 @@ final class BenchCommand implements Callable<Integer> {
         int count = Objects.requireNonNullElse(nodes, 3);
         require(count == 3 || count == 5, "Give --nodes 3 or 5.");
         require(relays >= 0 && relays <= 100, "Give --relays from 0 to 100.");
-        require(relayFanOut >= 1, "Give --relay-fan-out 1 or more.");
+        int fanOut = Objects.requireNonNullElse(relayFanOut, Integer.MAX_VALUE);
+        require(fanOut >= 1, "Give --relay-fan-out 1 or more.");
         require(freshDir == null || Files.isDirectory(freshDir), "The folder for --fresh-dir is missing; create it.");
         Map<String, String> all = new HashMap<>(settings);
         if (loss != null) {
@@ -216,16 +223,26 @@ final class BenchCommand implements Callable<Integer> {
         if (delay != null) {
             all.put("delay", Quantities.formatDuration(delay.toNanos()));
         }
-        return new Plan.Own(count, relays, relayFanOut, dir, freshDir, all, logs);
+        return new Plan.Own(count, relays, fanOut, dir, freshDir, all, logs);
     }
 
     private Plan.Existing existingCluster() {
         require(
                 nodes == null && dir == null && relays == 0 && loss == null && delay == null && settings.isEmpty(),
                 "With --cluster, its file decides the nodes, relays and settings; leave those flags out.");
+        warnIfGiven(logs, "--logs", "the nodes of --cluster keep their own logs");
+        warnIfGiven(freshDir, "--fresh-dir", "no node of --cluster is wiped");
+        warnIfGiven(relayFanOut, "--relay-fan-out", "no relay is started for --cluster");
         ClusterOption option = new ClusterOption();
         option.given = clusterFile;
         return new Plan.Existing(option.cluster(), option.key(keyFile, KeyFile.OPERATOR));
+    }
+
+    /** Not refused, since a script may pass the same flags to every kind of run. */
+    private static void warnIfGiven(Object value, String flag, String reason) {
+        if (value != null) {
+            Errors.say("Ignoring " + flag + ", as " + reason);
+        }
     }
 
     static void require(boolean condition, String complaint) {

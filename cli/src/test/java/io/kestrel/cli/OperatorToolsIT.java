@@ -16,7 +16,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** {@code top}, {@code doctor}, and what ops/ expects of the metrics. */
+/** {@code top}, {@code doctor}, {@code bench --cluster}, and what ops/ expects of the metrics. */
 @Light
 class OperatorToolsIT {
     @Test
@@ -73,6 +73,18 @@ class OperatorToolsIT {
         try (ProcessCluster cluster = ProcessCluster.planned(3)) {
             assertThat(cluster.run("doctor", "--data=/dev/shm").succeeds().stdout())
                     .contains("put --data on a disk");
+        }
+    }
+
+    @Test
+    void benchNamesTheFlagsThatItIgnoresWithARunningCluster() {
+        try (ProcessCluster cluster = ProcessCluster.planned(3)) {
+            // No sockets is bad usage, which ends the run before it needs a node.
+            String flags = "--subscribers-only --svg=a --logs=b --fresh-dir=c --relay-fan-out=2 --sockets=0";
+            Run bench = cluster.run("bench", "--cluster", cluster.file, flags.split(" "));
+
+            assertThat(bench.failsWith(2, "--sockets").stderr())
+                    .contains("Ignoring --svg", "Ignoring --logs", "Ignoring --fresh-dir", "Ignoring --relay-fan-out");
         }
     }
 
