@@ -91,3 +91,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damage on its disk. It repairs that from its peers, but check the disk."
+
+      - alert: KestrelColdTierFailing
+        expr: increase(kestrel_cold_failures_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }}'s calls to the cold tier keep failing. See 'Trouble with the cold tier' in the runbook."
+
+      # Without a cold tier, kestrel_cold_end stays 0.
+      - alert: KestrelColdTierBehind
+        expr: kestrel_sealed_end - (kestrel_cold_end > 0) > 4 * 1024 * 1024 * 1024
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cold tier trails {{ $labels.instance }} by {{ $value | humanize1024 }}B. See 'Trouble with the cold tier' in the runbook."
