@@ -82,7 +82,9 @@ final class Dispatcher implements Worker {
                 .completeOnTimeout(NOT_SENT, timeoutNs, TimeUnit.NANOSECONDS)
                 .join();
         if (obstacle != null) {
-            throw new KestrelException("Cannot publish as client " + dispatch.client + ": " + explain(obstacle) + ".");
+            Rejection claimed = rejection;
+            String message = "Cannot publish as client " + dispatch.client + ": " + explain(obstacle, claimed) + ".";
+            throw claimed == null ? new KestrelException(message) : new TurnedAwayException(message, claimed);
         }
     }
 
@@ -210,11 +212,10 @@ final class Dispatcher implements Worker {
 
     private String diagnose(String reason) {
         rejection = connection.rejection().orElse(null);
-        return explain(reason);
+        return explain(reason, rejection);
     }
 
-    private String explain(String reason) {
-        Rejection claimed = rejection;
+    private static String explain(String reason, Rejection claimed) {
         return claimed == null ? reason : "a node turned this client away, as " + claimed.advice();
     }
 }

@@ -163,7 +163,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     }
 
     private static KestrelException turnedAway(Rejection why) {
-        return new KestrelException("A node turned this subscriber away, as " + why.advice() + ".");
+        return new TurnedAwayException("A node turned this subscriber away, as " + why.advice() + ".", why);
     }
 
     private final class Collector implements Subscriber.Handler {

@@ -3,6 +3,7 @@ package io.kestrel.soupbintcp;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.TurnedAwayException;
 import io.kestrel.client.Via;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Key;
@@ -152,7 +153,7 @@ public final class SoupServer implements AutoCloseable {
                         .run()
                         .ifPresent(error -> LOG.info("Ended the session of {} at {}: {}", login.user(), link, error));
             } catch (KestrelException e) {
-                boolean revoked = e.getMessage().contains(Rejection.REVOKED.advice());
+                boolean revoked = e instanceof TurnedAwayException away && away.rejection() == Rejection.REVOKED;
                 reject(link, revoked ? NOT_AUTHORIZED : SESSION_NOT_AVAILABLE, e.getMessage());
             }
         }
