@@ -1,11 +1,14 @@
 package io.kestrel.checks;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
+import io.kestrel.client.Subscriber;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
+import io.kestrel.log.From;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.World;
@@ -25,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -66,6 +70,23 @@ class HostileTest {
         sender.publish(1);
 
         assertThat(thrown).singleElement().isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void pollingFromInsideTheHandlerIsRefusedAndEachMessageStillComesOnceInOrder() {
+        Rig rig = new Rig();
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(5);
+        List<Long> delivered = new ArrayList<>();
+        AtomicReference<Subscriber> self = new AtomicReference<>();
+
+        self.set(rig.subscribe(rig.outside.start("subscriber"), From.START, Subscriber.Options.DEFAULTS, message -> {
+            delivered.add(message.position());
+            assertThatIllegalStateException().isThrownBy(() -> self.get().poll(_ -> {}));
+        }));
+        sender.publish(5);
+
+        rig.await("all are delivered", () -> delivered.size() >= 10);
+        assertThat(delivered).containsExactlyElementsOf(sender.positions.values());
     }
 
     @Test

@@ -10,8 +10,6 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -38,9 +36,7 @@ public final class Subscriber implements AutoCloseable {
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private static final int MAX_RELAYS = 3;
-
-    /** Called from within {@link #poll}. It may close the subscriber, after which it is called no more. */
+    /** Called from within {@link #poll}. It may close the subscriber, after which it is called no more, but not poll. */
     @FunctionalInterface
     public interface Handler {
         void onMessage(Message message);
@@ -73,20 +69,14 @@ public final class Subscriber implements AutoCloseable {
 
     private Upstream upstream;
     private boolean located;
+    private boolean polling;
     private long busyNs;
 
     public Subscriber(Host host, Network network, Cluster cluster, Key key, From from, Options options) {
         if (!key.grant().maySubscribe()) {
             throw new KestrelException("This key may not subscribe; make one that may with `kestrel key add`.");
         }
-        List<Long> named = options.feeds();
-        List<Long> ofNodes = cluster.feeds(0, host.random());
-        List<Long> feeds = new ArrayList<>(named.isEmpty() ? cluster.feeds(MAX_RELAYS, host.random()) : named);
-        boolean wantsRelay = !ofNodes.containsAll(feeds);
-        if (Collections.disjoint(feeds, ofNodes)) {
-            feeds.addAll(ofNodes);
-        }
-        List<Long> anyFeed = named.isEmpty() ? cluster.feeds(Integer.MAX_VALUE, host.random()) : named;
+        FeedChoice feeds = FeedChoice.of(cluster, options.feeds(), host.random());
         this.clock = host.clock();
         Geometry geometry = cluster.settings().geometry();
         this.standstillNs = 4 * cluster.settings().electionTimeoutNs();
@@ -97,11 +87,11 @@ public final class Subscriber implements AutoCloseable {
                 network,
                 cluster.settings(),
                 key,
-                feeds,
-                wantsRelay,
+                feeds.asked(),
+                feeds.wantsRelay(),
                 via == Via.UDP ? null : new Borrower(host.memory(), geometry));
         this.locator = new Locator(from, () -> new Survey(host, network, cluster, key));
-        this.local = new LocalStream(host.memory(), via == Via.UDP ? List.of() : anyFeed, geometry);
+        this.local = new LocalStream(host.memory(), via == Via.UDP ? List.of() : feeds.mapped(), geometry);
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.chain = new Chain(geometry);
         this.cursor = new Cursor(chain.batch(), from);
@@ -114,10 +104,18 @@ public final class Subscriber implements AutoCloseable {
      * @throws KestrelException if the starting place is not in the stream, or the next position is no longer kept
      */
     public int poll(Handler handler) {
-        if (cursor.isClosed()) {
-            return 0;
+        if (polling) {
+            throw new IllegalStateException("A handler may not poll its own subscriber; return from it first.");
         }
-        long nowNs = clock.nanoTime();
+        polling = true;
+        try {
+            return cursor.isClosed() ? 0 : cycle(handler, clock.nanoTime());
+        } finally {
+            polling = false;
+        }
+    }
+
+    private int cycle(Handler handler, long nowNs) {
         int work;
         if (!located) {
             work = locate(nowNs);
