@@ -25,6 +25,7 @@ soon after. The process tests and the benchmark found none of them.
 | A leader whose clock was behind stamped young messages as old, and the majority's right clocks expired them | an independent reading | `Roster.stampNs` |
 | After clocks had been briefly ahead, one damaged object made a node call it, and all that the store held before it, expired | an independent reading | `Steward.passGap` |
 | On a disk that was not yet full, the second look at the cold tier came long before the local copy went, so what the store lost in between was gone for good | independent check, deleting objects by hand | `Retention.fullFrom`; [cold-tier.md](cold-tier.md) |
+| Between two stores of one thread, another could see a segment as held but not yet checked, recycle it, and record that it had expired; its loss from the store would then have passed for expiry | an independent reading; argued, as the simulator cannot stop a thread there | `ColdTier.onChecked` |
 | A forged rejection could end a subscription | a test of forgeries | 8f2a09b |
 
 ## Could have stopped or starved something

@@ -102,8 +102,9 @@ public final class ColdTier {
 
     /** The store has answered a check, or none is owed. */
     public void onChecked(long once, long twice) {
-        recheckedEnd = twice;
+        // In this order, or a segment could be seen as held but unchecked, and so be recorded as expired when it goes.
         checkedEnd = once;
+        recheckedEnd = twice;
         outFromNs = clock.nanoTime() + OUTAGE_NS;
     }
 
