@@ -18,9 +18,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * thread drives {@link #doWork}; the log's thread calls the rest. A failed write or sync is thrown, and stops the node.
  */
 public final class DiskWriter implements AutoCloseable {
-    private static final int STRIDES_PER_WRITE = 2;
-    /** Far behind, as in a catch-up, nobody waits for any one sync, and fewer of them leave the disk more time. */
-    private static final int MAX_STRIDES_PER_WRITE = 4;
+    /** It bounds the rate on a disk whose syncs are slow: at peak, to 30 ms for each. */
+    private static final int MAX_STRIDES_PER_WRITE = 8;
 
     private static final long NOTHING = -1;
 
@@ -150,9 +149,7 @@ public final class DiskWriter implements AutoCloseable {
         }
         startedNs = clock.nanoTime();
         long start = from & -blockBytes;
-        boolean isFarBehind = available - from >= 4L * staging.capacity();
-        int mostBytes = isFarBehind ? staging.capacity() : STRIDES_PER_WRITE * geometry.strideBytes();
-        long limit = Math.min(segment + geometry.segmentBytes(), geometry.strideStart(from) + mostBytes);
+        long limit = Math.min(segment + geometry.segmentBytes(), geometry.strideStart(from) + staging.capacity());
         long to = Math.min(available, limit);
         int bytes = (int) (to - start);
         int padded = BitUtil.align(bytes, blockBytes);
