@@ -45,12 +45,11 @@ public final class Spares implements AutoCloseable {
         this.sampledNs = nowNs;
     }
 
-    /** Before the writer starts: fills the file that it will need at once, unless there is one. */
-    public void prepareFirst(long durable) {
-        long current = segments.geometry().segmentStart(durable);
+    /** Before a new cluster's writer starts. A node that returns has no time for this: it is missed meanwhile. */
+    public void prepareFirst() {
         try {
-            while (!segments.has(current) && !segments.recycleAs(current) && isAffordable()) {
-                fill(current);
+            while (!segments.has(0) && isAffordable()) {
+                fill(0);
             }
         } catch (UncheckedIOException e) {
             LOG.warn("Cannot prepare the first segment: {}", e.getMessage());

@@ -8,10 +8,12 @@ import io.kestrel.archive.os.SlowDisk;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.server.Identity;
 import io.kestrel.server.Node;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.os.IsolationSwitch;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -68,7 +70,7 @@ final class NodeCommand implements Runnable {
         CompletableFuture<Void> stop = Termination.intercept();
         boolean wantsRehearsal = cluster.settings().spinNs() > 0;
         // A node that returns is missed, and falls further behind with each moment, so it rehearses once it is level.
-        boolean returns = hasSegments();
+        boolean returns = !isFreshlyFormatted();
         if (wantsRehearsal && !returns) {
             Rehearsal.run(cluster, id, stop::isDone);
         }
@@ -96,9 +98,11 @@ final class NodeCommand implements Runnable {
         }
     }
 
-    private boolean hasSegments() {
+    private boolean isFreshlyFormatted() {
         String[] names = data.toFile().list();
-        return names != null && Arrays.stream(names).anyMatch(name -> Segments.positionOf(name) >= 0);
+        return Files.exists(data.resolve(Identity.FILE))
+                && names != null
+                && Arrays.stream(names).allMatch(name -> Segments.positionOf(name) < 0);
     }
 
     /** Until then it cannot win an election, and the copy needs the compiler and the cores. */

@@ -32,6 +32,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.agrona.IoUtil;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -58,6 +59,9 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
 
     /** A rehearsal that fails costs only speed, so the node starts anyway. */
     static void run(Cluster real, int id, BooleanSupplier isCalledOff) {
+        if (isCalledOff.getAsBoolean()) {
+            return;
+        }
         PrintStream log = System.err;
         Exception failure = null;
         System.setErr(withoutThisThread(log));
@@ -69,9 +73,11 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
         } finally {
             System.setErr(log);
         }
+        Logger logger = LoggerFactory.getLogger(Rehearsal.class);
         if (failure != null) {
-            LoggerFactory.getLogger(Rehearsal.class)
-                    .warn("Could not warm up, so this node will be slow when it first leads: {}", failure.toString());
+            logger.warn("Could not warm up, so this node will be slow when it first leads: {}", failure.toString());
+        } else if (!isCalledOff.getAsBoolean()) {
+            logger.info("Node {} has warmed up", id);
         }
     }
 

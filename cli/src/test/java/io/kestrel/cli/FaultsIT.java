@@ -67,6 +67,24 @@ class FaultsIT {
         }
     }
 
+    @Test
+    void founderWarmsUpBeforeItStartsButANodeThatReturnsRejoinsFirst() {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "spin=10us")) {
+            cluster.publish(1, "before\n");
+            assertThat(cluster.node(0).stderr()).containsSubsequence("has warmed up", "has the log");
+
+            cluster.kill(List.of(0));
+            Run returned = cluster.start(0);
+            Run.until("it has warmed up", () -> returned.stderr().contains("has warmed up"));
+
+            assertThat(returned.stderr())
+                    .containsOnlyOnce("has the log")
+                    .containsSubsequence("has the log", "has warmed up");
+            cluster.publish(1, "after\n");
+            assertThat(cluster.replay("--via=udp", "--node=0")).hasSize(2);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void withoutAMajorityAPublishFailsAndServiceResumesWhenOneIsBack(int size) {

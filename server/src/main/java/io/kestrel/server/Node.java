@@ -187,7 +187,9 @@ public final class Node implements AutoCloseable {
         retention.review(writer.durable(), node.nowNs());
         Spares spares = new Spares(storage.segments, policy, host.memory(), writer.durable(), node.nowNs());
         resources.add(spares::close);
-        spares.prepareFirst(writer.durable());
+        if (storage.identity.isFounder() && writer.durable() == 0) {
+            spares.prepareFirst();
+        }
         Network network = resources.network();
         Inspector inspector = new Inspector(storage.segments, keeping.sealer, host.memory(), network::giveWay);
         Mender mender = new Mender(node, network, storage.segments, storage.terms, inspector, writer::rewriteTail);
