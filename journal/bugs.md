@@ -76,6 +76,8 @@ soon after. The process tests and the benchmark found none of them.
 | A follower whose calls to the store hung, and so never failed, kept its turn to upload for ever, so all disks filled | an independent reading | `Roster.hangs` |
 | With 128 objects that have no index at the start of the store, nothing there expired again | an independent reading | `ColdReader.oldestNames` |
 | With full disks, an outage of the cold tier stopped publishing after 16 segments, though the node reported far more room | independent check, on separate machines | [cold-tier.md](cold-tier.md) |
+| On a disk whose syncs took 10 ms, the stream was held to 1.6M msg/s | independent check, at peak | larger writes: [returning-at-peak.md](returning-at-peak.md) |
+| On a busy disk a restarted node copied more slowly than the stream grew, and a sealer that had fallen behind memory never caught up | the same | `ReadSize`, and a faster start |
 | A subscriber tried a damaged batch in shared memory over and over | reading the code | `LocalStream.distrust` |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
 

@@ -36,14 +36,12 @@ At peak with `cold_store` in memory, `disk_budget=4GiB` and `--fault 12s:wipe-fo
 | before (052fe90) | 3, 2, 2 | 21, 17, 20 s | 423, 520, 448 MB/s | 1.91M, 2.00M, 1.93M |
 | after (f353d46) | 1, 1, 1 | 10, 13, 9 s | 574, 513, 627 MB/s | 2.00M each |
 
-**A wrong guess.** That three readers of 128 KiB at a time limit the copy. Six readers gave 439 MB/s against 429, and reads of
-512 KiB gave 555 (one run each, on a busy machine), but a write that messages wait for may queue behind each read. Neither was kept.
+**A guess that we gave up too early.** That three readers of 128 KiB at a time limit the copy. Six readers gave 439 MB/s against 429, and reads of
+512 KiB gave 555 (one run each, on a busy machine), but a write that messages wait for may queue behind each read. Neither was kept then;
+it was in truth the first of [several limits](returning-at-peak.md).
 
 **What is left.** No start can help a copy that is slower than the stream, as on a host with more runnable threads than cores.
 We do not slow the publishers for it unless the majority needs that node: one slow host must not set the venue's pace.
 `RejoinScenarioTest` holds both rules.
 
-[The audit](audit.md)'s first workload failed at 4248dba, with 1.03 s of silence, and held at 3589c83 and ed35445; no change to the copy lay between. Its second, which follows the first at once on the same disk and beside other
-work, has failed all three times, with copies of 111 to 490 MB/s; in the last the stream itself slowed. Alone on the idle machine the same script held
-every rule once, with copies of 600 MB/s and the disk at up to 2 GB/s. That points at the shared disk and does not clear the failure. Replays
-are paced by a fixed rate and by the link, and not by how far the node's own writer is behind. That is the next thing to build.
+[The audit](audit.md)'s runs at peak still found copies of 111 to 490 MB/s after this. [returning-at-peak.md](returning-at-peak.md) goes on from there.

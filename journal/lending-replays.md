@@ -19,8 +19,8 @@ The reader copies, checks the slot's stamp, and then verifies the batches as alw
 bytes for a second, since a slow reader could otherwise lose every loan.
 
 **Wrong guess.** That loans alone would do. The profile then showed reader and feed both waiting, and the one librarian
-busy a third of the time: it read 128 KiB, waited, and left the disk idle while it verified. The reads stay small,
-because a write that publishers wait for may queue behind one.
+busy a third of the time: it read 128 KiB, waited, and left the disk idle while it verified. The reads stay small
+[unless the disk is busy](returning-at-peak.md), because a write that publishers wait for may queue behind one.
 
 **Not chosen.** Letting subscribers open the segment files: they would need the data folder's permissions, and a second
 read path that knows of recycling, damage and the cold tier. Dropping tags on loopback: any local user could forge the

@@ -13,7 +13,7 @@ the depth of the backlog):
 | rehearsal | 45, 50, 43 | 274, 240, 224 |
 | rehearsal, and every branch compiled | 39, 38, 42 | 40, 42, 131 |
 
-*Rehearsal:* before it starts, a node runs a three-node cluster of its own for 1.5 s, inside its process, on other
+*Rehearsal:* as it starts, a node runs a three-node cluster of its own for 1.5 s, inside its process, on other
 loopback addresses and under other keys, with publishers and hand-overs.
 
 **Wrong guess.** We expected that to be the cure. It only shortened the election. C2 leaves out each branch that it has
@@ -22,7 +22,8 @@ moment. `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` makes it compile t
 relays and the bench. In the last row they were set for the gateways as well as the nodes, and an application that cares
 about fail-over at peak should set them too.
 
-**Cost.** A node starts about 2 s later. So it rehearses only where `spin` is above zero, which is the default from 16 cores.
+**Cost.** A founder starts about 2 s later. So nodes rehearse only where `spin` is above zero, which is the default from 16 cores. One that
+returns [catches up first](returning-at-peak.md), and is cold for 2 s after that.
 
 **Not tried.** JDK 25's ahead-of-time cache keeps profiles, but needs a training run in the build and still compiles on
 first use.
