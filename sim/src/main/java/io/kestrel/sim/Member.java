@@ -45,6 +45,9 @@ final class Member {
     /** What it must hold before it may leave recovery, if it started without a witness. */
     private long owedEnd;
 
+    /** It was seen to hold that when it first served. Like any other node, it may be overtaken by recycling afterwards. */
+    private boolean hasPaid;
+
     private boolean hasStanding;
 
     /** Its disk has healed once it has all of the stream up to here. */
@@ -85,6 +88,7 @@ final class Member {
         holder.setCounts(false);
         state = null;
         hasStanding = false;
+        hasPaid = false;
         mustRestartToHeal = false;
         owedEnd = hasWitness() ? 0 : venue.chronicle.end();
         program = machine.start(toString());
@@ -144,6 +148,7 @@ final class Member {
         damagedEnd = Math.max(damagedEnd, before);
         mustRestartToHeal |= needsRestart;
         hasStanding &= !needsRestart;
+        hasPaid &= !needsRestart;
     }
 
     /** Notices when a damaged node is back in good standing with its files repaired. */
@@ -241,7 +246,7 @@ final class Member {
         if (state.role() == NodeState.Role.RECOVERING) {
             hasStanding = false;
         } else if (!hasStanding && !mustRestartToHeal) {
-            if (!venue.chronicle.reaches(holder, owedEnd)) {
+            if (!hasPaid && !venue.chronicle.reaches(holder, owedEnd)) {
                 throw new Violation("%s left recovery without the stream up to %d", this, owedEnd);
             }
             hasStanding = true;
@@ -260,9 +265,10 @@ final class Member {
     /** It has just sent part of the stream or an answer, or has claimed good standing to a peer. */
     void onServed(String what) {
         holder.setCounts(true);
-        if (!hasStanding && owedEnd > 0 && !venue.chronicle.reaches(holder, owedEnd)) {
+        if (!hasStanding && !hasPaid && owedEnd > 0 && !venue.chronicle.reaches(holder, owedEnd)) {
             throw new Violation("%s sent %s before it had caught up to %d", this, what, owedEnd);
         }
+        hasPaid = !mustRestartToHeal;
         if (!hasWitness()) {
             throw new Violation("%s sent %s while recovering", this, what);
         }
