@@ -24,7 +24,7 @@ held every rule, and so did three of the four at peak. The fourth broke a rule o
    Of three such nodes on separate machines, one had standing at once and two 0.2 s later. One was elected with damage still unfound. Nothing damaged was served.
 3. **On an overloaded host, a flapping follower took the lead.** It won an election on waking from a pause of 0.1 s, and lost the lead at its next. Service went on, with no
    silence over 0.15 s. The load average was over 70 on 32 cores, and the same cluster had had three elections with no fault just before, so the flapping may not be the cause; that
-   was not isolated. A trial of the same flapping on the same code, on a quieter machine, had no election.
+   was not isolated. A trial of the same flapping on the same code, on a quieter machine, had no election. [An experiment](election-timeout.md) afterwards saw elections only under overload, with flapping and without.
 
 Also seen, on separate machines: a leader that could speak but not hear cost 0.54 s of silence. One node warned that "publishes must stop now" when the store was down just after a restart;
 they went on. Six times a node throttled another, as asking for too many repairs. A node whose damaged segment no peer still had gave up its oldest segments instead; the store had them.

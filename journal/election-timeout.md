@@ -19,3 +19,15 @@ that time against the leader, and a trial round needs a second follower to agree
 **Choice.** 30 ms from 8 cores, and 100 ms below. It is the longest that meets the aim of 50 ms. The nodes here share a host,
 so they stall together, which flatters a short timeout; and 40 s says little of a trading day, in which a young collection
 takes some milliseconds and a kernel tick 4. On hosts that are known to be quiet, 10 ms halves the gap.
+
+**On an overloaded host.** [The audit](audit.md) saw a flapping follower take the lead at a load average of 70. To part the two causes, an independent check ran
+four conditions three times each, on separate machines of 8 cores, at 20k msg/s and 30 ms. Elections in about 40 s:
+
+| | no flapping | 40 pauses and 8 kills of a follower |
+|---|---|---|
+| idle | 0, 0, 0 | 0, 0, 0 |
+| 18 busy loops | 2, 0, 0 | 0, 6, 0 |
+
+So overload alone unseats leaders, and flapping alone did not. With both, the woken node won three times, and lost the lead at its next pause. Both runs with
+elections were on one machine, whose cores were being stolen. By the code, a trial vote is granted only by a node that has itself not heard the leader for 22 ms,
+so the leader must have been silent; why the woken node is then the first to stand, we did not establish. The longest gap was 146 ms. On a shared host, raise `election_timeout`.

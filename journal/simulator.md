@@ -73,7 +73,7 @@ A seed repeats only on the same build, so `failed-seeds.txt` decays into ordinar
 ## The long runs
 
 `./kestrel sim --seeds 100000` takes 7 to 9 minutes on about 20 threads. Each run was on a later commit than the one
-before, after fixes for what that had found. Every failure was a lack of progress; none was a wrong answer.
+before, after fixes for what that had found. Every failure of the system was a lack of progress; none was a wrong answer.
 
 | commit | seeds that failed |
 |---|--:|
@@ -85,6 +85,10 @@ before, after fixes for what that had found. Every failure was a lack of progres
 | 188efc9 | 1 |
 | e3c114d | 0 |
 | ed35445 | 0 |
+| 67dfc4d | 2, both [the checker's own fault](bugs.md#in-the-simulator-itself) |
+| 8ba3e6c, the same system | 0 |
 
 At ed35445, `./kestrel chaos --seconds 480` also passed four times side by side (seeds 95000 and 95100 on 3 nodes, 95200 and 95300 on 5): 445 faults,
-6.1M messages, and at most 8.2 s without service. So did `--seconds 60 --seed 7300 --rate 30000` on two cores.
+6.1M messages, and at most 8.2 s without service. So did `--seconds 60 --seed 7300 --rate 30000` on two cores. Both held at 67dfc4d too, with seeds 96000 to 96300 and
+the simulator overloading the host: 314 faults, 7.0M messages, and at most 16.4 s without service, of 20 allowed.
+An independent reader accepted the checker's correction, and three planted bugs failed the same seeds with it as without.
