@@ -96,8 +96,8 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 
 | bug | to repeat | what is known |
 |---|---|---|
-| At peak with all nodes on one disk, a restarted node copies at less than twice the live rate, so a majority that needs it waits longer than it should | [the audit](audit.md)'s second run at peak, which has failed every time | The disk is the limit now: [returning-at-peak.md](returning-at-peak.md) |
-| On an overloaded host a leader is voted out, often by a follower that has just woken from a pause | the audit, finding 3 | Only if another follower has not heard the leader either: [election-timeout.md](election-timeout.md) |
+| At peak with all nodes on one disk, a restarted node copies at less than twice the live rate, so a majority that needs it waits longer than it should | [the audit](audit.md)'s second run at peak, which has failed every time | The disk seems to be the limit now, with a start of 5 s when the host is short of memory: [returning-at-peak.md](returning-at-peak.md) |
+| On an overloaded host a leader is voted out, often by a follower that has just woken from a pause | the audit, finding 3 | Another follower must have missed the leader too, perhaps only because it was held up itself: [election-timeout.md](election-timeout.md) |
 
 ## Left as limits
 

@@ -29,5 +29,6 @@ four conditions three times each, on separate machines of 8 cores, at 20k msg/s 
 | 18 busy loops | 2, 0, 0 | 0, 6, 0 |
 
 So overload alone unseats leaders, and flapping alone did not. With both, the woken node won three times, and lost the lead at its next pause. Both runs with
-elections were on one machine, whose cores were being stolen. By the code, a trial vote is granted only by a node that has itself not heard the leader for 22 ms,
-so the leader must have been silent; why the woken node is then the first to stand, we did not establish. The longest gap was 146 ms. On a shared host, raise `election_timeout`.
+elections were on one machine, whose cores were being stolen. By the code, a trial vote is granted only by a node that has itself not heard the leader for 22 ms.
+So either the leader was silent, or that voter was held up and read the request before the heartbeats that had queued behind it: `Election.onStall` puts off a node's own
+candidacy, but not its vote. We did not establish which, nor why the woken node is the first to stand. The longest gap was 146 ms. On a shared host, raise `election_timeout`.

@@ -41,8 +41,10 @@ the profile seemed to blame for a fifth of the copier's core: in a probe, leavin
 **Not built.** Loans between nodes on one host would halve the copy's processor time, but only in tests, and would let a local user's files into a node's log.
 Taking the live tail first and filling the hole later would make a node count at once, but it would then vote with a log that it does not have.
 
-**What is left** is the disk. Two live nodes and a copy at twice their rate need 1.64 GB/s of it, before the uploader and any replay. This one gives 1.3 to 1.9, and for
+**What is left** is mostly the disk. Two live nodes and a copy at twice their rate need 1.64 GB/s of it, before the uploader and any replay. This one gives 1.3 to 1.9, and for
 seconds at a time far less. A probe with no Kestrel in it (three direct writers of 273 MB/s, readers of 546 MB/s, and memory filling) got 510 to 730 MB/s in all for 9 s,
-starting 11 s after it moved to a second set of files. The audit's second run does just that, and met the same fall at the same moment in three of the five runs that we compared. No design gets a copy through that. A node with a disk
+starting 11 s after it moved to a second set of files. The audit's second run does just that, and met the same fall at the same moment in three of the five runs that we compared. No design gets a copy through that. But the probe
+did not show the fall when an independent check ran it again, beside other work, and the other two runs failed as well, after starts of 4 to 5 s. In the audit the start still took 4.8 s once,
+with the heap untouched; we have no profile of that one. A node with a disk
 of its own needs 820 MB/s to serve one. While a copy fills a shared disk, commits take 15 to 50 ms. An uploader that has fallen behind memory stays on the
 disk until there is room again; it could take the segments that are still in memory first.
