@@ -77,7 +77,7 @@ soon after. The process tests and the benchmark found none of them.
 | With 128 objects that have no index at the start of the store, nothing there expired again | an independent reading | `ColdReader.oldestNames` |
 | With full disks, an outage of the cold tier stopped publishing after 16 segments, though the node reported far more room | independent check, on separate machines | [cold-tier.md](cold-tier.md) |
 | On a disk whose syncs took 10 ms, the stream was held to 1.6M msg/s | independent check, at peak | larger writes: [returning-at-peak.md](returning-at-peak.md) |
-| On a busy disk a restarted node copied more slowly than the stream grew, and a sealer that had fallen behind memory never caught up | the same | `ReadSize`, and a faster start |
+| On a busy disk a restarted node copied more slowly than the stream grew | the same | `ReadSize`, and a faster start |
 | A subscriber tried a damaged batch in shared memory over and over | reading the code | `LocalStream.distrust` |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
 
@@ -98,6 +98,7 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 |---|---|---|
 | At peak with all nodes on one disk, a restarted node copies at less than twice the live rate, so a majority that needs it waits longer than it should | [the audit](audit.md)'s second run at peak, which has failed every time | The disk seems to be the limit now, with a start of 5 s when the host is short of memory: [returning-at-peak.md](returning-at-peak.md) |
 | On an overloaded host a leader is voted out, often by a follower that has just woken from a pause | the audit, finding 3 | Another follower must have missed the leader too, perhaps only because it was held up itself: [election-timeout.md](election-timeout.md) |
+| At peak on a busy disk, a sealer that has fallen behind memory may not catch up, and its node recycles no faster than it seals | restart or wipe a node at peak, with three on one disk | Larger reads were not seen to cure it: [returning-at-peak.md](returning-at-peak.md) |
 
 ## Left as limits
 

@@ -14,14 +14,15 @@ hidden behind the one before.
 | reads grow when they are slow | 4.6 s | 340 to 430 | the copier's writer: 2 MiB for each sync of 5 ms |
 | writes of 8 MiB when far behind; rehearse while running | 2.3 s | 490 | the compiler's threads, and the copier's core at 85% |
 | rehearse only once level; a leaner start | 2.0 to 2.5 s | 420 to 520 | level in time, but **the stream fell to 1.6M msg/s** |
-| writes of 4 MiB when far behind (46f4aa3) | 2.1 s; once 5.4 | 350 to 600 | the same, whenever syncs took 10 ms |
+| writes of 4 MiB when far behind (46f4aa3) | 2.1 s; once 5.4 | 350 to 600; 170 to 210 while the disk failed to keep up | the same, whenever syncs took 10 ms |
 | every write may take 8 MiB | 4.2 s on a full host | 320 to 540 | touching the heap, and the disk; the stream held |
 | an untouched heap (ab6e9b5) | 3.0 s on a full host | 430 to 530; 220 while the disk failed to keep up | the disk |
 
 **Reads.** A busy disk serves each request in turn, so a reader's share is the bytes that it has outstanding. Small reads are kind to the writes
 that publishers wait for, so they stay the rule. `ReadSize` doubles them only while the stream grows too much in the time that a stride takes to
-read. That needs no clock and no setting, and does nothing on a disk with room to spare. It also ended a trap for the sealer: once behind
-memory, it had read and hashed at just the live rate, and so stayed on the disk for good.
+read. That needs no clock and no setting, and should do nothing on a disk with room to spare. The sealer has a trap of its own: once behind
+memory, it read and hashed at just the live rate, and so stayed on the disk. Its reads now grow sooner than others', but we have not seen that free it: beside a copy it
+still read only 140 to 150 MB/s.
 
 **Writes.** A cap of 2 MiB is a cap of 210 MB/s once a sync takes 10 ms. We first raised it only for a node far behind, to leave the live path
 alone, and when the stream then slowed we blamed the copier's large writes and halved them. That was wrong: commits took seven syncs, not two, as the *live* writers
@@ -30,15 +31,15 @@ had hit their cap. One limit for all is simpler and held the rate.
 **The start.** Each second of it costs 273 MB and a second less to copy in. A founder is awaited by nobody, but a node that returns is, so it now skips:
 
 - the [rehearsal](warm-followers.md), 2.1 s, until it is level, as it cannot win an election before then;
-- touching its heap, if it has a log: 0.3 s, but 1.7 s on a host short of memory. So its resident size grows by some 200 MiB in its first 20 minutes;
+- touching its heap, if it has a log: 0.3 s, but 1.7 s on a host short of memory. So its resident size should grow by some 200 MiB in its first 20 minutes, which we have not watched;
 - filling a first segment with zeros, up to 2 s on a busy disk.
 
-Loading only the verb that is named, and reading TOML without a mapper, took 0.4 s off every command.
+Loading only the verb that is named, and reading TOML without a mapper, took 0.4 s off a node's start (one run each).
 
 **Tried and dropped.** Huge pages for the heap: no less time in the core, and in its one run a start 1.5 s longer. Prefetching the table of recent positions, which
 the profile seemed to blame for a fifth of the copier's core: in a probe, leaving the table out altogether gained nothing (20 ns a message against 19), and prefetching lost (22 to 35).
 
-**Not built.** Loans between nodes on one host would halve the copy's processor time, but only in tests, and would let a local user's files into a node's log.
+**Not built.** Loans between nodes on one host might halve the copy's processor time, going by the profile, but only in tests, and would let a local user's files into a node's log.
 Taking the live tail first and filling the hole later would make a node count at once, but it would then vote with a log that it does not have.
 
 **What is left** is mostly the disk. Two live nodes and a copy at twice their rate need 1.64 GB/s of it, before the uploader and any replay. This one gives 1.3 to 1.9, and for

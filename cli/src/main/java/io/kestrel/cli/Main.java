@@ -66,7 +66,7 @@ public final class Main {
         Termination.exit(line.execute(args));
     }
 
-    /** Only the verb that is named, if one is: reading the flags of all would add a quarter of a second to a start. */
+    /** Only the verb that is named, if one is: reading the flags of all would slow every start. */
     private static List<Class<?>> verbsFor(String[] args) {
         List<Class<?>> named = VERBS.stream()
                 .filter(verb -> args.length > 0
