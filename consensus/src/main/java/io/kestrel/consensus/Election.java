@@ -123,9 +123,13 @@ public final class Election {
         }
     }
 
-    /** This node was not running for that long, which says nothing about the others. */
+    /**
+     * This node was not running for that long, which says nothing about the others: the leader may have been held up
+     * with it, or its heartbeats may be waiting to be read.
+     */
     public void onStall(long stallNs) {
         timer.onStall(stallNs);
+        leaderHeardNs += stallNs;
     }
 
     /** Any message shows its sender's epoch. */

@@ -46,7 +46,7 @@ final class ElectionTimer {
     }
 
     void onStall(long stallNs) {
-        deadlineNs += Math.min(stallNs, timeoutNs);
+        deadlineNs += stallNs;
     }
 
     /** Followers fall silent together, so they stand in turn, starting after the leader that they lost. */

@@ -64,6 +64,34 @@ class ElectionTest {
     }
 
     @Test
+    void voterThatWasHeldUpDoesNotTakeThatForItsLeadersSilence() {
+        Hall.Seat flapping = hall.seat(true, LOG);
+        Hall.Seat heldUp = hall.seat(true, LOG);
+        heldUp.election.onLeader(2, hall.nowNs);
+        hall.nowNs += 5 * Hall.TIMEOUT_NS;
+        heldUp.election.onStall(5 * Hall.TIMEOUT_NS);
+
+        assertThat(hall.timeOut(flapping)).isEqualTo("1 would deny 0 in epoch 5\n");
+
+        hall.nowNs += Hall.TIMEOUT_NS;
+        assertThat(hall.timeOut(flapping)).endsWith("0 leads epoch 5\n");
+    }
+
+    @Test
+    void nodeThatWakesFromALongPauseStillWaitsForItsLeader() {
+        Hall.Seat woken = hall.seat(true, LOG);
+        hall.seat(true, LOG);
+        woken.election.onLeader(2, hall.nowNs);
+        hall.nowNs += 5 * Hall.TIMEOUT_NS;
+        woken.election.onStall(5 * Hall.TIMEOUT_NS);
+
+        woken.election.tick(hall.nowNs);
+        assertThat(hall.settle()).isEmpty();
+
+        assertThat(hall.timeOut(woken)).endsWith("0 leads epoch 5\n");
+    }
+
+    @Test
     void wipedNodeMakesNoMajorityWhileTheOtherHolderIsAway() {
         Hall.Seat stale = hall.seat(true, LOG);
         hall.seat(false, LogEnd.EMPTY);

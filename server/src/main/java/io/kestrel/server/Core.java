@@ -162,12 +162,15 @@ final class Core implements Worker, Election.Member {
         leader = new Leader(node, parts, peers, election, everyone, nowNs);
     }
 
-    /** This thread never sleeps for half a timeout, so a longer gap means that it was not allowed to run. */
+    /**
+     * This thread sleeps for a quarter of a timeout at most, so a much longer gap means that it was not allowed to run.
+     * That quarter still counts, or a node that is held up in every cycle would never miss its leader.
+     */
     private void readClock() {
         long previousNs = nowNs;
         nowNs = node.nowNs();
         if (nowNs - previousNs > timeoutNs / 2) {
-            election.onStall(nowNs - previousNs);
+            election.onStall(nowNs - previousNs - timeoutNs / 4);
             if (leader != null) {
                 leader.onStall(nowNs - previousNs);
             }
