@@ -50,6 +50,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        if (args.length > 0 && args[0].equals("node")) {
+            HeadStart.begin();
+        }
         CommandLine line = new CommandLine(new Main());
         verbsFor(args).forEach(line::addSubcommand);
         line.setCaseInsensitiveEnumValuesAllowed(true)

@@ -35,13 +35,18 @@ public final class Descriptors {
         }
     }
 
-    /** Gives an empty file its length, and its space where the file system can. Returns 0, or the errno negated. */
+    /** Gives a file its length, and its space where the file system can. Returns 0, or the errno negated. */
     public static int reserve(int descriptor, long bytes) {
         int result = bytes == 0 ? 0 : -EINTR;
         while (result == -EINTR) {
             result = FALLOCATE.attempt(descriptor, 0, 0, bytes);
         }
-        return result == -EOPNOTSUPP ? FTRUNCATE.attempt(descriptor, bytes) : result;
+        return result == -EOPNOTSUPP ? resize(descriptor, bytes) : result;
+    }
+
+    /** Gives a file its length, but no space. Returns 0, or the errno negated. */
+    static int resize(int descriptor, long bytes) {
+        return FTRUNCATE.attempt(descriptor, bytes);
     }
 
     public static void close(int descriptor) {

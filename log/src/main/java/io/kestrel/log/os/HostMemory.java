@@ -99,12 +99,19 @@ public final class HostMemory implements Memory {
     private static Region mapNew(Path file, int bytes) {
         int flags = Descriptors.O_RDWR | Descriptors.O_CREAT | Descriptors.O_EXCL;
         int descriptor = LibcFunction.require(Descriptors.open(file, flags), "create " + file);
+        String action = "reserve " + bytes + " bytes in " + file.getParent() + " (free some, or set shared_memory)";
         try {
+            LibcFunction.require(Descriptors.resize(descriptor, bytes), action);
+            Region region = new Mapping(Pages.shared(descriptor, bytes, true, false));
+            Pages.populate(region.buffer());
             // Without this, a full tmpfs would show itself as SIGBUS on some later store.
-            LibcFunction.require(
-                    Descriptors.reserve(descriptor, bytes),
-                    "reserve " + bytes + " bytes in " + file.getParent() + " (free some, or set shared_memory)");
-            return new Mapping(Pages.touch(Pages.shared(descriptor, bytes, true, true)));
+            int reserved = Descriptors.reserve(descriptor, bytes);
+            if (reserved < 0) {
+                region.close();
+                throw LibcFunction.failure(action, -reserved);
+            }
+            Pages.touch(region.buffer());
+            return region;
         } finally {
             Descriptors.close(descriptor);
         }

@@ -3,6 +3,8 @@ package io.kestrel.log.os;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Memory mapped by hand: closing a shared {@link Arena} would stop every thread of the process for a handshake. */
@@ -22,6 +24,10 @@ public final class Pages {
     private static final LibcFunction MMAP = LibcFunction.named("mmap");
     private static final LibcFunction MUNMAP = LibcFunction.named("munmap");
     private static final LibcFunction MADVISE = LibcFunction.named("madvise");
+
+    private static final int MADV_POPULATE_WRITE = 23;
+    private static final int POPULATE_BYTES = 32 << 20;
+    private static final int MAX_POPULATE_THREADS = 8;
 
     private Pages() {}
 
@@ -54,6 +60,25 @@ public final class Pages {
 
     static void unmap(long address, long bytes) {
         MUNMAP.call(address, bytes, 0);
+    }
+
+    /**
+     * Has a mapping's pages made, by several threads if it is large, as one needs a second for 256 MiB on a busy host. It is only
+     * a head start: it does nothing before Linux 5.14, and stops quietly where the file system is full.
+     */
+    static void populate(UnsafeBuffer fresh) {
+        int threads = Math.min(MAX_POPULATE_THREADS, fresh.capacity() / POPULATE_BYTES);
+        if (threads < 2) {
+            MADVISE.call(fresh.addressOffset(), fresh.capacity(), MADV_POPULATE_WRITE);
+            return;
+        }
+        long share = fresh.capacity() / threads & -PAGE_BYTES;
+        try (ExecutorService pool = Executors.newThreadPerTaskExecutor(Thread::new)) {
+            for (int i = 0; i < threads; i++) {
+                long address = fresh.addressOffset() + i * share;
+                pool.execute(() -> MADVISE.call(address, share, MADV_POPULATE_WRITE));
+            }
+        }
     }
 
     /** Takes the page faults of fresh memory now, and not on the message path. */

@@ -42,6 +42,19 @@ class HostMemoryTest {
     }
 
     @Test
+    void aLargeRegionOfAnOddSizeIsZeroedAndSharedToItsLastByte() {
+        int bytes = (96 << 20) + 4104;
+        HostMemory large = memory();
+        try (Memory.Region made = large.create("large", bytes);
+                Memory.Region seen = large.open("large", false)) {
+            assertThat(seen.buffer().capacity()).isEqualTo(bytes);
+            assertThat(seen.buffer().getLong(bytes - 8)).isZero();
+            made.buffer().putLong(bytes - 8, 7);
+            assertThat(seen.buffer().getLong(bytes - 8)).isEqualTo(7);
+        }
+    }
+
+    @Test
     void aMappingOutlivesItsName() {
         try (Memory.Region first = memory().create("stream", 64)) {
             first.buffer().putLong(0, 1);
