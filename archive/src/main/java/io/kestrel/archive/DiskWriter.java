@@ -18,7 +18,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * thread drives {@link #doWork}; the log's thread calls the rest. A failed write or sync is thrown, and stops the node.
  */
 public final class DiskWriter implements AutoCloseable {
-    /** It bounds the rate on a disk whose syncs are slow: at peak, to 30 ms for each. */
+    /** For what is not yet committed. It bounds the rate on a disk whose syncs are slow: at peak, to 30 ms for each. */
     private static final int MAX_STRIDES_PER_WRITE = 8;
 
     private static final long NOTHING = -1;
@@ -36,6 +36,7 @@ public final class DiskWriter implements AutoCloseable {
     private final Queue<Runnable> orders = new ConcurrentLinkedQueue<>();
     private final AtomicInteger ordersLeft = new AtomicInteger();
     private final AtomicLong target;
+    private final AtomicLong committed = new AtomicLong();
     private final AtomicLong durable;
 
     private volatile boolean tailIsDamaged;
@@ -64,8 +65,9 @@ public final class DiskWriter implements AutoCloseable {
         this.durable = new AtomicLong(end);
     }
 
-    /** The log now ends at this batch's end. */
-    public void extendTo(long end) {
+    /** The log now ends at this batch's end. How far it is committed decides only the size of writes. */
+    public void extendTo(long end, long commit) {
+        committed.setRelease(commit);
         target.setRelease(end);
     }
 
@@ -149,8 +151,16 @@ public final class DiskWriter implements AutoCloseable {
         }
         startedNs = clock.nanoTime();
         long start = from & -blockBytes;
-        long limit = Math.min(segment + geometry.segmentBytes(), geometry.strideStart(from) + staging.capacity());
-        long to = Math.min(available, limit);
+        long end = Math.min(available, segment + geometry.segmentBytes());
+        long to = Math.min(end, geometry.strideStart(from) + staging.capacity());
+        long backlogEnd = geometry.strideStart(Math.min(end, committed.get()));
+        if (backlogEnd >= to) {
+            // A node that is behind must outrun its peers, even on a disk that they keep busy. Whole strides need no
+            // copy.
+            file.write(start - segment, ring.buffer(), ring.offset(start), (int) (backlogEnd - start));
+            written = backlogEnd;
+            return;
+        }
         int bytes = (int) (to - start);
         int padded = BitUtil.align(bytes, blockBytes);
         ring.get(start, staging, 0, bytes);

@@ -33,16 +33,19 @@ public final class Recovery {
         void onBatch(Batch batch);
     }
 
+    /** Each read may wait long on a busy disk, and the node falls behind meanwhile. */
+    private static final int STRIDES_PER_READ = 16;
+
     private final Segments segments;
     private final Geometry geometry;
     private final long clusterId;
-    private final UnsafeBuffer stride;
+    private final UnsafeBuffer strides;
 
     public Recovery(Segments segments, Memory memory, long clusterId) {
         this.segments = segments;
         this.geometry = segments.geometry();
         this.clusterId = clusterId;
-        this.stride = memory.allocate(geometry.strideBytes());
+        this.strides = memory.allocate(Math.min(geometry.segmentBytes(), STRIDES_PER_READ * geometry.strideBytes()));
     }
 
     /** Leaves the chain at the end of the log, all of which is durable. */
@@ -79,16 +82,16 @@ public final class Recovery {
             }
             // A killed process may have left writes that can be read but would not survive a power loss.
             file.sync();
-            for (long start = segment; start < segment + geometry.segmentBytes(); start += geometry.strideBytes()) {
-                int bytes = read(file, start - segment);
+            for (long start = segment; start < segment + geometry.segmentBytes(); start += strides.capacity()) {
+                int bytes = file.read(start - segment, strides, 0, strides.capacity());
                 int offset = 0;
-                while (chain.extend(stride, offset, bytes - offset) == Chain.Link.JOINED) {
+                while (chain.extend(strides, offset, bytes - offset) == Chain.Link.JOINED) {
                     listener.onBatch(chain.batch());
                     offset = (int) (chain.position() - start);
                 }
                 terms.reserve(chain.position());
-                terms.ring().put(start, stride, 0, offset);
-                if (offset < geometry.strideBytes()) {
+                terms.ring().put(start, strides, 0, offset);
+                if (offset < strides.capacity()) {
                     return false;
                 }
             }
@@ -117,7 +120,8 @@ public final class Recovery {
         Chain chain = new Chain(geometry);
         chain.startAt(segment);
         try (Disk.File file = segments.disk().open(Segments.name(segment))) {
-            if (file == null || chain.extend(stride, 0, read(file, 0)) != Chain.Link.JOINED) {
+            int bytes = file == null ? 0 : file.read(0, strides, 0, geometry.strideBytes());
+            if (chain.extend(strides, 0, bytes) != Chain.Link.JOINED) {
                 return null;
             }
         }
@@ -133,9 +137,5 @@ public final class Recovery {
                     + checkpoint.segmentBytes() + " bytes");
         }
         return checkpoint;
-    }
-
-    private int read(Disk.File file, long offset) {
-        return file.read(offset, stride, 0, stride.capacity());
     }
 }

@@ -19,21 +19,23 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** One life of a log over a real folder: recovered when made, and then written by the test's own thread. */
 final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoCloseable {
     static final int SEGMENT = 64 << 10;
     static final Geometry GEOMETRY = Geometry.of(SEGMENT);
+    /** As many strides to a segment as a real node has. */
+    static final Geometry FINE = new Geometry(64 * GEOMETRY.strideBytes(), GEOMETRY.strideBytes());
+
     static final int PAYLOAD_BYTES = 3000;
 
     final Counters counters = new Counters();
     final Memory memory;
     final FolderDisk disk;
     final Segments segments;
-    final TermBuffers terms =
-            TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(SEGMENT, 4)]), SEGMENT);
-    final Chain chain = new Chain(GEOMETRY);
+    final Geometry geometry;
+    final TermBuffers terms;
+    final Chain chain;
     final DiskWriter writer;
     final StreamReader reader;
     /** Where each message of this life is. */
@@ -51,10 +53,18 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
     }
 
     Archive(Path folder, long clusterId) {
+        this(folder, clusterId, GEOMETRY);
+    }
+
+    Archive(Path folder, long clusterId, Geometry geometry) {
         this.clusterId = clusterId;
+        this.geometry = geometry;
         this.memory = new HostMemory(folder);
+        this.terms = TermBuffers.create(
+                memory.allocate(TermBuffers.regionBytes(geometry.segmentBytes(), 4)), geometry.segmentBytes());
+        this.chain = new Chain(geometry);
         this.disk = new FolderDisk(folder);
-        this.segments = new Segments(disk, memory, GEOMETRY, counters);
+        this.segments = new Segments(disk, memory, geometry, counters);
         try {
             new Recovery(segments, memory, clusterId).run(terms, chain, this);
         } catch (RuntimeException e) {
@@ -62,7 +72,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
             throw e;
         }
         this.writer = new DiskWriter(segments, terms.ring(), end(), memory, () -> 0, counters, () -> {});
-        this.reader = new StreamReader(terms, segments, GEOMETRY);
+        this.reader = new StreamReader(terms, segments, geometry);
     }
 
     static void flipBit(Path file, long offset) throws IOException {
@@ -79,11 +89,11 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
     long append() {
         long start = end();
         timeNs += 10;
-        Appender appender = new Appender(GEOMETRY, terms, chain, this, () -> timeNs, epoch);
+        Appender appender = new Appender(geometry, terms, chain, this, () -> timeNs, epoch);
         positions.add(appender.claim(Frame.MESSAGE, 1, chain.messages() + 1, PAYLOAD_BYTES));
         appender.buffer().setMemory(appender.payloadOffset(positions.getLast()), PAYLOAD_BYTES, (byte) 7);
         appender.flush();
-        writer.extendTo(end());
+        writer.extendTo(end(), terms.commit());
         return start;
     }
 
@@ -118,7 +128,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
 
     @Override
     public void writeCheckpoint(MutableDirectBuffer buffer, int offset) {
-        Checkpoint.writeHead(buffer, offset, SEGMENT, clusterId, commit);
+        Checkpoint.writeHead(buffer, offset, geometry.segmentBytes(), clusterId, commit);
     }
 
     @Override

@@ -62,6 +62,12 @@ class DiskWriterTest {
     }
 
     @Test
+    void backlogThatIsCommittedTakesOneSyncWhereAnUncommittedOneTakesMany(@TempDir Path first, @TempDir Path second) {
+        assertThat(syncsForASegment(first, false)).isEqualTo(9);
+        assertThat(syncsForASegment(second, true)).isEqualTo(2);
+    }
+
+    @Test
     void writeInFlightAtATruncationDoesNotCount() {
         archive.append();
         long cut = archive.append();
@@ -86,5 +92,24 @@ class DiskWriterTest {
         assertThat(writer.durable()).isEqualTo(8L * Archive.SEGMENT);
         assertThat(archive.segments.oldest()).isEqualTo(8L * Archive.SEGMENT);
         assertThat(archive.segments.fileBytes()).isZero();
+    }
+
+    /** The last sync is for the start of the next segment. */
+    private static long syncsForASegment(Path folder, boolean committed) {
+        long end;
+        long syncs;
+        try (Archive behind = new Archive(folder, 42, Archive.FINE)) {
+            while (behind.end() <= Archive.FINE.segmentBytes()) {
+                behind.append();
+            }
+            end = behind.end();
+            behind.writer.extendTo(end, committed ? end : 0);
+            behind.sync();
+            syncs = behind.counters.get(Counter.SYNCS);
+        }
+        try (Archive recovered = new Archive(folder, 42, Archive.FINE)) {
+            assertThat(recovered.end()).isEqualTo(end);
+        }
+        return syncs;
     }
 }

@@ -32,6 +32,18 @@ class RecoveryTest {
     }
 
     @Test
+    void endIsFoundWhereverItLiesAmongTheReadsOfALargeSegment() {
+        long end = 0;
+        for (int strides = 5; strides < 140; strides += 11) {
+            try (Archive archive = new Archive(folder, 42, Archive.FINE)) {
+                assertThat(archive.end()).isEqualTo(end);
+                archive.commitUntil((long) strides * Archive.FINE.strideBytes());
+                end = archive.end();
+            }
+        }
+    }
+
+    @Test
     void tornBatchEndsTheLogEvenIfALaterOneLandedAndTheLogGoesOnFromThere() throws IOException {
         long torn;
         try (Archive archive = new Archive(folder)) {

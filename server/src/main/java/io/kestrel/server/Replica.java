@@ -130,7 +130,7 @@ final class Replica {
     }
 
     void onAppended() {
-        writer.extendTo(end());
+        writer.extendTo(end(), commit());
         wakeWriter.run();
     }
 
