@@ -59,11 +59,7 @@ public final class Catalog {
 
     /** A killed process may have left an imprint that can be read, but would not survive a power loss. */
     void settle(long segment) {
-        try (Disk.File file = disk.open(name(segment))) {
-            if (file != null) {
-                file.sync();
-            }
-        }
+        disk.settle(name(segment));
     }
 
     /** Returns when it is durable. */

@@ -30,6 +30,15 @@ public interface Disk {
 
     void syncFolder();
 
+    /** Makes durable what a killed process left in the file, which can be read but might not survive a power loss. */
+    default void settle(String name) {
+        try (File file = open(name)) {
+            if (file != null) {
+                file.sync();
+            }
+        }
+    }
+
     long freeBytes();
 
     /** An open file, used by one thread at a time, with buffers from {@link io.kestrel.log.Memory#allocate}. */

@@ -8,6 +8,9 @@ package io.kestrel.archive;
 public final class ReadSize {
     public static final int GENTLE_BYTES = 128 << 10;
 
+    /** The most that a reader which takes several strides at once asks for. */
+    static final int MAX_STRIDES = 8;
+
     /** How much faster than the stream the disk should deliver. Checking and sending take the rest down to twice. */
     private static final int LEAD = 3;
 
@@ -21,13 +24,19 @@ public final class ReadSize {
         this.toleratedGrowthBytes = strideBytes * threads / LEAD;
     }
 
+    /** For a reader of one stride at a time. */
     int bytes() {
-        return bytes;
+        return Math.min(bytes, strideBytes);
+    }
+
+    /** For a reader that can take several. */
+    int strides() {
+        return Math.clamp(bytes / strideBytes, 1, MAX_STRIDES);
     }
 
     /** A stream that stands still may be waiting for this reader, so that is no reason to go slower. */
     void onStrideRead(long streamGrowthBytes) {
-        if (streamGrowthBytes > toleratedGrowthBytes && bytes < strideBytes) {
+        if (streamGrowthBytes > toleratedGrowthBytes && bytes < MAX_STRIDES * strideBytes) {
             bytes *= 2;
         } else if (streamGrowthBytes > 0 && streamGrowthBytes < toleratedGrowthBytes / 2 && bytes > GENTLE_BYTES) {
             bytes /= 2;

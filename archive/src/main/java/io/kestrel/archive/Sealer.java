@@ -4,7 +4,9 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -14,16 +16,20 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class Sealer {
     private static final int MAX_DOUBTS = 256;
+    /** Over four hours at peak, in some 8 MB. */
+    private static final int MAX_SEGMENTS_AHEAD = 1 << 16;
 
     private final Segments segments;
     private final Geometry geometry;
     private final StreamReader reader;
     private final Catalog catalog;
     private final Counters counters;
+    private final UnsafeBuffer run;
     private final UnsafeBuffer stride;
     private final Hasher hasher;
     private final NavigableSet<Long> doubts = new ConcurrentSkipListSet<>();
 
+    private final NavigableMap<Long, Hash> offered = new ConcurrentSkipListMap<>();
     private volatile long sealedEnd;
     private Imprint last;
     /** The segment being hashed; negative until the catalog has been looked at. */
@@ -39,7 +45,8 @@ public final class Sealer {
         this.reader = reader;
         this.catalog = new Catalog(segments.disk(), memory, geometry);
         this.counters = counters;
-        this.stride = memory.allocate(geometry.strideBytes());
+        this.run = memory.allocate(Math.min(geometry.segmentBytes(), ReadSize.MAX_STRIDES * geometry.strideBytes()));
+        this.stride = new UnsafeBuffer(run, 0, geometry.strideBytes());
     }
 
     /** For any thread: the chain reaches this far. */
@@ -51,6 +58,13 @@ public final class Sealer {
     public void doubt(long doubted) {
         if (doubted < sealedEnd && doubts.size() < MAX_DOUBTS) {
             doubts.add(doubted);
+        }
+    }
+
+    /** For any thread: the digest of a committed segment that the chain has yet to reach. */
+    void offer(long ahead, Hash itsDigest) {
+        if (offered.size() < MAX_SEGMENTS_AHEAD) {
+            offered.put(ahead, itsDigest);
         }
     }
 
@@ -87,13 +101,21 @@ public final class Sealer {
             record(new Imprint(segment, hashedEnd, last == null ? Hash.ORIGIN : last.head(), digest));
             return true;
         }
-        boolean ready = isAnchored() && hashedEnd + stride.capacity() <= Math.min(durable, reader.commit());
-        if (!ready || reader.read(hashedEnd, stride) != stride.capacity()) {
+        long readyEnd = isAnchored() ? Math.min(durable, reader.commit()) : 0;
+        long end = segment + geometry.segmentBytes();
+        digest = end <= readyEnd && !offered.isEmpty() ? offered.get(segment) : null;
+        if (digest != null) {
+            counters.increment(Counter.SEGMENTS_HASHED_AHEAD);
+            hashedEnd = end;
+            return true;
+        }
+        int bytes = hashedEnd + stride.capacity() <= readyEnd ? readNext() : 0;
+        if (bytes == 0) {
             return false;
         }
-        hasher.add(stride, stride.capacity());
-        hashedEnd += stride.capacity();
-        digest = hashedEnd == segment + geometry.segmentBytes() ? hasher.finish() : null;
+        hasher.add(run, bytes);
+        hashedEnd += bytes;
+        digest = hashedEnd == end ? hasher.finish() : null;
         return true;
     }
 
@@ -103,6 +125,12 @@ public final class Sealer {
         if (imprint.end() >= segment) {
             moveTo(imprint.end(), imprint);
         }
+    }
+
+    /** A run that fails is tried again as one stride, which shows where the damage is. */
+    private int readNext() {
+        int bytes = reader.readRun(hashedEnd, run);
+        return bytes == 0 && reader.read(hashedEnd, stride) == stride.capacity() ? stride.capacity() : bytes;
     }
 
     /** The catalog may be ahead of a log that was cut short, and what it says is never computed anew. */
@@ -131,6 +159,7 @@ public final class Sealer {
         last = before;
         digest = null;
         hasher.reset();
+        offered.headMap(start).clear();
         if (before != null) {
             sealedEnd = start;
             counters.set(Counter.SEALED_END, start);

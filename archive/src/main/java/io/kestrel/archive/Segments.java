@@ -89,12 +89,13 @@ public final class Segments implements Shelf {
 
     @Override
     public boolean read(long stride, UnsafeBuffer into, int pieceBytes) {
-        if (!forged.isEmpty() && forged.contains(stride)) {
+        if (!forged.isEmpty()
+                && !forged.subSet(stride, stride + into.capacity()).isEmpty()) {
             return false;
         }
         long segment = geometry.segmentStart(stride);
         try (Disk.File file = disk.open(name(segment))) {
-            counters.add(Counter.ARCHIVE_BYTES_READ, geometry.strideBytes());
+            counters.add(Counter.ARCHIVE_BYTES_READ, into.capacity());
             int piece = Math.min(pieceBytes, into.capacity());
             boolean whole = file != null;
             for (int at = 0; whole && at < into.capacity(); at += piece) {
@@ -160,11 +161,7 @@ public final class Segments implements Shelf {
 
     /** Makes durable what a killed process left of a repair, which reads as intact but may not stay so. */
     public void settle(long segment) {
-        try (Disk.File file = disk.open(name(segment))) {
-            if (file != null) {
-                file.sync();
-            }
-        }
+        disk.settle(name(segment));
     }
 
     /** Gives up everything before that segment. */

@@ -23,7 +23,7 @@ public interface Shelf {
     /** The start of the oldest segment that is kept. It does not block. */
     long oldest();
 
-    /** Fills the buffer with a whole stride, unverified, in reads of at most that size. False if it cannot. */
+    /** Fills the buffer with whole strides of one segment, unverified, in reads of at most that size. False if it cannot. */
     boolean read(long stride, UnsafeBuffer into, int pieceBytes);
 
     /** The stride should have been here and intact, but was not. */

@@ -61,7 +61,9 @@ public final class StreamReader {
         if (terms.copy(stride, into, 0, bytes)) {
             return verifies(stride, into, bytes) ? bytes : UNREADABLE;
         }
-        if (stride >= shelf.oldest() && readShelf(stride, into) && verifies(stride, into, geometry.strideBytes())) {
+        if (stride >= shelf.oldest()
+                && readShelf(stride, into, readSize.bytes())
+                && verifies(stride, into, geometry.strideBytes())) {
             return geometry.strideBytes();
         }
         // It may have been recycled, or the whole log dropped, while it was being read.
@@ -74,6 +76,21 @@ public final class StreamReader {
         return UNREADABLE;
     }
 
+    /**
+     * For a reader that goes through everything in order: takes several strides of one segment from the shelf at once, if
+     * it is too busy for single ones to gain on the stream. Returns how many bytes, or 0 if {@link #read} is to be used.
+     */
+    int readRun(long stride, UnsafeBuffer into) {
+        long onShelfEnd = Math.min(terms.floor(), geometry.strideStart(terms.commit()));
+        long end = Math.min(onShelfEnd, geometry.segmentStart(stride) + geometry.segmentBytes());
+        int bytes = Math.clamp(end - stride, 0, readSize.strides() * geometry.strideBytes());
+        if (bytes <= geometry.strideBytes() || stride < shelf.oldest()) {
+            return 0;
+        }
+        UnsafeBuffer run = new UnsafeBuffer(into, 0, bytes);
+        return readShelf(stride, run, bytes) && verifies(stride, run, bytes) ? bytes : 0;
+    }
+
     /** Whether the buffer holds that many bytes of whole, chained batches from that position. */
     public boolean verifies(long position, DirectBuffer buffer, int bytes) {
         chain.startAt(position);
@@ -84,10 +101,10 @@ public final class StreamReader {
         return offset == bytes;
     }
 
-    private boolean readShelf(long stride, UnsafeBuffer into) {
+    private boolean readShelf(long stride, UnsafeBuffer into, int pieceBytes) {
         long commit = terms.commit();
-        boolean whole = shelf.read(stride, into, readSize.bytes());
-        readSize.onStrideRead(terms.commit() - commit);
+        boolean whole = shelf.read(stride, into, pieceBytes);
+        readSize.onStrideRead((terms.commit() - commit) * geometry.strideBytes() / into.capacity());
         return whole;
     }
 }

@@ -28,6 +28,15 @@ class ReadSizeTest {
         assertThat(settle(size, STRIDE / 100)).isEqualTo(ReadSize.GENTLE_BYTES);
     }
 
+    @Test
+    void severalStridesAreReadAtOnceOnlyWhenWholeOnesAreTooSlow() {
+        ReadSize size = new ReadSize(STRIDE, 1);
+        settle(size, STRIDE / 8);
+        assertThat(size.strides()).isOne();
+        settle(size, 10 * STRIDE);
+        assertThat(size.strides()).isEqualTo(ReadSize.MAX_STRIDES);
+    }
+
     /** On a disk where each request waits its turn, for as long as the stream takes to grow by that much. */
     private static int settle(ReadSize size, long growthPerRequestBytes) {
         for (int stride = 0; stride < 10; stride++) {

@@ -2,15 +2,19 @@ package io.kestrel.server;
 
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.DiskWriter;
+import io.kestrel.archive.Forerunner;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Sealer;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.log.Memory;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** Puts together what looks after full segments: the seals on every node, and the cold tier if there is one. */
 final class Keeping implements Retention.Custody {
@@ -46,14 +50,24 @@ final class Keeping implements Retention.Custody {
         Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size(), roster::leads);
         Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, roster, tier);
         List<Worker> workers = new ArrayList<>(List.of(new Notary(node, notaryNetwork, parts)));
+        Memory memory = node.host().memory();
+        workers.add(chore(
+                "forerunner",
+                network -> new Forerunner(sealer, storage.terms, node.geometry(), memory, network::giveWay)::advance));
         if (store != null) {
             workers.addAll(annex.librarians());
-            workers.add(new Steward(node, resources.network(), parts, retention, store, disk));
+            workers.add(chore("disk-steward", _ -> new Steward(node, parts, retention, store, disk)::advance));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
-                workers.add(new Porter(node, i, resources.network(), parts, store, disk));
+                workers.add(
+                        chore("disk-porter-" + i, network -> new Porter(node, network, parts, store, disk)::advance));
             }
         }
         return workers;
+    }
+
+    private Chore chore(String name, Function<Network, BooleanSupplier> steps) {
+        Network network = resources.network();
+        return new Chore(name, network, node.settings().electionTimeoutNs(), steps.apply(network));
     }
 
     @Override

@@ -12,31 +12,28 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Memory;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Worker;
 import java.io.UncheckedIOException;
 import java.util.function.LongPredicate;
 
 /** One of the threads that see to it that sealed segments are in the cold tier, each taking one segment at a time. */
-final class Porter implements Worker {
+final class Porter {
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
 
     private final Context node;
-    private final Network network;
+
     private final Notary.Parts parts;
     private final ColdTier tier;
     private final ColdReader cold;
     private final Packer packer;
     private final Catalog catalog;
     private final LongPredicate isOurs;
-    private final String name;
 
     private long dueNs = Long.MIN_VALUE;
 
-    Porter(Context node, int index, Network network, Notary.Parts parts, Store store, Disk disk) {
+    Porter(Context node, Network network, Notary.Parts parts, Store store, Disk disk) {
         Memory memory = node.host().memory();
         this.node = node;
-        this.name = "disk-porter-" + index;
-        this.network = network;
+
         this.parts = parts;
         this.tier = parts.tier();
         this.cold = new ColdReader(store, node.geometry(), memory);
@@ -50,18 +47,15 @@ final class Porter implements Worker {
         this.isOurs = segment -> !parts.roster().isLeftToPeer(segment);
     }
 
-    @Override
-    public String name() {
-        return name;
-    }
-
     /** A node that hears no majority still looks for what its peers have stored, or it could never recycle. */
-    @Override
-    public int doWork() {
+    boolean advance() {
         long storedByPeers = Math.min(parts.sealer().sealedEnd(), parts.roster().storedEndOnPeers());
-        long segment = node.nowNs() < dueNs ? -1 : tier.take(Math.max(parts.agreedEnd(), storedByPeers), isOurs);
+        // The oldest term is about to be overwritten.
+        long inMemory = parts.storage().terms.floor() + node.geometry().segmentBytes();
+        long segment =
+                node.nowNs() < dueNs ? -1 : tier.take(inMemory, Math.max(parts.agreedEnd(), storedByPeers), isOurs);
         if (segment < 0) {
-            return 0;
+            return false;
         }
         boolean stored = false;
         try {
@@ -71,23 +65,10 @@ final class Porter implements Worker {
             parts.roster().onUpload(false);
         }
         tier.giveBack(segment, stored);
-        dueNs = stored ? Long.MIN_VALUE : node.nowNs() + TIMEOUTS_BEFORE_RETRY * patienceNs();
-        return stored ? 1 : 0;
-    }
-
-    @Override
-    public Network network() {
-        return network;
-    }
-
-    @Override
-    public long patienceNs() {
-        return node.settings().electionTimeoutNs();
-    }
-
-    @Override
-    public boolean latencyMatters() {
-        return false;
+        dueNs = stored
+                ? Long.MIN_VALUE
+                : node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
+        return stored;
     }
 
     /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */

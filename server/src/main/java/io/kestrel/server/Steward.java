@@ -12,8 +12,6 @@ import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Memory;
-import io.kestrel.transport.Network;
-import io.kestrel.transport.Worker;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -23,13 +21,13 @@ import org.agrona.concurrent.UnsafeBuffer;
  * The thread for the cold tier's upkeep: finding where it starts and ends, vouching for each segment
  * before its local copy goes, expiry, and repairing the local disk from it.
  */
-final class Steward implements Worker {
+final class Steward {
     private static final long MAX_REVIEW_GAP_NS = TimeUnit.SECONDS.toNanos(10);
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
     private static final int NAMES_PER_SWEEP = 128;
 
     private final Context node;
-    private final Network network;
+
     private final Notary.Parts parts;
     private final Retention retention;
     private final Store store;
@@ -50,10 +48,10 @@ final class Steward implements Worker {
 
     private long repaired = -1;
 
-    Steward(Context node, Network network, Notary.Parts parts, Retention retention, Store store, Disk disk) {
+    Steward(Context node, Notary.Parts parts, Retention retention, Store store, Disk disk) {
         Memory memory = node.host().memory();
         this.node = node;
-        this.network = network;
+
         this.parts = parts;
         this.retention = retention;
         this.store = store;
@@ -66,41 +64,21 @@ final class Steward implements Worker {
         this.segmentBytes = node.geometry().segmentBytes();
     }
 
-    @Override
-    public String name() {
-        return "disk-steward";
-    }
-
-    @Override
-    public int doWork() {
+    /** Takes a step, and returns whether there was one. */
+    boolean advance() {
         if (node.nowNs() < dueNs) {
-            return 0;
+            return false;
         }
         try {
             boolean reviewed = review();
             boolean vouched = reader.commit() > 0 && locateEnd() && vouch();
-            return repair() || reviewed || vouched ? 1 : 0;
+            return repair() || reviewed || vouched;
         } catch (UncheckedIOException e) {
             tier.onFailure(e.getMessage());
             tier.doubtStart();
             dueNs = retryNs();
-            return 0;
+            return false;
         }
-    }
-
-    @Override
-    public Network network() {
-        return network;
-    }
-
-    @Override
-    public long patienceNs() {
-        return node.settings().electionTimeoutNs();
-    }
-
-    @Override
-    public boolean latencyMatters() {
-        return false;
     }
 
     /** Returns whether it deleted anything. The disk's start is read first: all before it was in the store by then. */
@@ -268,6 +246,6 @@ final class Steward implements Worker {
     }
 
     private long retryNs() {
-        return node.nowNs() + TIMEOUTS_BEFORE_RETRY * patienceNs();
+        return node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
     }
 }

@@ -119,16 +119,16 @@ public final class ColdTier {
         publish(position);
     }
 
-    /** Hands one thread the first segment before {@code limit} that is open and wanted, or -1. */
-    public synchronized long take(long limit, LongPredicate wanted) {
+    /**
+     * Hands one thread a segment before {@code limit} that is open and wanted, or -1. The oldest goes first, as room waits
+     * for it. Next come those from {@code inMemory} on, or uploads that had once fallen behind would go on reading all of
+     * the stream from the disk.
+     */
+    public synchronized long take(long inMemory, long limit, LongPredicate wanted) {
         long end = storedEnd < 0 ? -1 : Math.min(limit, storedEnd + (long) WINDOW_SEGMENTS * segmentBytes);
-        for (long segment = storedEnd; segment < end; segment += segmentBytes) {
-            if (!taken.contains(segment) && !stored.contains(segment) && wanted.test(segment)) {
-                taken.add(segment);
-                return segment;
-            }
-        }
-        return -1;
+        long segment = takeFirst(storedEnd, Math.min(end, storedEnd + segmentBytes), wanted);
+        segment = segment < 0 ? takeFirst(Math.max(storedEnd, inMemory), end, wanted) : segment;
+        return segment < 0 ? takeFirst(storedEnd, end, wanted) : segment;
     }
 
     public synchronized void onUploading(long segment) {
@@ -156,6 +156,16 @@ public final class ColdTier {
             complaintDueNs = nowNs + COMPLAINT_GAP_NS;
             LOG.warn("Trouble with the cold tier, which will be tried again: {}", message);
         }
+    }
+
+    private long takeFirst(long from, long end, LongPredicate wanted) {
+        for (long segment = from; segment < end; segment += segmentBytes) {
+            if (!taken.contains(segment) && !stored.contains(segment) && wanted.test(segment)) {
+                taken.add(segment);
+                return segment;
+            }
+        }
+        return -1;
     }
 
     private void publish(long position) {

@@ -1,0 +1,101 @@
+package io.kestrel.archive;
+
+import static io.kestrel.archive.Archive.SEGMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.Counter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SealerTest {
+    private static final int STRIDE = Archive.GEOMETRY.strideBytes();
+
+    @TempDir
+    Path folder;
+
+    private Archive archive;
+    private Sealer sealer;
+    private Forerunner forerunner;
+
+    @BeforeEach
+    void open() {
+        archive = new Archive(folder);
+        sealer = new Sealer(archive.segments, archive.reader, archive.memory, archive.counters, () -> {});
+        forerunner = new Forerunner(sealer, archive.terms, Archive.GEOMETRY, archive.memory, () -> {});
+    }
+
+    @AfterEach
+    void close() {
+        archive.close();
+    }
+
+    @Test
+    void sealerThatIsSlowerThanTheStreamStillCatchesUpAndReadsOnlyItsBacklog() throws Exception {
+        archive.commitUntil(9L * SEGMENT + 100);
+        long backlogBytes = archive.terms.floor();
+
+        for (int step = 0; step < 60; step++) {
+            while (forerunner.advance()) {}
+            sealer.advance(archive.writer.durable());
+            archive.commitUntil(archive.end() + SEGMENT / 3);
+        }
+        seal();
+
+        assertThat(archive.counters.get(Counter.ARCHIVE_BYTES_READ)).isEqualTo(backlogBytes);
+        assertThat(archive.counters.get(Counter.SEGMENTS_HASHED_AHEAD)).isPositive();
+        assertAllIsSealedAsItIsOnDisk();
+    }
+
+    @Test
+    void forerunnerRestsWhileTheSealerKeepsUp() {
+        for (int step = 0; step < 12; step++) {
+            archive.commitUntil(archive.end() + SEGMENT / 2);
+            assertThat(forerunner.advance()).isFalse();
+            seal();
+        }
+    }
+
+    @Test
+    void forerunnerThatIsLappedInsideASegmentOffersNothingForIt() throws Exception {
+        archive.commitUntil(3L * SEGMENT + 100);
+        assertThat(forerunner.advance()).isTrue();
+        archive.commitUntil(8L * SEGMENT + 100);
+        while (forerunner.advance()) {}
+
+        seal();
+
+        assertThat(archive.counters.get(Counter.SEGMENTS_HASHED_AHEAD)).isEqualTo(3);
+        assertAllIsSealedAsItIsOnDisk();
+    }
+
+    @Test
+    void damageInsideARunIsReportedAtItsOwnStrideAndNothingIsSealedOverIt() throws IOException {
+        archive.commitUntil(8L * SEGMENT);
+        Archive.flipBit(folder.resolve(Segments.name(SEGMENT)), 2 * STRIDE + 100);
+
+        seal();
+
+        assertThat(sealer.sealedEnd()).isEqualTo(SEGMENT);
+        assertThat(archive.segments.damaged()).containsExactly(SEGMENT + 2L * STRIDE);
+    }
+
+    private void seal() {
+        while (sealer.advance(archive.writer.durable())) {}
+    }
+
+    private void assertAllIsSealedAsItIsOnDisk() throws IOException, NoSuchAlgorithmException {
+        assertThat(sealer.sealedEnd()).isEqualTo(Archive.GEOMETRY.segmentStart(archive.end()));
+        for (long segment = 0; segment < sealer.sealedEnd(); segment += SEGMENT) {
+            byte[] bytes = Files.readAllBytes(folder.resolve(Segments.name(segment)));
+            assertThat(sealer.get(segment).digest().bytes())
+                    .isEqualTo(MessageDigest.getInstance("SHA-256").digest(bytes));
+        }
+    }
+}
