@@ -3,6 +3,7 @@ package io.kestrel.server;
 import io.kestrel.archive.Seeker;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.log.From;
+import io.kestrel.log.Memory;
 import io.kestrel.log.Place;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
@@ -24,12 +25,15 @@ final class Librarian implements Worker {
     private final String name;
     private final Network network;
     private final StreamReader reader;
-    private final Seeker seeker;
-    private final UnsafeBuffer stride;
+    private final Memory memory;
     private final Queue<Errand<?>> errands;
     private final Annex annex;
     /** Where all those sleep that take from {@link #errands}. */
     private final List<Network> staff = new ArrayList<>();
+
+    private Librarian reserve = this;
+    private Seeker seeker;
+    private UnsafeBuffer stride;
 
     /** {@code annex} is null if there is no cold tier. */
     Librarian(Host host, Network network, StreamReader reader, Annex annex) {
@@ -44,8 +48,7 @@ final class Librarian implements Worker {
         this.annex = annex;
         this.staff.add(network);
         this.errands = errands;
-        this.seeker = new Seeker(reader, host.memory());
-        this.stride = host.memory().allocate(reader.geometry().strideBytes());
+        this.memory = host.memory();
     }
 
     static Librarian ofAnnex(Host host, Network network, StreamReader reader, Queue<Errand<?>> errands, int index) {
@@ -59,6 +62,16 @@ final class Librarian implements Worker {
     Librarian hire(Host host, Network own, StreamReader ownReader) {
         staff.add(own);
         return new Librarian(host, own, ownReader, annex, errands, name + "-" + staff.size());
+    }
+
+    /** Before the threads start: the first of a staff with errands of its own, which is idle until a peer needs {@link Haste}. */
+    Librarian hireReserve(Host host, Network own, StreamReader ownReader) {
+        reserve = new Librarian(host, own, ownReader, annex, new ConcurrentLinkedQueue<>(), "disk-reserve");
+        return reserve;
+    }
+
+    Librarian reserve() {
+        return reserve;
     }
 
     /** For any thread: the oldest position in any tier. */
@@ -113,6 +126,7 @@ final class Librarian implements Worker {
     }
 
     private Place findHere(From from) {
+        prepareToSearch();
         Place place = seeker.find(from);
         boolean mayBeEarlier = place.result() == Place.Result.EXPIRED || from.kind() == From.Kind.START;
         return mayBeEarlier && annexHasMore() ? null : place;
@@ -120,6 +134,7 @@ final class Librarian implements Worker {
 
     /** Where the cold tier starts is known only as of a while ago, or not at all, until it has been read. */
     private Place findInCold(From from) {
+        prepareToSearch();
         Place place = seeker.find(from);
         return from.kind() == From.Kind.START && reader.read(place.batch(), stride) < 0 ? UNAVAILABLE : place;
     }
@@ -130,11 +145,20 @@ final class Librarian implements Worker {
     }
 
     private Recall recallHere(int client, long seq) {
+        prepareToSearch();
         Recall recall = Recall.search(reader, stride, client, seq);
         if (!annexHasMore()) {
             return recall;
         }
         return recall.hasExpired(seq) ? null : recall.withoutExpiry();
+    }
+
+    /** Most librarians never search, and their buffers would slow the node's start. */
+    private void prepareToSearch() {
+        if (seeker == null) {
+            seeker = new Seeker(reader, memory);
+            stride = memory.allocate(reader.geometry().strideBytes());
+        }
     }
 
     private boolean annexHasMore() {

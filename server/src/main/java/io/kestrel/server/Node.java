@@ -29,7 +29,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -163,13 +163,21 @@ public final class Node implements AutoCloseable {
 
     /** Returns the first, who takes the errands of all. */
     private Librarian hireLibrarians(Context node, Storage storage, Annex annex) {
-        Supplier<StreamReader> readers =
-                () -> new StreamReader(storage.terms, storage.segments, node.geometry(), LIBRARIANS);
-        Librarian first = new Librarian(node.host(), resources.network(), readers.get(), annex);
-        for (int hired = 1; hired < LIBRARIANS; hired++) {
-            workers.add(first.hire(node.host(), resources.network(), readers.get()));
-        }
+        IntFunction<StreamReader> readers =
+                staff -> new StreamReader(storage.terms, storage.segments, node.geometry(), staff);
+        Librarian first = new Librarian(node.host(), resources.network(), readers.apply(LIBRARIANS), annex);
+        fillStaff(node.host(), first, LIBRARIANS, readers);
+        Librarian reserve =
+                first.hireReserve(node.host(), resources.network(), readers.apply(StrideCache.HURRIED_READS));
+        workers.add(reserve);
+        fillStaff(node.host(), reserve, StrideCache.HURRIED_READS, readers);
         return first;
+    }
+
+    private void fillStaff(Host host, Librarian first, int staff, IntFunction<StreamReader> readers) {
+        for (int hired = 1; hired < staff; hired++) {
+            workers.add(first.hire(host, resources.network(), readers.apply(staff)));
+        }
     }
 
     private Retention addHousekeeping(

@@ -3,6 +3,7 @@ package io.kestrel.server;
 import io.kestrel.log.Counter;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Budget;
+import io.kestrel.transport.Grant;
 import io.kestrel.transport.Outflow;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Wire;
@@ -47,9 +48,12 @@ final class Outlet implements Outflow.Source {
         this.session = session;
         this.feed = feed;
         this.heardNs = nowNs;
-        this.warm = feed.replays.warm(session.grant()).ticket();
-        this.cold = feed.replays.cold().ticket();
-        this.lent = feed.replays.lent().ticket();
+        boolean isPeer = session.grant().role() == Grant.Role.NODE;
+        this.warm = feed.replays
+                .warm(session.grant())
+                .ticket(isPeer ? new Haste(feed.reader.geometry(), feed.counters) : null);
+        this.cold = feed.replays.cold().ticket(null);
+        this.lent = feed.replays.lent().ticket(null);
         this.straggler = feed.stragglers.ticket(this);
         this.yields = feed.mustYield(session);
         this.repairs = new Budget(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);

@@ -18,6 +18,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * read ahead and a slot is held for one turn at most. So each reader gets its stride, whatever the others do.
  */
 final class StrideCache {
+    /** A disk is shared out by the reads that each has outstanding, and a hurried peer has this many. */
+    static final int HURRIED_READS = 16;
+
     private static final int SLOTS = Loans.SLOTS;
     private static final int READ_AHEAD = 4;
     /** Time enough to hear that some of its last bytes were lost. */
@@ -71,10 +74,17 @@ final class StrideCache {
 
     /** One reader's place in the queue. */
     final class Ticket {
+        /** Null unless the reader is a peer. */
+        private final Haste haste;
+
         private long wanted = NONE;
         private boolean queued;
         private boolean hasAsked;
         private Slot last;
+
+        private Ticket(Haste haste) {
+            this.haste = haste;
+        }
 
         /** Null until the stride has been read, or has failed to be. */
         Slot get(long stride, long nowNs) {
@@ -84,6 +94,9 @@ final class StrideCache {
             }
             Slot slot = last != null && last.stride == stride ? last : find(stride);
             last = slot;
+            if (haste != null && (slot == null || !slot.errand.isDone())) {
+                haste.onWait(terms.commit());
+            }
             if (slot == null) {
                 // What is to be repaired comes before what is new.
                 wanted = Math.min(wanted, stride);
@@ -98,7 +111,10 @@ final class StrideCache {
                 slot.firstUsedNs = nowNs;
                 slot.askedNs = nowNs;
                 slot.reserved = false;
-                readAhead(slot, nowNs);
+                if (haste != null) {
+                    haste.onStride(stride, terms.commit());
+                }
+                readAhead(slot, haste != null && haste.isOn(), nowNs);
             } else if (slot.hasFailed() && nowNs - slot.firstUsedNs >= IDLE_NS) {
                 slot.stride = NONE;
                 return null;
@@ -137,14 +153,14 @@ final class StrideCache {
         this.strideBytes = geometry.strideBytes();
     }
 
-    Ticket ticket() {
-        return new Ticket();
+    Ticket ticket(Haste haste) {
+        return new Ticket(haste);
     }
 
     /** Gives free slots to those that have waited longest. */
     void serve(long nowNs) {
         for (Ticket first = queue.peek(); first != null; first = queue.peek()) {
-            if (first.wanted != NONE && find(first.wanted) == null && !load(first.wanted, nowNs)) {
+            if (first.wanted != NONE && find(first.wanted) == null && !load(first.wanted, librarian, nowNs)) {
                 return;
             }
             first.wanted = NONE;
@@ -163,13 +179,13 @@ final class StrideCache {
         }
     }
 
-    private void readAhead(Slot slot, long nowNs) {
-        long end = Math.min(terms.floor(), slot.stride + (READ_AHEAD + 1L) * strideBytes);
+    private void readAhead(Slot slot, boolean hurries, long nowNs) {
+        long end = Math.min(terms.floor(), slot.stride + ((hurries ? HURRIED_READS : READ_AHEAD) + 1L) * strideBytes);
         for (long stride = slot.stride + strideBytes; stride < end && queue.isEmpty(); stride += strideBytes) {
             Slot ahead = find(stride);
             if (ahead != null) {
                 ahead.askedNs = nowNs;
-            } else if (!load(stride, nowNs)) {
+            } else if (!load(stride, hurries ? librarian.reserve() : librarian, nowNs)) {
                 return;
             }
         }
@@ -185,7 +201,7 @@ final class StrideCache {
     }
 
     /** Returns false if no slot is free. */
-    private boolean load(long stride, long nowNs) {
+    private boolean load(long stride, Librarian reader, long nowNs) {
         Slot slot = null;
         for (int i = 0; i < slots.size(); i++) {
             Slot other = slots.get(i);
@@ -206,7 +222,7 @@ final class StrideCache {
         slot.reserved = !queue.isEmpty();
         slot.spent = false;
         slot.bytes = space.prepare(slot.index, slot.bytes);
-        slot.errand = librarian.read(stride, slot.bytes, network);
+        slot.errand = reader.read(stride, slot.bytes, network);
         return true;
     }
 }

@@ -39,7 +39,9 @@ public final class Simulation {
             Counter.REPAIRED_STRIDES,
             Counter.SEGMENTS_RECYCLED,
             Counter.SEGMENTS_OFFLOADED,
-            Counter.COLD_READS);
+            Counter.COLD_READS,
+            Counter.CATCH_UPS_HURRIED,
+            Counter.SEGMENTS_HASHED_AHEAD);
 
     /**
      * @param violation null if every promise held
