@@ -6,6 +6,7 @@ import io.kestrel.log.Checkpoint;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -82,8 +83,8 @@ public final class Recovery {
             }
             // A killed process may have left writes that can be read but would not survive a power loss.
             file.sync();
-            for (long start = segment; start < segment + geometry.segmentBytes(); start += strides.capacity()) {
-                int bytes = file.read(start - segment, strides, 0, strides.capacity());
+            for (long start = segment; start < segment + geometry.segmentBytes(); start = chain.position()) {
+                int bytes = read(file, start - segment);
                 int offset = 0;
                 while (chain.extend(strides, offset, bytes - offset) == Chain.Link.JOINED) {
                     listener.onBatch(chain.batch());
@@ -91,11 +92,20 @@ public final class Recovery {
                 }
                 terms.reserve(chain.position());
                 terms.ring().put(start, strides, 0, offset);
-                if (offset < strides.capacity()) {
+                if (offset == 0 || offset < bytes || offset % geometry.strideBytes() != 0) {
                     return false;
                 }
             }
             return true;
+        }
+    }
+
+    /** A sector that cannot be read may lie beyond the log's end, where it need not keep the node from starting. */
+    private int read(Disk.File file, long offset) {
+        try {
+            return file.read(offset, strides, 0, (int) Math.min(strides.capacity(), geometry.segmentBytes() - offset));
+        } catch (UncheckedIOException e) {
+            return file.read(offset, strides, 0, geometry.strideBytes());
         }
     }
 
