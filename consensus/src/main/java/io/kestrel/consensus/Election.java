@@ -156,6 +156,13 @@ public final class Election {
         timer.waitForLeader(nowNs);
     }
 
+    /** By the leader's own clock, that much time lay between its last two heartbeats to arrive. */
+    public void onHeartbeatGap(long gapNs, long nowNs) {
+        if (gapNs > timeoutNs / 2) {
+            timer.onNearMiss(nowNs);
+        }
+    }
+
     public void onCanvass(Canvass canvass, long nowNs) {
         boolean upToDate = !canvass.log().isBehind(member.logEnd());
         if (canvass.trial()) {
@@ -239,8 +246,8 @@ public final class Election {
     }
 
     private void onTrial(Canvass canvass, boolean upToDate, long nowNs) {
-        boolean leaderLives =
-                phase == Phase.LEADER || (leader != Ballot.NOBODY && nowNs - leaderHeardNs < timeoutNs * 3 / 4);
+        long toleratedNs = timeoutNs * 3 / 4 + timer.leniencyNs(nowNs);
+        boolean leaderLives = phase == Phase.LEADER || (leader != Ballot.NOBODY && nowNs - leaderHeardNs < toleratedNs);
         answer(canvass, upToDate && !leaderLives && canvass.epoch() > epoch());
         if (phase == Phase.FOLLOWER && !leaderLives && leader != Ballot.NOBODY) {
             timer.onRival(upToDate, nowNs);

@@ -6,6 +6,13 @@ import java.util.random.RandomGenerator;
 final class ElectionTimer {
     private static final int MAX_BACKOFF_SHIFT = 6;
 
+    /** Each near miss is held against the leader for this many timeouts, one after another. */
+    private static final int NEAR_MISS_TIMEOUTS = 100;
+
+    private static final int NEAR_MISSES_FORGIVEN = 2;
+    private static final int NEAR_MISSES_REMEMBERED = 5;
+    private static final int ERRATIC_EXTRA_TIMEOUTS = 2;
+
     private final int id;
     private final int size;
     private final long timeoutNs;
@@ -14,6 +21,7 @@ final class ElectionTimer {
     private int lastLeader;
     private int epochsWithoutLeader;
     private long deadlineNs;
+    private long nearMissesEndNs = Long.MIN_VALUE;
     private boolean hasYielded;
 
     ElectionTimer(int id, int size, long timeoutNs, RandomGenerator random) {
@@ -49,10 +57,26 @@ final class ElectionTimer {
         deadlineNs += stallNs;
     }
 
+    /** The leader has gone on after a silence of over half a timeout. */
+    void onNearMiss(long nowNs) {
+        long eachNs = NEAR_MISS_TIMEOUTS * timeoutNs;
+        nearMissesEndNs = Math.min(Math.max(nearMissesEndNs, nowNs) + eachNs, nowNs + NEAR_MISSES_REMEMBERED * eachNs);
+    }
+
+    /** Where leaders are often held up, as on an overloaded host, a silence is more likely to end than an election to help. */
+    long leniencyNs(long nowNs) {
+        boolean isErratic = nearMissesEndNs > nowNs + NEAR_MISSES_FORGIVEN * NEAR_MISS_TIMEOUTS * timeoutNs;
+        return isErratic ? ERRATIC_EXTRA_TIMEOUTS * timeoutNs : 0;
+    }
+
     /** Followers fall silent together, so they stand in turn, starting after the leader that they lost. */
     void waitForLeader(long nowNs) {
         int turn = Math.floorMod(id - lastLeader - 1, size);
-        deadlineNs = nowNs + patienceNs() + turn * patienceNs() / 8 + random.nextLong(patienceNs() / 16 + 1);
+        deadlineNs = nowNs
+                + leniencyNs(nowNs)
+                + patienceNs()
+                + turn * patienceNs() / 8
+                + random.nextLong(patienceNs() / 16 + 1);
         hasYielded = false;
     }
 

@@ -72,6 +72,12 @@ final class Leader {
 
     void onStall(long stallNs) {
         quorum.onStall(stallNs);
+        if (stallNs >= timeoutNs) {
+            LOG.warn(
+                    "Node {} was held up for {} ms while it led, which may cost it the lead",
+                    node.id(),
+                    TimeUnit.NANOSECONDS.toMillis(stallNs));
+        }
     }
 
     /** A majority followed this leader at or after the time returned, and its own marker is committed. */

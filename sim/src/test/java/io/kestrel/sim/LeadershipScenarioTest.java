@@ -61,6 +61,68 @@ class LeadershipScenarioTest {
     }
 
     @Test
+    void stallOfEveryNodeCostsNoElectionThoughTheLeaderWakesLast() {
+        Stage stage = new Stage(nodes);
+        int epochs = stage.venue.elections.count();
+
+        stage.followers().forEach(follower -> stage.faults.pause(follower.program(), 200 * MS));
+        stage.faults.pause(stage.leader().program(), 205 * MS);
+        stage.world.runFor(SECOND);
+
+        stage.finish();
+        assertThat(stage.venue.elections.count()).isEqualTo(epochs);
+    }
+
+    @Test
+    void followersThatAreHeldUpInEveryCycleStillReplaceADeadLeader() {
+        Stage stage = new Stage(nodes);
+        Member old = stage.leader();
+        List<Member> followers = stage.followers();
+        followers.stream()
+                .flatMap(follower -> follower.program().tasks().stream())
+                .filter(task -> task.name().equals("core"))
+                .forEach(core -> core.afterEachCycle(() -> core.hold(18 * MS)));
+
+        old.kill();
+
+        stage.await("another leads", () -> followers.stream().anyMatch(Member::leads));
+    }
+
+    @Test
+    void leaderThatIsOftenHeldUpIsGivenLongerButOnlyWhileThatGoesOn() {
+        Stage stage = new Stage(nodes);
+        Member erratic = stage.leader();
+        for (int nearMiss = 0; nearMiss < 4; nearMiss++) {
+            stage.faults.pause(erratic.program(), 18 * MS);
+            stage.world.runFor(200 * MS);
+        }
+
+        stage.faults.pause(erratic.program(), 70 * MS);
+        stage.world.runFor(200 * MS);
+        assertThat(stage.leader()).isSameAs(erratic);
+
+        stage.world.runFor(10 * SECOND);
+        stage.faults.pause(erratic.program(), 70 * MS);
+        stage.world.runFor(200 * MS);
+        assertThat(stage.leader()).isNotSameAs(erratic);
+        stage.finish();
+    }
+
+    @Test
+    void oneNearMissDoesNotDelayTheFailOver() {
+        Stage stage = new Stage(nodes);
+        Member old = stage.leader();
+        stage.faults.pause(old.program(), 18 * MS);
+        stage.world.runFor(200 * MS);
+
+        stage.faults.pause(old.program(), 70 * MS);
+        stage.world.runFor(200 * MS);
+
+        assertThat(stage.leader()).isNotSameAs(old);
+        stage.finish();
+    }
+
+    @Test
     void followerThatAloneCannotReachTheLeaderDoesNotUnseatIt() {
         Stage stage = new Stage(nodes);
         int epochs = stage.venue.elections.count();

@@ -1,11 +1,14 @@
 package io.kestrel.sim;
 
+import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A node makes up for what it lacks while the others recycle their disks to a cold tier. */
@@ -42,6 +45,29 @@ class RejoinScenarioTest {
 
         stage.awaitSegments(4);
         assertThat(wiped.count(Counter.RESETS)).isOne();
+        stage.finish();
+    }
+
+    @Test
+    void shortCopyThatSlowDisksKeepFromGainingIsHurriedAndEndsWhileTheyAreStillSlow() {
+        stage = new Stage(3);
+        Gateway.start(
+                stage.venue,
+                stage.venue.clientHosts.getFirst(),
+                new Gateway.Load(2, 4, false, MS, 8, 0, 5 * SECOND),
+                Via.UDP);
+        Member behind = stage.followers().getFirst();
+        List<Member> others =
+                stage.venue.members.stream().filter(member -> member != behind).toList();
+        behind.kill();
+        stage.awaitSegments(16);
+        others.forEach(member -> stage.faults.slowDisk(member, 60 * MS, 1000 * SECOND));
+
+        behind.start();
+
+        stage.await(
+                "it is hurried", () -> others.stream().anyMatch(member -> member.count(Counter.CATCH_UPS_HURRIED) > 0));
+        stage.await("it is level", () -> behind.state().durable() >= stage.venue.chronicle.end());
         stage.finish();
     }
 

@@ -45,8 +45,13 @@ public final class Task {
         heldUntilNs = Math.max(heldUntilNs, world.nowNs() + durationNs);
     }
 
+    /** Adds to what is done then. */
     public void afterEachCycle(Runnable action) {
-        afterCycle = action;
+        Runnable earlier = afterCycle;
+        afterCycle = () -> {
+            earlier.run();
+            action.run();
+        };
     }
 
     void wake() {
