@@ -127,8 +127,8 @@ public final class Election {
      * This node was not running for that long, which says nothing about the others: the leader may have been held up
      * with it, or its heartbeats may be waiting to be read.
      */
-    public void onStall(long stallNs) {
-        timer.onStall(stallNs);
+    public void onStall(long stallNs, long nowNs) {
+        timer.onStall(stallNs, nowNs);
         leaderHeardNs += stallNs;
     }
 
@@ -154,13 +154,6 @@ public final class Election {
         timer.onLeader(sender);
         timer.onEstablished();
         timer.waitForLeader(nowNs);
-    }
-
-    /** By the leader's own clock, that much time lay between its last two heartbeats to arrive. */
-    public void onHeartbeatGap(long gapNs, long nowNs) {
-        if (gapNs > timeoutNs / 2) {
-            timer.onNearMiss(nowNs);
-        }
     }
 
     public void onCanvass(Canvass canvass, long nowNs) {

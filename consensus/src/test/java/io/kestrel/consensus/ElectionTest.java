@@ -69,7 +69,7 @@ class ElectionTest {
         Hall.Seat heldUp = hall.seat(true, LOG);
         heldUp.election.onLeader(2, hall.nowNs);
         hall.nowNs += 5 * Hall.TIMEOUT_NS;
-        heldUp.election.onStall(5 * Hall.TIMEOUT_NS);
+        heldUp.election.onStall(5 * Hall.TIMEOUT_NS, hall.nowNs);
 
         assertThat(hall.timeOut(flapping)).isEqualTo("1 would deny 0 in epoch 5\n");
 
@@ -83,7 +83,7 @@ class ElectionTest {
         hall.seat(true, LOG);
         woken.election.onLeader(2, hall.nowNs);
         hall.nowNs += 5 * Hall.TIMEOUT_NS;
-        woken.election.onStall(5 * Hall.TIMEOUT_NS);
+        woken.election.onStall(5 * Hall.TIMEOUT_NS, hall.nowNs);
 
         woken.election.tick(hall.nowNs);
         assertThat(hall.settle()).isEmpty();

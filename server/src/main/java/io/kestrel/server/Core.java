@@ -170,7 +170,7 @@ final class Core implements Worker, Election.Member {
         long previousNs = nowNs;
         nowNs = node.nowNs();
         if (nowNs - previousNs > timeoutNs / 2) {
-            election.onStall(nowNs - previousNs - timeoutNs / 4);
+            election.onStall(nowNs - previousNs - timeoutNs / 4, nowNs);
             if (leader != null) {
                 leader.onStall(nowNs - previousNs);
             }

@@ -89,13 +89,10 @@ class LeadershipScenarioTest {
     }
 
     @Test
-    void leaderThatIsOftenHeldUpIsGivenLongerButOnlyWhileThatGoesOn() {
+    void nodesThatAreOftenHeldUpGiveTheirLeaderLongerButOnlyWhileThatGoesOn() {
         Stage stage = new Stage(nodes);
         Member erratic = stage.leader();
-        for (int nearMiss = 0; nearMiss < 4; nearMiss++) {
-            stage.faults.pause(erratic.program(), 18 * MS);
-            stage.world.runFor(200 * MS);
-        }
+        holdUp(stage, stage.venue.members, 4);
 
         stage.faults.pause(erratic.program(), 70 * MS);
         stage.world.runFor(200 * MS);
@@ -109,11 +106,11 @@ class LeadershipScenarioTest {
     }
 
     @Test
-    void oneNearMissDoesNotDelayTheFailOver() {
+    void neitherOneStallOfAllNorManyOfTheLeaderAloneDelayTheFailOver() {
         Stage stage = new Stage(nodes);
         Member old = stage.leader();
-        stage.faults.pause(old.program(), 18 * MS);
-        stage.world.runFor(200 * MS);
+        holdUp(stage, List.of(old), 4);
+        holdUp(stage, stage.venue.members, 1);
 
         stage.faults.pause(old.program(), 70 * MS);
         stage.world.runFor(200 * MS);
@@ -221,5 +218,13 @@ class LeadershipScenarioTest {
         stage.finish();
 
         assertThat(stage.venue.chronicle.entries().getLast().timeNs()).isGreaterThanOrEqualTo(before);
+    }
+
+    /** Each time for too short a while to cause an election. */
+    private static void holdUp(Stage stage, List<Member> members, int times) {
+        for (int time = 0; time < times; time++) {
+            members.forEach(member -> stage.faults.pause(member.program(), 18 * MS));
+            stage.world.runFor(200 * MS);
+        }
     }
 }
