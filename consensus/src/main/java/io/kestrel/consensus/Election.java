@@ -156,6 +156,13 @@ public final class Election {
         timer.waitForLeader(nowNs);
     }
 
+    /** By the leader's own clock, that much time lay between its last two heartbeats to arrive. */
+    public void onHeartbeatGap(long gapNs, long nowNs) {
+        if (gapNs > timeoutNs / 2) {
+            timer.onNearMiss(nowNs);
+        }
+    }
+
     public void onCanvass(Canvass canvass, long nowNs) {
         boolean upToDate = !canvass.log().isBehind(member.logEnd());
         if (canvass.trial()) {

@@ -6,11 +6,11 @@ import java.util.random.RandomGenerator;
 final class ElectionTimer {
     private static final int MAX_BACKOFF_SHIFT = 6;
 
-    /** How long each stall is remembered, one after another. */
-    private static final int TIMEOUTS_PER_STALL = 100;
+    /** Each near miss is held against the leader for this many timeouts, one after another. */
+    private static final int NEAR_MISS_TIMEOUTS = 100;
 
-    private static final int STALLS_FORGIVEN = 2;
-    private static final int STALLS_REMEMBERED = 5;
+    private static final int NEAR_MISSES_FORGIVEN = 2;
+    private static final int NEAR_MISSES_REMEMBERED = 5;
     private static final int ERRATIC_EXTRA_TIMEOUTS = 2;
 
     private final int id;
@@ -21,7 +21,8 @@ final class ElectionTimer {
     private int lastLeader;
     private int epochsWithoutLeader;
     private long deadlineNs;
-    private long stallsEndNs = Long.MIN_VALUE;
+    private long nearMissesEndNs = Long.MIN_VALUE;
+    private long stalledNs = Long.MIN_VALUE;
     private boolean hasYielded;
 
     ElectionTimer(int id, int size, long timeoutNs, RandomGenerator random) {
@@ -55,14 +56,23 @@ final class ElectionTimer {
 
     void onStall(long stallNs, long nowNs) {
         deadlineNs += stallNs;
-        long eachNs = TIMEOUTS_PER_STALL * timeoutNs;
-        stallsEndNs = Math.min(Math.max(stallsEndNs, nowNs) + eachNs, nowNs + STALLS_REMEMBERED * eachNs);
+        stalledNs = nowNs;
     }
 
-    /** A node that is often held up would lead no better, and may share its trouble with the leader, so it waits longer. */
+    /** The leader has gone on after a silence of over half a timeout. */
+    void onNearMiss(long nowNs) {
+        long eachNs = NEAR_MISS_TIMEOUTS * timeoutNs;
+        nearMissesEndNs = Math.min(Math.max(nearMissesEndNs, nowNs) + eachNs, nowNs + NEAR_MISSES_REMEMBERED * eachNs);
+    }
+
+    /**
+     * Where the leader is often held up and so is this node, as on an overloaded host, an election would not help. A leader
+     * that is alone in its trouble gets no more time, nor does a steady one that falls silent.
+     */
     long leniencyNs(long nowNs) {
-        boolean isErratic = stallsEndNs > nowNs + STALLS_FORGIVEN * TIMEOUTS_PER_STALL * timeoutNs;
-        return isErratic ? ERRATIC_EXTRA_TIMEOUTS * timeoutNs : 0;
+        boolean isErratic = nearMissesEndNs > nowNs + NEAR_MISSES_FORGIVEN * NEAR_MISS_TIMEOUTS * timeoutNs;
+        boolean sharesTrouble = stalledNs > nowNs - NEAR_MISSES_REMEMBERED * NEAR_MISS_TIMEOUTS * timeoutNs;
+        return isErratic && sharesTrouble ? ERRATIC_EXTRA_TIMEOUTS * timeoutNs : 0;
     }
 
     /** Followers fall silent together, so they stand in turn, starting after the leader that they lost. */

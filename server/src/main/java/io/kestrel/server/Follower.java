@@ -92,7 +92,7 @@ final class Follower {
         if (heartbeat.timeNs() <= echoNs) {
             return;
         }
-
+        election.onHeartbeatGap(echoNs == Long.MIN_VALUE ? 0 : heartbeat.timeNs() - echoNs, nowNs);
         election.onLeader(leader, nowNs);
         echoNs = heartbeat.timeNs();
         leaderCommit = Math.max(leaderCommit, heartbeat.commit());

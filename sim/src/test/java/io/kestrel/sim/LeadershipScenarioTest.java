@@ -10,6 +10,7 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Mark;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -106,17 +107,22 @@ class LeadershipScenarioTest {
     }
 
     @Test
-    void neitherOneStallOfAllNorManyOfTheLeaderAloneDelayTheFailOver() {
-        Stage stage = new Stage(nodes);
-        Member old = stage.leader();
-        holdUp(stage, List.of(old), 4);
-        holdUp(stage, stage.venue.members, 1);
+    void stallsThatAreRareOrOnOneSideOnlyDoNotDelayTheFailOver() {
+        List<Consumer<Stage>> troubles = List.of(
+                stage -> holdUp(stage, stage.venue.members, 1),
+                stage -> holdUp(stage, List.of(stage.leader()), 4),
+                stage -> holdUp(stage, stage.followers(), 4));
+        for (Consumer<Stage> trouble : troubles) {
+            Stage stage = new Stage(nodes);
+            Member old = stage.leader();
+            trouble.accept(stage);
 
-        stage.faults.pause(old.program(), 70 * MS);
-        stage.world.runFor(200 * MS);
+            stage.faults.pause(old.program(), 70 * MS);
+            stage.world.runFor(200 * MS);
 
-        assertThat(stage.leader()).isNotSameAs(old);
-        stage.finish();
+            assertThat(stage.leader()).isNotSameAs(old);
+            stage.finish();
+        }
     }
 
     @Test
