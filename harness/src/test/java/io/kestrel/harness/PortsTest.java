@@ -10,6 +10,13 @@ import org.junit.jupiter.api.Test;
 
 class PortsTest {
     @Test
+    void portsAreChosenOutsideTheRangeThatTheKernelHandsOut() {
+        assertThat(Ports.outside(new Ports.Range(32_768, 61_000))).isEqualTo(new Ports.Range(17_000, 32_000));
+        assertThat(Ports.outside(new Ports.Range(16_384, 32_768))).isEqualTo(new Ports.Range(32_768, 65_000));
+        assertThat(Ports.outside(new Ports.Range(10_000, 65_536))).isEqualTo(new Ports.Range(2_000, 10_000));
+    }
+
+    @Test
     void claimedPortsCanBeUsedButNotClaimedAgain() throws IOException {
         try (Ports ports = Ports.claim(2 * Cluster.PORTS)) {
             assertThat(Ports.claim(ports.first() + Cluster.PORTS, 1)).isNull();
