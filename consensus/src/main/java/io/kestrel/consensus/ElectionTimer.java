@@ -66,8 +66,8 @@ final class ElectionTimer {
     }
 
     /**
-     * Where the leader is often held up and so is this node, as on an overloaded host, an election would not help. A leader
-     * that is alone in its trouble gets no more time, nor does a steady one that falls silent.
+     * Where heartbeats have lately often been late and this node has been held up too, as on an overloaded host, an election
+     * would not help. Neither sign is enough alone: a leader may be alone in its trouble, and a node stalls as it starts.
      */
     long leniencyNs(long nowNs) {
         boolean isErratic = nearMissesEndNs > nowNs + NEAR_MISSES_FORGIVEN * NEAR_MISS_TIMEOUTS * timeoutNs;

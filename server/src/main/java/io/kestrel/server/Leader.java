@@ -24,6 +24,8 @@ final class Leader {
     private static final int TIMEOUTS_WITHOUT_ADMISSION = 20;
     private static final long MIN_HEARTBEAT_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final Context node;
     private final Replica replica;
     private final Retention.Custody custody;
@@ -40,6 +42,8 @@ final class Leader {
 
     private long heartbeatNs;
     private long heartbeatDueNs = Long.MIN_VALUE;
+    private long heldUpNs;
+    private long warningDueNs = Long.MIN_VALUE;
     private long timedEnd;
     private long timedSinceNs;
 
@@ -72,12 +76,7 @@ final class Leader {
 
     void onStall(long stallNs) {
         quorum.onStall(stallNs);
-        if (stallNs >= timeoutNs) {
-            LOG.warn(
-                    "Node {} was held up for {} ms while it led, which may cost it the lead",
-                    node.id(),
-                    TimeUnit.NANOSECONDS.toMillis(stallNs));
-        }
+        heldUpNs = Math.max(heldUpNs, stallNs);
     }
 
     /** A majority followed this leader at or after the time returned, and its own marker is committed. */
@@ -133,6 +132,7 @@ final class Leader {
         handover.poll(nowNs);
         if (nowNs >= heartbeatDueNs) {
             beat(nowNs);
+            warnIfHeldUp(nowNs);
         }
         return work;
     }
@@ -210,6 +210,19 @@ final class Leader {
                 peers.send(peer);
             }
         }
+    }
+
+    /** After the heartbeat, and seldom, as writing to the log may itself hold this thread up. */
+    private void warnIfHeldUp(long nowNs) {
+        if (heldUpNs >= timeoutNs && nowNs >= warningDueNs) {
+            warningDueNs = nowNs + WARNING_GAP_NS;
+            peers.socket.flush();
+            LOG.warn(
+                    "Node {} was held up for {} ms while it led, which may cost it the lead",
+                    node.id(),
+                    TimeUnit.NANOSECONDS.toMillis(heldUpNs));
+        }
+        heldUpNs = 0;
     }
 
     private void announce(Reign current) {
