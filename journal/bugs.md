@@ -78,19 +78,23 @@ soon after. The process tests and the benchmark found none of them.
 | With full disks, an outage of the cold tier stopped publishing after 16 segments, though the node reported far more room | independent check, on separate machines | [cold-tier.md](cold-tier.md) |
 | On a disk whose syncs took 10 ms, the stream was held to 1.6M msg/s | independent check, at peak | larger writes: [returning-at-peak.md](returning-at-peak.md) |
 | On a busy disk a restarted node copied more slowly than the stream grew | the same | `ReadSize`, and a faster start |
+| On a saturated disk it got only a live writer's share, and never gained | the same | `Haste`, and whole backlogs in one write: [returning-at-peak.md](returning-at-peak.md) |
+| A sealer or an uploader that had fallen behind memory could stay behind for as long as the load lasted | samples of each thread's disk traffic | `Forerunner`; `ColdTier.take` |
+| A stall of a whole host cost an election, as a node counted its own stall against the leader; and overload unseated leaders that were only late | independent check, flapping a follower | `Election.onStall`, `ElectionTimer.leniencyNs`: [election-timeout.md](election-timeout.md) |
 | A subscriber tried a damaged batch in shared memory over and over | reading the code | `LocalStream.distrust` |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
 
 Seeds drift as the code changes, so 709 and 5991 are held by `followerThatIsCutOffFromTheLeaderAloneDoesNotKeepTheOtherFromUploading`
 and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with its fix taken out.
 
-## In the simulator itself
+## In the simulator and the harness
 
 | bug | found by | fix |
 |---|---|---|
 | A bit flipped between a write and its sync was in no record of what the disk held before the damage, so the node was blamed for a batch that it had synced | seed 7573 | `Folder.copyBeforeDamage`: that write counts once it is synced, and not before |
 | The world goes on inside a disk call, and other workers' calls nest in it. At 26 deep one call lasted 16 s, so 2 s of load became 21 s, more than the replay budget could serve within the limit; and a wait of 5.7 s passed a limit of 5 s | seed 8446 | `World.interleave`: the same stalls within a run, but they add no time from 50 ms after its end |
 | Standing was sampled once a millisecond. A node that gained it, reported, and was overtaken by recycling within that time was judged by its emptied disk, though it had caught up | seeds 35375 and 98870 | `Member.hasPaid`: what it owes is checked when it first serves. No run changes |
+| Test clusters took ports from 17,000 to 32,000 even on a host whose kernel hands those out, so a node could find one of its own taken | `chaos` on such hosts, seeds 97001, 97200 and 97300 | `Ports.outside` |
 
 ## Open
 

@@ -28,7 +28,22 @@ four conditions three times each, on separate machines of 8 cores, at 20k msg/s 
 | idle | 0, 0, 0 | 0, 0, 0 |
 | 18 busy loops | 2, 0, 0 | 0, 6, 0 |
 
-So overload alone unseats leaders, and flapping alone did not. With both, the woken node won three times, and lost the lead at its next pause. Both runs with
-elections were on one machine, whose cores were being stolen. By the code, a trial vote is granted only by a node that has itself not heard the leader for 22 ms.
-So either the leader was silent, or that voter was held up and read the request before the heartbeats that had queued behind it: `Election.onStall` puts off a node's own
-candidacy, but not its vote. We did not establish which, nor why the woken node is the first to stand. The longest gap was 146 ms. On a shared host, raise `election_timeout`.
+So overload alone unseats leaders, and flapping alone did not. We guessed that a voter which had itself been held up took that for the leader's silence.
+That fault was real: a stall put off a node's own candidacy by one timeout at most, and its trial vote not at all, so a pause of a whole host always cost an
+election. **But mending it cured nothing.** Once leaders logged their own stalls, the cause was plain: under 18 busy loops a leader is kept from running for 22 to 40 ms several times a
+minute, and both bouts of elections that we traced began with such a stall of 34 or 35 ms. Near misses are far more common than elections, so they can serve as a warning.
+
+The same load and flapping, in runs of 40 s; and the gaps at peak on the Xeon, with the leader killed and restarted every 8 s:
+
+| a follower waits three timeouts, not one | runs with an election | gaps at peak, ms |
+|---|--:|---|
+| never (26d214d) | 1 of 16 | |
+| never, but its own stalls do not count (a2186b0) | 5 of 48 | |
+| after three late heartbeats (bc91574) | 0 of 48 | not run |
+| after three stalls of its own (86a72fa) | 0 of 48 | 37 to 40 six times; **92, 95** |
+| **after three late heartbeats, if it has been held up too** | 1 of 48, after a stall of 120 ms | 36 to 39, sixteen times |
+
+The first of the three keeps a leader whose host alone is in trouble, where a healthy node should take over. The second was our favourite, as it needs no word from the
+leader, but it doubled two real fail-overs; we suppose that the node which had just restarted had stalled in its cold code. So both signs are required. The counts are small: they show a
+gain of several times, not how many. The cost is that for up to 9 s after such trouble, a real failure takes 90 ms to notice. A stall longer than that still unseats
+a leader, as it must; on a shared host, raise `election_timeout`.

@@ -21,8 +21,7 @@ hidden behind the one before.
 **Reads.** A busy disk serves each request in turn, so a reader's share is the bytes that it has outstanding. Small reads are kind to the writes
 that publishers wait for, so they stay the rule. `ReadSize` doubles them only while the stream grows too much in the time that a stride takes to
 read. That needs no clock and no setting, and should do nothing on a disk with room to spare. The sealer has a trap of its own: once behind
-memory, it read and hashed at just the live rate, and so stayed on the disk. Its reads now grow sooner than others', but we have not seen that free it: beside a copy it
-still read only 140 to 150 MB/s.
+memory, it read and hashed at just the live rate, and so stayed on the disk. Larger reads, up to a stride, did not free it; see below.
 
 **Writes.** A cap of 2 MiB is a cap of 210 MB/s once a sync takes 10 ms. We first raised it only for a node far behind, to leave the live path
 alone, and when the stream then slowed we blamed the copier's large writes and halved them. That was wrong: commits took seven syncs, not two, as the *live* writers
@@ -42,10 +41,39 @@ the profile seemed to blame for a fifth of the copier's core: in a probe, leavin
 **Not built.** Loans between nodes on one host might halve the copy's processor time, going by the profile, but only in tests, and would let a local user's files into a node's log.
 Taking the live tail first and filling the hole later would make a node count at once, but it would then vote with a log that it does not have.
 
-**What is left** is mostly the disk. Two live nodes and a copy at twice their rate need 1.64 GB/s of it, before the uploader and any replay. This one gives 1.3 to 1.9, and for
-seconds at a time far less. A probe with no Kestrel in it (three direct writers of 273 MB/s, readers of 546 MB/s, and memory filling) got 510 to 730 MB/s in all for 9 s,
-starting 11 s after it moved to a second set of files. The audit's second run does just that, and met the same fall at the same moment in three of the five runs that we compared. No design gets a copy through that. But the probe
-did not show the fall when an independent check ran it again, beside other work, and the other two runs failed as well, after starts of 4 to 5 s. In the audit the start still took 4.8 s once,
-with the heap untouched; we have no profile of that one. A node with a disk
-of its own needs 820 MB/s to serve one. While a copy fills a shared disk, commits take 15 to 50 ms. An uploader that has fallen behind memory stays on the
-disk until there is room again; it could take the segments that are still in memory first.
+## When the disk cannot carry everything
+
+That was not enough: the audit's second run went on failing. Two live nodes and a copy at twice their rate need 1.64 GB/s, and this disk gives 1.3 to 1.9, but for 10 or 15 s at a time
+only about 0.7. We had written that no design gets a copy through that. **That was wrong.** The samples showed the copier getting exactly a live writer's share, 8 MiB for each sync, so that it
+never gained. But all three must write the same bytes in the end, and a node that is level stops reading. So on a saturated disk, letting the copy go first should cost the stream nothing
+overall, and it gives the cluster its spare node back.
+
+The falls come and go, so we also made one: another process overwrote a file at 900 MB/s for 12 s, from 2.5 s after the restart. Those runs had nothing before them; the others are
+the second of a pair, as in the audit, whose first had a p99 of 0.5 s before the changes and 0.6 to 2.7 s after. Each row is one run, and keeps the changes above it.
+
+| change | disk | copy began after | copied at, MB/s | behind at the pause | `bench`'s p99 |
+|---|---|--:|--:|--:|--:|
+| none (26d214d) | fell by itself | 3.8 s | 187 | 1.5 GB | 14 s |
+| none | made to fall | 2.0 s | 185 | 1.0 GB | 15 s |
+| a committed backlog is written 32 MiB at a time; recovery reads 16 MiB | steady | 3.3 s | 338 | 1.2 GB | 2.3 s |
+| a parallel start; uploads take what is in memory first | steady | 2.1 s | 439 | 0.15 GB | 0.3 s |
+| the same | fell by itself | 2.3 s | **161** | 1.1 GB | 12 s |
+| `Haste`, with a buffer for writes of 64 MiB | steady | **2.8 s** | 436 | 0.47 GB | 1.6 s |
+| no buffer: whole strides go straight from the term | steady | 2.2 s | 461 | 0.04 GB | 1.4 s |
+| the same | made to fall | 1.5 s | 383 | level | **20 s** |
+| `Forerunner` | made to fall | 1.6 s | 379 | level | 8.4 s |
+
+**Larger writes alone did nothing** in a fall, as the copy then waited for its three reads. `Haste` gives a peer sixteen, once the disk has kept it below 1.67 times the
+stream's rate for a segment. In the made fall the stream dropped from about 140 MB/s to 90 for three seconds, and the node was then level. It also took hold for the last 2 GiB of a wiped node's copy,
+and slowed the stream by a third for 5 s for no gain that matters, so now only a copy that was short from its start is hurried. We did not let the leader throttle publishers for a node that is behind: one slow
+follower would then slow the venue.
+
+**Work that falls behind memory stays behind.** The uploader read the whole stream from the disk, 250 MB/s, for as long as the load lasted; it now takes the oldest segment and then those
+still in memory, and was back in memory within 3 s. For the sealer we tried reads of 8 MiB, which raised it from 150 to 380 MB/s on a steady disk. In a fall they made things worse than before (the 20 s above): all three
+sealers slipped out of memory, and then took a third of the disk without gaining. So a second thread, `Forerunner`, now hashes later segments while they are still in memory, and what the
+sealer must read is a fixed amount. The large reads stay, as a node with a long backlog and a full disk recycles only as fast as it seals.
+
+**The start,** on the full host: making the term buffers' pages took 0.6 to 0.9 s on one thread, and takes 0.25 to 0.4 on eight. Loading the foreign linker, the ciphers and the TOML
+parser while the flags are read saves about 0.4 s. Reading the flags is now the largest part, 0.5 s. We did not try a class archive, which the launcher would have to make and keep current.
+
+**Not built:** keeping 2 GiB in memory while a peer is away. It would spare the reads, but triple a node's memory at the worst moment.
