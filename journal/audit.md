@@ -23,7 +23,7 @@ Only a rule since replaced broke: finding 3. Findings 1 and 2 are shortfalls tha
    after their first 2 s, where the last failure had 0.7 to 0.96 for 11 s. So they do not show that the rule holds through such a fall.
 2. **At peak, a wipe holds publishers back, and `bench`'s p99 was worse than on 67dfc4d** in the firsts (0.52 s there) and alone (0.72 and 0.83 s). At each wipe the disk fell to
    between 0.2 and 0.5 GB/s, perhaps because the test deletes 4 GiB on it; that was not isolated. In both firsts the stream was under 0.5M msg/s for 2 s, with silences of up to 0.46 s.
-   In one, 56 offers timed out; in the other, the wiped node began its copy twice. Its seals were still 1.9 to 3.7 GB behind when the load ended, and the other nodes' under 0.1.
+   In one, 56 offers timed out; in the other, the wiped node began its copy twice. In every run its seals were 1.9 to 3.7 GB behind when the load ended, and the other nodes' under 0.1.
 3. **A node whose older segments are damaged has standing before it knows of that.** [Promise 6](../docs/promises.md) and the README state this limit.
    Of three such nodes on separate machines, two had standing at once and one 0.8 s later. Nothing damaged was served.
 
@@ -47,13 +47,13 @@ an answer moved, late or missing; service without a majority; a starved client; 
 
 ## Changes to the test that were proposed
 
-Each came after a failure, and was judged by someone else.
+Each came after a failure; someone else judged it.
 
 - **Later service when the majority needs a node that is far behind: withdrawn.** Three reviewers rejected three forms of it as less strict.
 - **Standing when only the process died and older segments are damaged: accepted.** Such a node must instead come back with all that it had
   reported, in no lower epoch, and be level in 30 s, and a reader replays from it at once. That cannot see a forgotten vote, so two runs with a damaged ballot were added.
 - **The second peak run alone, and not at once behind the first: rejected as a replacement, and kept as an addition.** The disk does fall at times, [with no Kestrel on it too](returning-at-peak.md).
-  But two of five failures had no such fall, and the same rule under easier conditions is not as strict. The system was changed instead.
+  But two of five failures had no such fall, and the same rule under easier conditions is not as strict.
 
 ## Promise, evidence and result
 
@@ -141,7 +141,7 @@ S3Proxy, and 21k msg/s of up to 64 KiB. The faults were:
 - damaged segments, tails and ballots; every node wiped in turn, and a minority under 130k msg/s more;
 - slow disks; 1% loss, duplication and reordering; a clock that jumped.
 
-On 3 nodes there were 12,975,190 messages and 104M deliveries; on 5, 12,367,361 and 124M. Each broke the rule of finding 3 as first written, and none as replaced. `verify` passed on both clusters and every folder.
+On 3 nodes there were 12,975,190 messages and 104M deliveries; on 5, 12,367,361 and 124M. Each broke the rule of finding 3 as first written, and none as replaced. `verify` passed everywhere.
 
 ## The earlier checks
 
