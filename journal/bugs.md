@@ -98,11 +98,15 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 
 ## Open
 
+None that is known loses data or gives a wrong answer.
+
 | bug | to repeat | what is known |
 |---|---|---|
-| At peak with all nodes on one disk, a restarted node copies at less than twice the live rate, so a majority that needs it waits longer than it should | [the audit](audit.md)'s second run at peak, which has failed every time | The disk seems to be the limit now, with a start of 5 s when the host is short of memory: [returning-at-peak.md](returning-at-peak.md) |
-| On an overloaded host a leader is voted out, often by a follower that has just woken from a pause | the audit, finding 3 | Another follower must have missed the leader too, perhaps only because it was held up itself: [election-timeout.md](election-timeout.md) |
-| At peak on a busy disk, a sealer that has fallen behind memory may not catch up, and its node recycles no faster than it seals | restart or wipe a node at peak, with three on one disk | Larger reads were not seen to cure it: [returning-at-peak.md](returning-at-peak.md) |
+| At peak with all nodes on one disk, a restarted node copies at less than twice the live rate, so a majority that needs it waits longer than it should | [the audit](audit.md), finding 1 | It is level in 6 to 9 s. The limit is the disk, and then the copier's core thread: [returning-at-peak.md](returning-at-peak.md) |
+| A wiped node's copy at peak holds publishers back, may begin twice, and leaves its seals gigabytes behind | the audit, finding 2 | A long copy is not hurried, and may not end on a saturated disk until the load eases |
+| A node that has just been restarted under load can pass its `disk_budget`: 91 segments against 80 | the audit, "also seen" | Only a leader refuses for lack of room, and a node recycles nothing until it has sealed it and checked the store |
+| On an overloaded host a live leader is sometimes voted out | 18 busy loops on 8 cores: 1 run of 48 | It follows a stall of the leader that outlasts the timeout: [election-timeout.md](election-timeout.md) |
+| A leader that is deposed as it wakes does not log that it was held up | pause it for longer than a timeout | The warning is the `Leader`'s, which is gone by then |
 
 ## Left as limits
 

@@ -77,3 +77,29 @@ sealer must read is a fixed amount. The large reads stay, as a node with a long 
 parser while the flags are read saves about 0.4 s. Reading the flags is now the largest part, 0.5 s. We did not try a class archive, which the launcher would have to make and keep current.
 
 **Not built:** keeping 2 GiB in memory while a peer is away. It would spare the reads, but triple a node's memory at the worst moment.
+
+**What the audit then saw.** Its five runs held, but the disk fell during none of their copies, so only our own made fall shows `Haste` at work. Its first runs had a worse p99
+than before, 2.6 and 6.5 s against 0.5. So we ran that workload three times on each build, alternately. The spread between runs is wider than any difference:
+
+| | `bench`'s p99, s | the restarted node's copy, s | the wiped node's, s |
+|---|---|---|---|
+| before (26d214d) | 0.31, 1.37, 2.06 | 4.6, 3.1, 3.4 | 14.9, 10.3, 8.7 |
+| after (021a7e0) | 0.18, 1.52, 1.34 | 2.6, 3.0, 2.5 | 12.3, 9.3, 10.3 |
+
+## A fail-over while the disk has fallen
+
+On an EPYC, three consecutive fail-over runs of 021a7e0 had a p99 of 1 to 2 s and a gap of 102 ms, and we feared that the changes above had done it. Sixteen more runs, alternating
+with 26d214d, showed nothing. But `dd` alone, writing 30 GiB with direct and synchronous writes, fell from about 2.7 GB/s to 0.55 after 14 or 15 GiB, and stayed there for about 25 s, twice out of twice. Three nodes need 0.88.
+So we wrote 12 GiB that way just before `bench/table freeze`, and the disk fell during every run:
+
+| the disk | build | runs | p99 | gaps, ms |
+|---|---|--:|---|---|
+| steady: 0.88 GB/s, 0.1 ms a write (`freeze` and `cut-off`) | 26d214d | 8 | 9 to 12 ms | 34 to 39 |
+| | 021a7e0 | 8 | 8 to 12 ms | 34 to 39 |
+| about 0.72 GB/s and 10 ms a write, for most of the run | 26d214d | 2 | 6.7, 6.5 s | 46 to 107, median 67 |
+| | 021a7e0 | 2 | 6.8, 7.5 s | 60 to 149, median **119** |
+| the same, for 3 to 5 s | 26d214d | 1 | 1.3 s | 35 to 43 |
+| | 021a7e0 | 1 | 1.6 s | 35 to 38; once 92 |
+
+Both builds wait for seconds, as they must when the disk takes less than is offered. But **the gaps in a fall seem to have grown.** We suppose that the new epoch's first sync queues behind the old leader's
+backlog, which now goes in larger writes; the [longer wait](election-timeout.md) would fit too. We did not trace it, and left it, since 50 ms matters little beside a wait of 7 s. It is a cost of sharing one disk, if the first guess is right.
