@@ -20,6 +20,7 @@ final class Handover {
     private static final int SLOW_SAMPLES = 10;
     private static final long REPEAT_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int TIMEOUTS_TO_LEARN_OF_ROOM = 20;
 
     private final Context node;
     private final Replica replica;
@@ -36,6 +37,9 @@ final class Handover {
     private long askDueNs;
     private long retryDueNs = Long.MIN_VALUE;
     private long sampleDueNs = Long.MIN_VALUE;
+    /** When it last had room, or the others had none either. */
+    private long evenNs;
+
     private long sampledCommit;
     private int slowSamples;
 
@@ -48,6 +52,7 @@ final class Handover {
         this.quorum = quorum;
 
         this.epoch = epoch;
+        this.evenNs = node.nowNs();
         this.timeoutNs = node.settings().electionTimeoutNs();
     }
 
@@ -79,9 +84,7 @@ final class Handover {
         if (diskIsSlow(nowNs) && nowNs >= retryDueNs) {
             start(Ballot.NOBODY, "its disk is the slowest", nowNs);
         }
-        if (retention.roomEnd() - replica.end() < node.geometry().segmentBytes() / 2 && nowNs >= retryDueNs) {
-            makeWayForRoom(nowNs);
-        }
+        makeWayForRoom(nowNs);
         if (!isUnderWay()) {
             return;
         }
@@ -99,8 +102,20 @@ final class Handover {
         }
     }
 
-    /** Only if a majority can go on without this node: otherwise refusing is better than filling their disks too. */
+    /** The leader is the last to learn of room that the cold tier has freed, so a brief lag then is no reason to go. */
     private void makeWayForRoom(long nowNs) {
+        boolean isShort = retention.roomEnd() - replica.end() < node.geometry().segmentBytes() / 2;
+        int roomier = isShort ? successorWithRoom(nowNs) : Ballot.NOBODY;
+        if (roomier == Ballot.NOBODY) {
+            evenNs = nowNs;
+        } else if (nowNs >= retryDueNs
+                && (!retention.isMakingRoom() || nowNs - evenNs > TIMEOUTS_TO_LEARN_OF_ROOM * timeoutNs)) {
+            start(roomier, "its archive is short of room", nowNs);
+        }
+    }
+
+    /** Only if a majority can go on without this node: otherwise refusing is better than filling their disks too. */
+    private int successorWithRoom(long nowNs) {
         long enough = replica.end() + 2L * node.geometry().segmentBytes();
         int withRoom = 0;
         int best = Ballot.NOBODY;
@@ -110,9 +125,7 @@ final class Handover {
                 best = best == Ballot.NOBODY || roomEnds[peer] > roomEnds[best] ? peer : best;
             }
         }
-        if (withRoom > roomEnds.length / 2) {
-            start(best, "its archive is short of room", nowNs);
-        }
+        return withRoom > roomEnds.length / 2 ? best : Ballot.NOBODY;
     }
 
     private boolean diskIsSlow(long nowNs) {

@@ -42,7 +42,11 @@ final class Keeping implements Retention.Custody {
                 new Sealer(storage.segments, reader, node.host().memory(), node.counters(), notaryNetwork::giveWay);
         this.tier = store == null
                 ? null
-                : new ColdTier(node.geometry(), node.counters(), node.host().clock());
+                : new ColdTier(
+                        node.geometry(),
+                        node.settings().cold().streams(),
+                        node.counters(),
+                        node.host().clock());
         this.annex = store == null ? null : new Annex(node, resources, storage, tier, store);
     }
 
@@ -58,8 +62,9 @@ final class Keeping implements Retention.Custody {
             workers.addAll(annex.librarians());
             workers.add(chore("disk-steward", _ -> new Steward(node, parts, retention, store, disk)::advance));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
-                workers.add(
-                        chore("disk-porter-" + i, network -> new Porter(node, network, parts, store, disk)::advance));
+                workers.add(chore(
+                        "disk-porter-" + i,
+                        network -> new Porter(node, network, parts, retention, store, disk)::advance));
             }
         }
         return workers;

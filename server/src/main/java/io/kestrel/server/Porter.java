@@ -3,6 +3,7 @@ package io.kestrel.server;
 import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Imprint;
+import io.kestrel.archive.Retention;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
@@ -22,19 +23,22 @@ final class Porter {
     private final Context node;
 
     private final Notary.Parts parts;
+    private final Retention retention;
     private final ColdTier tier;
     private final ColdReader cold;
     private final Packer packer;
     private final Catalog catalog;
-    private final LongPredicate isOurs;
+    private final LongPredicate isWanted;
 
+    private long storedByPeers;
     private long dueNs = Long.MIN_VALUE;
 
-    Porter(Context node, Network network, Notary.Parts parts, Store store, Disk disk) {
+    Porter(Context node, Network network, Notary.Parts parts, Retention retention, Store store, Disk disk) {
         Memory memory = node.host().memory();
         this.node = node;
 
         this.parts = parts;
+        this.retention = retention;
         this.tier = parts.tier();
         this.cold = new ColdReader(store, node.geometry(), memory);
         StreamReader reader = new StreamReader(
@@ -44,16 +48,15 @@ final class Porter {
                 node.settings().cold().streams());
         this.packer = new Packer(store, reader, memory, node.id(), network::giveWay);
         this.catalog = new Catalog(disk, memory, node.geometry());
-        this.isOurs = segment -> !parts.roster().isLeftToPeer(segment);
+        this.isWanted = segment -> segment < storedByPeers || !parts.roster().isLeftToPeer(segment);
     }
 
     /** A node that hears no majority still looks for what its peers have stored, or it could never recycle. */
     boolean advance() {
-        long storedByPeers = Math.min(parts.sealer().sealedEnd(), parts.roster().storedEndOnPeers());
-        // The oldest term is about to be overwritten.
-        long inMemory = parts.storage().terms.floor() + node.geometry().segmentBytes();
-        long segment =
-                node.nowNs() < dueNs ? -1 : tier.take(inMemory, Math.max(parts.agreedEnd(), storedByPeers), isOurs);
+        storedByPeers = Math.min(parts.sealer().sealedEnd(), parts.roster().storedEndOnPeers());
+        long segment = node.nowNs() < dueNs
+                ? -1
+                : tier.take(preferredFrom(), Math.max(parts.agreedEnd(), storedByPeers), isWanted);
         if (segment < 0) {
             return false;
         }
@@ -71,9 +74,16 @@ final class Porter {
         return stored;
     }
 
+    /** What is in memory, less the term that is about to be overwritten; but once room runs short, the oldest. */
+    private long preferredFrom() {
+        long segmentBytes = node.geometry().segmentBytes();
+        boolean isShort = tier.storedEnd() < retention.fullFrom() + ColdTier.WINDOW_SEGMENTS * segmentBytes;
+        return isShort ? 0 : parts.storage().terms.floor() + segmentBytes;
+    }
+
     /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */
     private boolean upload(long segment) {
-        if (segment >= parts.agreedEnd()) {
+        if (segment >= parts.agreedEnd() || parts.roster().isLeftToPeer(segment)) {
             return false;
         }
         Imprint imprint = catalog.get(segment);
