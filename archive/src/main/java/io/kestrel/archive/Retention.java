@@ -16,6 +16,8 @@ public final class Retention {
     /** Recovery starts up to this many segments before the end. */
     private static final int SEGMENTS_ALWAYS_KEPT = 4;
 
+    private static final int SEGMENTS_RATIONED = 16;
+
     private static final long FAILING_COLD_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** A store that has not failed may be only starting, or in the middle of a long upload. */
@@ -59,7 +61,11 @@ public final class Retention {
     private final Headway checking = new Headway(-1, HEADWAY_PATIENCE_NS);
     private final Headway sealing = new Headway(0, HEADWAY_PATIENCE_NS);
 
+    private final Ration ration;
+
     private volatile long roomEnd = Long.MAX_VALUE;
+    private volatile long rationEnd = Ration.NONE;
+    private volatile boolean isShort;
     private volatile long measuredNs;
     private volatile long fullFrom;
     private long datedSegment = -1;
@@ -87,6 +93,7 @@ public final class Retention {
         this.wallClock = wallClock;
         this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
+        this.ration = new Ration(geometry.segmentBytes() / 4);
     }
 
     /** For any thread: messages are refused beyond this position. The node's own records still fit after it. */
@@ -107,6 +114,16 @@ public final class Retention {
     /** For any thread: the cold tier has freed room lately, so what does not fit should wait rather than be refused. */
     public boolean isMakingRoom() {
         return makingRoom;
+    }
+
+    /** For any thread: while room is being made, messages wait from this position on. */
+    public long rationEnd() {
+        return rationEnd;
+    }
+
+    /** For any thread: the cold tier is so far behind that publishers may soon wait for its next segment. */
+    public boolean isShort() {
+        return isShort;
     }
 
     /** Expires one segment if that is due, and returns whether it did. */
@@ -153,7 +170,11 @@ public final class Retention {
         long needed = Math.max(segments.oldest(), custody.heldEnd());
         long end = needed + geometry.segmentStart(usableBytes) - geometry.segmentBytes() / 2;
         long storedEnd = custody.storedEnd();
-        makingRoom = custody.heldEnd() >= 0 && isWorthWaiting(durable < end || end != roomEnd, storedEnd, nowNs);
+        long spareBytes = usableBytes - (durable - Math.max(segments.oldest(), storedEnd));
+        isShort = storedEnd >= 0 && spareBytes < Math.min(bytes(SEGMENTS_RATIONED), usableBytes / 2);
+        rationEnd = ration.update(isShort, storedEnd, durable, end, nowNs);
+        boolean hasRoom = (durable < end && rationEnd == Ration.NONE) || end != roomEnd;
+        makingRoom = custody.heldEnd() >= 0 && isWorthWaiting(hasRoom, storedEnd, nowNs);
         roomEnd = end;
         measuredNs = nowNs;
         foretell(needed, storedEnd, durable, nowNs);

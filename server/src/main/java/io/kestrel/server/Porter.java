@@ -76,9 +76,9 @@ final class Porter {
 
     /** What is in memory, less the term that is about to be overwritten; but once room runs short, the oldest. */
     private long preferredFrom() {
-        long segmentBytes = node.geometry().segmentBytes();
-        boolean isShort = tier.storedEnd() < retention.fullFrom() + ColdTier.WINDOW_SEGMENTS * segmentBytes;
-        return isShort ? 0 : parts.storage().terms.floor() + segmentBytes;
+        return retention.isShort()
+                ? 0
+                : parts.storage().terms.floor() + node.geometry().segmentBytes();
     }
 
     /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */

@@ -69,7 +69,7 @@ final class Registrar {
         long end = retention.roomEnd();
         boolean makingRoom = retention.isMakingRoom();
         roomEnd = makingRoom ? Long.MAX_VALUE : end;
-        return makingRoom ? end : Long.MAX_VALUE;
+        return makingRoom ? Math.min(end, retention.rationEnd()) : Long.MAX_VALUE;
     }
 
     /** How many messages it has appended in this batch. */
