@@ -19,8 +19,10 @@ final class Intake {
     /** What {@link #forward} made of the waiting requests. */
     enum Progress {
         DRAINED,
-        /** More is waiting, for the session's next turn or for room. */
+        /** More is waiting, for the session's next turn. */
         HELD,
+        /** The sequencer has no room for a whole turn, so this session's is still to come. */
+        NO_ROOM,
         MISBEHAVED
     }
 
@@ -124,11 +126,12 @@ final class Intake {
             }
             boolean serving = reign != null && reign.epoch == epoch;
             boolean overShare = serving && unansweredBytes > 0 && unansweredBytes + bytes > shareBytes;
-            if (taken + bytes > room
-                    || answerRoom < 2
-                    || overShare
-                    || (taken > 0 && taken + bytes > handoff.quantumBytes)) {
+            if (answerRoom < 2 || overShare || (taken > 0 && taken + bytes > handoff.quantumBytes)) {
                 progress = Progress.HELD;
+                break;
+            }
+            if (serving ? Math.max(bytes, handoff.quantumBytes) > room : bytes > room) {
+                progress = serving ? Progress.NO_ROOM : Progress.HELD;
                 break;
             }
             long at = envelope + Handoff.ENVELOPE_BYTES + taken;

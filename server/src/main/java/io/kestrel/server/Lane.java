@@ -185,7 +185,12 @@ final class Lane implements Worker, AutoCloseable {
                 moved++;
                 markDirty(intake);
             }
-            if (progress == Intake.Progress.HELD) {
+            if (progress == Intake.Progress.NO_ROOM) {
+                // Were the round to go on, it would end in the same order, and the first would get all room that is freed.
+                intake.isReady = true;
+                ready.addFirst(intake);
+                break;
+            } else if (progress == Intake.Progress.HELD) {
                 markReady(intake);
             } else if (progress == Intake.Progress.MISBEHAVED) {
                 intakes.expel(intake);

@@ -12,6 +12,7 @@ import io.kestrel.log.From;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,27 @@ class ClientScenarioTest {
 
         stage.finish();
         assertThat(newer.desks.getFirst().state()).isEqualTo(Publisher.State.OPEN);
+    }
+
+    @Test
+    void whileCommitsAreSlowGatewaysThatAllWantMoreGetLikeShares() {
+        stage.gateway.stop(true);
+        List<Gateway> busy = IntStream.range(2, 14)
+                .mapToObj(client -> new Gateway.Load(client, 1, false, MS, 100, 0, 60 * SECOND))
+                .map(load -> Gateway.start(venue, venue.clientHosts.getFirst(), load, Via.UDP))
+                .toList();
+        venue.members.forEach(member -> stage.faults.slowDisk(member, 20 * MS, 60 * SECOND));
+        venue.world.runFor(SECOND);
+        long from = venue.chronicle.end();
+
+        venue.world.runFor(3 * SECOND);
+
+        LongSummaryStatistics shares = busy.stream()
+                .mapToLong(gateway -> venue.chronicle.entries(gateway.load.firstClient()).stream()
+                        .filter(entry -> entry.position() >= from)
+                        .count())
+                .summaryStatistics();
+        assertThat(shares.getMin()).isGreaterThan(shares.getMax() / 4);
     }
 
     @Test
