@@ -25,7 +25,8 @@ final class Dispatcher implements Worker {
     private static final int ROOM_BYTES = 256 << 10;
     private static final int PARCEL_OVERHEAD_BYTES = 64;
     private static final int OFFERS_PER_CYCLE = 1024;
-    private static final String NOT_SENT = "no majority could be reached in time; check `kestrel status`, then retry";
+    private static final String NOT_SENT =
+            "no majority could be reached in time, or the cluster is overloaded; check `kestrel status`, then retry";
 
     private final NanoClock clock;
     private final Network network;

@@ -42,11 +42,7 @@ final class Keeping implements Retention.Custody {
                 new Sealer(storage.segments, reader, node.host().memory(), node.counters(), notaryNetwork::giveWay);
         this.tier = store == null
                 ? null
-                : new ColdTier(
-                        node.geometry(),
-                        node.settings().cold().streams(),
-                        node.counters(),
-                        node.host().clock());
+                : new ColdTier(node.geometry(), node.counters(), node.host().clock());
         this.annex = store == null ? null : new Annex(node, resources, storage, tier, store);
     }
 

@@ -186,7 +186,8 @@ final class Lane implements Worker, AutoCloseable {
                 markDirty(intake);
             }
             if (progress == Intake.Progress.NO_ROOM) {
-                // Were the round to go on, it would end in the same order, and the first would get all room that is freed.
+                // Were the round to go on, it would end in the same order, and the first would get all room that is
+                // freed.
                 intake.isReady = true;
                 ready.addFirst(intake);
                 break;

@@ -103,6 +103,21 @@ class OffloadScenarioTest {
     }
 
     @Test
+    void whileUploadsAreFarApartTheStreamGoesOnAtTheirPace() {
+        fillDisksOf(48);
+        Member leader = stage.leader();
+        stage.faults.troubleStore(List.of(stage.followers().getFirst().machine), 0, 2 * SECOND, 60 * SECOND);
+
+        for (int spell = 0; spell < 15; spell++) {
+            assertThat(stage.committedDuring(2 * SECOND)).isPositive();
+        }
+
+        assertThat(stage.leader()).isSameAs(leader);
+        assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
+        stage.finish();
+    }
+
+    @Test
     void allThatTheStoreHoldsIsRoomWhileItIsDown() {
         fillDisksOf(64);
         stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 60 * SECOND);

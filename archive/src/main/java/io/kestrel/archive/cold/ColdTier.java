@@ -5,7 +5,6 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.NanoClock;
 import org.slf4j.Logger;
@@ -27,10 +26,6 @@ public final class ColdTier {
     private final NanoClock clock;
     private final LongHashSet taken = new LongHashSet();
     private final LongHashSet stored = new LongHashSet();
-    /** For those of the taken that are being uploaded, since when. */
-    private final Long2LongHashMap beganNs = new Long2LongHashMap(Long.MIN_VALUE);
-
-    private final Stagger stagger;
 
     private volatile long start;
     private volatile boolean startIsInDoubt = true;
@@ -42,8 +37,7 @@ public final class ColdTier {
     private volatile long busyEnd;
     private volatile long complaintDueNs = Long.MIN_VALUE;
 
-    public ColdTier(Geometry geometry, int streams, Counters counters, NanoClock clock) {
-        this.stagger = new Stagger(streams);
+    public ColdTier(Geometry geometry, Counters counters, NanoClock clock) {
         this.segmentBytes = geometry.segmentBytes();
         this.counters = counters;
         this.clock = clock;
@@ -131,9 +125,6 @@ public final class ColdTier {
      * the stream from the disk.
      */
     public synchronized long take(long inMemory, long limit, LongPredicate wanted) {
-        if (!mayTake()) {
-            return -1;
-        }
         long end = storedEnd < 0 ? -1 : Math.min(limit, storedEnd + (long) WINDOW_SEGMENTS * segmentBytes);
         long segment = takeFirst(storedEnd, Math.min(end, storedEnd + segmentBytes), wanted);
         segment = segment < 0 ? takeFirst(Math.max(storedEnd, inMemory), end, wanted) : segment;
@@ -142,16 +133,9 @@ public final class ColdTier {
 
     public synchronized void onUploading(long segment) {
         busyEnd = Math.max(busyEnd, segment + segmentBytes);
-        long nowNs = clock.nanoTime();
-        beganNs.put(segment, nowNs);
-        stagger.onBegin(nowNs);
     }
 
     public synchronized void giveBack(long segment, boolean isStored) {
-        long sinceNs = beganNs.remove(segment);
-        if (isStored && sinceNs != beganNs.missingValue()) {
-            stagger.onUploaded(clock.nanoTime() - sinceNs);
-        }
         taken.remove(segment);
         busyEnd = taken.isEmpty() ? 0 : busyEnd;
         if (isStored && segment >= storedEnd) {
@@ -172,12 +156,6 @@ public final class ColdTier {
             complaintDueNs = nowNs + COMPLAINT_GAP_NS;
             LOG.warn("Trouble with the cold tier, which will be tried again: {}", message);
         }
-    }
-
-    /** One that is only being looked for may be about to start, so beside slow uploads that too is done one at a time. */
-    private boolean mayTake() {
-        boolean isLooking = taken.size() > beganNs.size();
-        return !(isLooking && stagger.isSlow()) && (beganNs.isEmpty() || stagger.allows(clock.nanoTime()));
     }
 
     private long takeFirst(long from, long end, LongPredicate wanted) {

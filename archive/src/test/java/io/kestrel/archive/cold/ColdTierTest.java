@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class ColdTierTest {
     private static final int SEGMENT = 1 << 20;
 
-    private final ColdTier tier = new ColdTier(Geometry.of(SEGMENT), 4, new Counters(), () -> 0);
+    private final ColdTier tier = new ColdTier(Geometry.of(SEGMENT), new Counters(), () -> 0);
 
     @Test
     void oldestSegmentGoesFirstThenThoseInMemoryThenTheRest() {

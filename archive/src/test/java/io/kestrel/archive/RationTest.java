@@ -1,0 +1,49 @@
+package io.kestrel.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class RationTest {
+    private static final long SECOND = 1_000_000_000L;
+    private static final int DEBT = 100;
+    private static final long ROOM_END = 21_000;
+
+    private final Ration ration = new Ration(DEBT);
+
+    @Test
+    void storeThatKeepsTakingSegmentsCausesNoneHoweverShortTheRoom() {
+        for (int step = 0; step < 100; step++) {
+            assertThat(ration.update(true, step, 1000, ROOM_END, step * SECOND / 2))
+                    .isEqualTo(Ration.NONE);
+        }
+    }
+
+    @Test
+    void eachSecondGetsATwentiethOfWhatIsLeftEvenAfterAnUpload() {
+        begin();
+
+        assertThat(ration.update(true, 0, 1000, ROOM_END, 2 * SECOND)).isEqualTo(2000);
+        assertThat(ration.update(true, 1, 2000, ROOM_END, 3 * SECOND)).isEqualTo(2950);
+    }
+
+    @Test
+    void smallExcessIsMadeUpForAndALargeOneIsForgiven() {
+        begin();
+
+        assertThat(ration.update(true, 0, 1000 + DEBT, ROOM_END, SECOND)).isEqualTo(1000);
+        assertThat(ration.update(true, 0, 9000, ROOM_END, SECOND)).isEqualTo(9000 - DEBT);
+    }
+
+    @Test
+    void itEndsOnceRoomIsNoLongerShort() {
+        begin();
+
+        assertThat(ration.update(false, 0, 1000, ROOM_END, 2 * SECOND)).isEqualTo(Ration.NONE);
+    }
+
+    private void begin() {
+        ration.update(true, 0, 1000, ROOM_END, 0);
+        assertThat(ration.update(true, 0, 1000, ROOM_END, SECOND)).isEqualTo(1000);
+    }
+}
