@@ -18,11 +18,6 @@ public final class Retention {
 
     private static final int SEGMENTS_RATIONED = 16;
 
-    private static final long FAILING_COLD_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
-
-    /** A store that has not failed may be only starting, or in the middle of a long upload. */
-    private static final long SILENT_COLD_PATIENCE_NS = TimeUnit.SECONDS.toNanos(20);
-
     /** Checking or sealing that has not advanced for this long is no longer counted on in the forecast. */
     private static final long HEADWAY_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
 
@@ -47,6 +42,9 @@ public final class Retention {
 
         /** As {@link #checkedEnd}, but not yet checked by this node: good enough for a forecast while the checks go on. */
         long storedEnd();
+
+        /** The furthest {@link #storedEnd} of any node, which tells a slow store from this node's trouble with it. */
+        long storedEndAnywhere();
     }
 
     private final Segments segments;
@@ -61,6 +59,8 @@ public final class Retention {
     private final Headway checking = new Headway(-1, HEADWAY_PATIENCE_NS);
     private final Headway sealing = new Headway(0, HEADWAY_PATIENCE_NS);
 
+    private final Patience waiting = new Patience();
+    private final Patience rationing = new Patience();
     private final Ration ration;
 
     private volatile long roomEnd = Long.MAX_VALUE;
@@ -72,10 +72,6 @@ public final class Retention {
     private long datedTimeNs;
     private volatile boolean makingRoom;
     private long usableBytes;
-    private long hadRoomNs;
-    private long furthestStored;
-
-    private long failuresWhileThereWasRoom;
 
     public Retention(
             Segments segments,
@@ -93,7 +89,7 @@ public final class Retention {
         this.wallClock = wallClock;
         this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
-        this.ration = new Ration(geometry.segmentBytes() / 4);
+        this.ration = new Ration(geometry.strideBytes());
     }
 
     /** For any thread: messages are refused beyond this position. The node's own records still fit after it. */
@@ -170,14 +166,22 @@ public final class Retention {
         long needed = Math.max(segments.oldest(), custody.heldEnd());
         long end = needed + geometry.segmentStart(usableBytes) - geometry.segmentBytes() / 2;
         long storedEnd = custody.storedEnd();
-        long spareBytes = usableBytes - (durable - Math.max(segments.oldest(), storedEnd));
-        isShort = storedEnd >= 0 && spareBytes < Math.min(bytes(SEGMENTS_RATIONED), usableBytes / 2);
-        rationEnd = ration.update(isShort, storedEnd, durable, end, nowNs);
-        boolean hasRoom = (durable < end && rationEnd == Ration.NONE) || end != roomEnd;
-        makingRoom = custody.heldEnd() >= 0 && isWorthWaiting(hasRoom, storedEnd, nowNs);
+        long failures = counters.get(Counter.COLD_FAILURES);
+        makingRoom =
+                custody.heldEnd() >= 0 && waiting.lasts(durable < end || end != roomEnd, storedEnd, failures, nowNs);
+        measureRation(durable, end, failures, nowNs);
         roomEnd = end;
         measuredNs = nowNs;
         foretell(needed, storedEnd, durable, nowNs);
+    }
+
+    /** A store that seems to have stopped gets no more time this way: the rest of the room goes, and then publishers wait. */
+    private void measureRation(long durable, long end, long failures, long nowNs) {
+        long storedEnd = custody.storedEndAnywhere();
+        long spareBytes = usableBytes - (durable - Math.max(segments.oldest(), storedEnd));
+        isShort = storedEnd >= 0 && spareBytes < Math.min(bytes(SEGMENTS_RATIONED), usableBytes / 2);
+        boolean isWorthIt = rationing.lasts(!isShort, storedEnd, failures, nowNs);
+        rationEnd = ration.update(isShort && isWorthIt, storedEnd, durable, end, nowNs);
     }
 
     /** Tells the operator how long the room will last, counting what the cold tier would free. */
@@ -203,18 +207,6 @@ public final class Retention {
     private boolean isSealingABacklog(long durable, long nowNs) {
         long sealedEnd = custody.sealedEnd();
         return sealing.goesOn(sealedEnd, nowNs) && durable - sealedEnd > bytes(SEGMENTS_ALWAYS_KEPT);
-    }
-
-    /** An upload is as good a sign as room, which follows once this node has checked it. */
-    private boolean isWorthWaiting(boolean hasRoom, long storedEnd, long nowNs) {
-        long failures = counters.get(Counter.COLD_FAILURES);
-        if (hasRoom || storedEnd > furthestStored) {
-            hadRoomNs = nowNs;
-            furthestStored = Math.max(furthestStored, storedEnd);
-            failuresWhileThereWasRoom = failures;
-        }
-        return nowNs - hadRoomNs
-                < (failures > failuresWhileThereWasRoom ? FAILING_COLD_PATIENCE_NS : SILENT_COLD_PATIENCE_NS);
     }
 
     private long bytes(int segmentCount) {

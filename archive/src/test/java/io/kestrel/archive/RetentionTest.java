@@ -13,11 +13,13 @@ import org.junit.jupiter.api.io.TempDir;
 /** The log is nine whole segments and a little. */
 class RetentionTest {
     private static final long NEVER = Long.MAX_VALUE;
+    private static final long SECOND = 1_000_000_000L;
 
     private static final class Custody implements Retention.Custody {
         private final long sealedEnd;
         private final long heldEnd;
         private long storedEnd;
+        private long storedEndOnPeers = -1;
 
         Custody(long sealedEnd, long heldEnd, long storedEnd) {
             this.sealedEnd = sealedEnd;
@@ -43,6 +45,11 @@ class RetentionTest {
         @Override
         public long storedEnd() {
             return storedEnd;
+        }
+
+        @Override
+        public long storedEndAnywhere() {
+            return Math.max(storedEnd, storedEndOnPeers);
         }
     }
 
@@ -144,6 +151,35 @@ class RetentionTest {
         archive.counters.increment(Counter.COLD_FAILURES);
         retention.review(archive.writer.durable(), 10_000_000_001L);
         assertThat(retention.isMakingRoom()).isFalse();
+    }
+
+    @Test
+    void roomIsNotRationedWhenOnlyThisNodeHasTroubleWithTheStore() {
+        Retention retention = rationed();
+
+        custody.storedEndOnPeers = 9L * SEGMENT;
+        retention.review(archive.writer.durable(), 3 * SECOND);
+
+        assertThat(retention.rationEnd()).isEqualTo(Ration.NONE);
+    }
+
+    @Test
+    void failingStoreEndsTheRationWithoutUsingUpThePublishersWait() {
+        Retention retention = rationed();
+
+        archive.counters.increment(Counter.COLD_FAILURES);
+        retention.review(archive.writer.durable(), 5 * SECOND);
+
+        assertThat(retention.rationEnd()).isEqualTo(Ration.NONE);
+        assertThat(retention.isMakingRoom()).isTrue();
+    }
+
+    private Retention rationed() {
+        custody = new Custody(9L * SEGMENT, 0, 0);
+        Retention retention = review(new Retention.Policy(NEVER, 12L * SEGMENT, false, 1));
+        retention.review(archive.writer.durable(), 2 * SECOND);
+        assertThat(retention.rationEnd()).isLessThan(retention.roomEnd());
+        return retention;
     }
 
     private Retention review(Retention.Policy policy) {

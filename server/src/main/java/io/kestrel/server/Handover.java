@@ -37,8 +37,8 @@ final class Handover {
     private long askDueNs;
     private long retryDueNs = Long.MIN_VALUE;
     private long sampleDueNs = Long.MIN_VALUE;
-    /** When it last had room, or the others had none either. */
-    private long evenNs;
+    /** When the others last had no room to go on without it. */
+    private long othersShortNs;
 
     private long sampledCommit;
     private int slowSamples;
@@ -52,7 +52,7 @@ final class Handover {
         this.quorum = quorum;
 
         this.epoch = epoch;
-        this.evenNs = node.nowNs();
+        this.othersShortNs = node.nowNs();
         this.timeoutNs = node.settings().electionTimeoutNs();
     }
 
@@ -102,14 +102,15 @@ final class Handover {
         }
     }
 
-    /** The leader is the last to learn of room that the cold tier has freed, so a brief lag then is no reason to go. */
+    /** The leader is the last to learn of room that the cold tier has freed, so room that the others have only just got is no reason to go. */
     private void makeWayForRoom(long nowNs) {
         boolean isShort = retention.roomEnd() - replica.end() < node.geometry().segmentBytes() / 2;
-        int roomier = isShort ? successorWithRoom(nowNs) : Ballot.NOBODY;
+        int roomier = successorWithRoom(nowNs);
         if (roomier == Ballot.NOBODY) {
-            evenNs = nowNs;
-        } else if (nowNs >= retryDueNs
-                && (!retention.isMakingRoom() || nowNs - evenNs > TIMEOUTS_TO_LEARN_OF_ROOM * timeoutNs)) {
+            othersShortNs = nowNs;
+        } else if (isShort
+                && nowNs >= retryDueNs
+                && (!retention.isMakingRoom() || nowNs - othersShortNs > TIMEOUTS_TO_LEARN_OF_ROOM * timeoutNs)) {
             start(roomier, "its archive is short of room", nowNs);
         }
     }

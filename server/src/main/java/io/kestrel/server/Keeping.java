@@ -25,15 +25,17 @@ final class Keeping implements Retention.Custody {
     private final Context node;
     private final Resources resources;
     private final Storage storage;
+    private final Roster roster;
     private final Disk disk;
     private final Store store;
     private final ColdTier tier;
     private final Network notaryNetwork;
 
-    Keeping(Context node, Resources resources, Storage storage, Disk disk, Store store) {
+    Keeping(Context node, Resources resources, Storage storage, Roster roster, Disk disk, Store store) {
         this.node = node;
         this.resources = resources;
         this.storage = storage;
+        this.roster = roster;
         this.disk = disk;
         this.store = store;
         StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry());
@@ -46,7 +48,7 @@ final class Keeping implements Retention.Custody {
         this.annex = store == null ? null : new Annex(node, resources, storage, tier, store);
     }
 
-    List<Worker> workers(DiskWriter writer, Roster roster, Retention retention) {
+    List<Worker> workers(DiskWriter writer, Retention retention) {
         Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size(), roster::leads);
         Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, roster, tier);
         List<Worker> workers = new ArrayList<>(List.of(new Notary(node, notaryNetwork, parts)));
@@ -89,5 +91,11 @@ final class Keeping implements Retention.Custody {
     @Override
     public long storedEnd() {
         return tier == null ? -1 : tier.storedEnd();
+    }
+
+    @Override
+    public long storedEndAnywhere() {
+        long here = storedEnd();
+        return here < 0 ? here : Math.max(here, roster.storedEndOnPeers());
     }
 }

@@ -114,7 +114,8 @@ public final class Node implements AutoCloseable {
         Segments segments = storage.segments;
         TermBuffers terms = storage.terms;
         vitals = new Vitals(node, segments);
-        Keeping keeping = new Keeping(node, resources, storage, disk, store);
+        Roster roster = new Roster(node, vitals::leads);
+        Keeping keeping = new Keeping(node, resources, storage, roster, disk, store);
         Librarian librarian = hireLibrarians(node, storage, keeping.annex);
         Feed.Station station = new Feed.Station(
                 node.key(),
@@ -143,9 +144,8 @@ public final class Node implements AutoCloseable {
                 feed.onPublished();
             }
         });
-        Roster roster = new Roster(node, vitals::leads);
         Retention retention = addHousekeeping(node, storage, writer, keeping, roster);
-        workers.addAll(keeping.workers(writer, roster, retention));
+        workers.addAll(keeping.workers(writer, retention));
         Handoff[] handoffs = addLanes(node, coreNetwork, storage.ledger);
         Core.Parts parts = new Core.Parts(
                 replica,
