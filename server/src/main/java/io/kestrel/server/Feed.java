@@ -80,6 +80,7 @@ final class Feed implements Worker {
     private long nowNs;
     private long sweepDueNs;
     private long serial;
+    private boolean stragglersGoFirst;
 
     private long sweptCommit;
     private long unsweptBytes;
@@ -156,8 +157,7 @@ final class Feed implements Worker {
             receives++;
         }
         searches.poll(nowNs);
-        long commit = terms.commit();
-        int bytes = outlets.takeTurns(commit, nowNs) + stragglers.serve(commit, nowNs);
+        int bytes = takeTurns(terms.commit());
         replays.serve(nowNs);
         socket.flush();
         if (bytes > 0) {
@@ -181,6 +181,15 @@ final class Feed implements Worker {
             return Math.min(outlets.gatherNs(), BUDGET_WAIT_NS);
         }
         return outlets.anyIsWaiting(terms.commit()) ? BUDGET_WAIT_NS : SWEEP_NS;
+    }
+
+    /** Stragglers and the rest draw on one replay budget, so those that have just gone without go first. */
+    private int takeTurns(long commit) {
+        int toStragglers = stragglersGoFirst ? stragglers.serve(commit, nowNs) : 0;
+        int toOthers = outlets.takeTurns(commit, nowNs);
+        toStragglers += stragglers.serve(commit, nowNs);
+        stragglersGoFirst = toStragglers == 0 && (stragglersGoFirst || toOthers > 0);
+        return toStragglers + toOthers;
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {

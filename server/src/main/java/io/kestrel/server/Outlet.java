@@ -75,6 +75,10 @@ final class Outlet implements Outflow.Source {
         return flowing && outflow.sent() < feed.terms.floor();
     }
 
+    boolean lacksReplayBudget(long atNs) {
+        return isBehind() && !feed.switchboard.mayReplay(session.grant(), atNs);
+    }
+
     boolean straggles() {
         return yields && outflow.sent() < feed.recentFrom();
     }

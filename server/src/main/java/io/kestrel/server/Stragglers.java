@@ -1,7 +1,7 @@
 package io.kestrel.server;
 
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 
 /** A feed's subscribers that trail, and so take their turns at the node's {@link Allowance}: first come, first served. */
 final class Stragglers {
@@ -95,7 +95,9 @@ final class Stragglers {
     }
 
     private final Allowance allowance;
-    private final Queue<Ticket> queue = new ArrayDeque<>();
+    private final Deque<Ticket> queue = new ArrayDeque<>();
+    /** Those that wait for the replay budget keep their places, or the same one would always be first when it refills. */
+    private final Deque<Ticket> passedOver = new ArrayDeque<>();
 
     Stragglers(Allowance allowance) {
         this.allowance = allowance;
@@ -114,9 +116,18 @@ final class Stragglers {
                 keepStrides(nowNs);
                 break;
             }
-            int bytes = queue.remove().takeTurn(commit, maxBytes, nowNs);
-            total += bytes;
-            turns += bytes > 0 ? 1 : 0;
+            Ticket first = queue.remove();
+            if (first.outlet.lacksReplayBudget(nowNs)) {
+                first.outlet.keepStride(nowNs);
+                passedOver.push(first);
+            } else {
+                int bytes = first.takeTurn(commit, maxBytes, nowNs);
+                total += bytes;
+                turns += bytes > 0 ? 1 : 0;
+            }
+        }
+        while (!passedOver.isEmpty()) {
+            queue.addFirst(passedOver.pop());
         }
         return total;
     }
