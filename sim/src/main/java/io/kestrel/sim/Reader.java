@@ -58,6 +58,11 @@ final class Reader extends Actor {
         return subscriber.via();
     }
 
+    /** 0 until it has found its place. */
+    long position() {
+        return subscriber.isLocated() ? subscriber.position() : 0;
+    }
+
     boolean isFinished() {
         return !isAlive() || check.hasReachedTheEnd();
     }
