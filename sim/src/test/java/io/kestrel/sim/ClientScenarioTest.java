@@ -34,8 +34,8 @@ class ClientScenarioTest {
     @Test
     void whileCommitsAreSlowGatewaysThatAllWantMoreGetLikeShares() {
         stage.gateway.stop(true);
-        List<Gateway> busy = IntStream.range(2, 14)
-                .mapToObj(client -> new Gateway.Load(client, 1, false, MS, 100, 0, 60 * SECOND))
+        List<Gateway> busy = IntStream.range(2, 62)
+                .mapToObj(client -> new Gateway.Load(client, 1, false, 10 * MS, 100, 0, 60 * SECOND))
                 .map(load -> Gateway.start(venue, venue.clientHosts.getFirst(), load, Via.UDP))
                 .toList();
         venue.members.forEach(member -> stage.faults.slowDisk(member, 20 * MS, 60 * SECOND));

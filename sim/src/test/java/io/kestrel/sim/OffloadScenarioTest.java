@@ -106,7 +106,7 @@ class OffloadScenarioTest {
     void whileUploadsAreFarApartTheStreamGoesOnAtTheirPace() {
         fillDisksOf(48);
         Member leader = stage.leader();
-        stage.faults.troubleStore(List.of(stage.followers().getFirst().machine), 0, 2 * SECOND, 60 * SECOND);
+        stage.faults.troubleStore(List.of(stage.followers().getFirst().machine), 0, 8 * SECOND, 60 * SECOND);
 
         for (int spell = 0; spell < 15; spell++) {
             assertThat(stage.committedDuring(2 * SECOND)).isPositive();
