@@ -10,7 +10,7 @@ final class Ration {
     static final long NONE = Long.MAX_VALUE;
 
     private static final long SLOW_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final double SPREAD_NS = (double) TimeUnit.SECONDS.toNanos(20);
+    private static final long MAX_SPREAD_NS = TimeUnit.SECONDS.toNanos(20);
 
     private final Headway storing = new Headway(-1, SLOW_NS);
     /** The stream passes the ration by a request or so, which the next must make up for. Only a follower is further past. */
@@ -18,6 +18,8 @@ final class Ration {
 
     private long end = NONE;
     private long updatedNs;
+    /** Twice the longest wait for the store, fading with each upload: more would hold publishers below the store's pace. */
+    private long spreadNs;
 
     Ration(int maxDebtBytes) {
         this.maxDebtBytes = maxDebtBytes;
@@ -26,11 +28,15 @@ final class Ration {
     /** Returns how far the stream may go for now. Once begun, rationing lasts for as long as room is short. */
     long update(boolean isShort, long storedEnd, long durable, long roomEnd, long nowNs) {
         boolean isSlow = !storing.goesOn(storedEnd, nowNs);
+        long waitedNs = nowNs - storing.advancedNs();
+        spreadNs = Math.clamp(
+                waitedNs == 0 ? spreadNs - spreadNs / 8 : Math.max(spreadNs, 2 * waitedNs), 1, MAX_SPREAD_NS);
         if (!isShort) {
             end = NONE;
+            spreadNs = 0;
         } else if (end != NONE) {
             end = Math.max(end, durable - maxDebtBytes);
-            end += (long) ((double) (roomEnd - end) * Math.min(1, (double) (nowNs - updatedNs) / SPREAD_NS));
+            end += (long) ((double) (roomEnd - end) * Math.min(1, (double) (nowNs - updatedNs) / (double) spreadNs));
         } else if (isSlow) {
             end = durable;
         }

@@ -20,11 +20,23 @@ class RationTest {
     }
 
     @Test
-    void eachSecondGetsATwentiethOfWhatIsLeftEvenAfterAnUpload() {
+    void whatIsLeftIsSpreadOverTwiceTheWaitSoFar() {
         begin();
 
-        assertThat(ration.update(true, 0, 1000, ROOM_END, 2 * SECOND)).isEqualTo(2000);
-        assertThat(ration.update(true, 1, 2000, ROOM_END, 3 * SECOND)).isEqualTo(2950);
+        assertThat(ration.update(true, 0, 1000, ROOM_END, 2 * SECOND)).isEqualTo(1000 + 20_000 / 4);
+        assertThat(ration.update(true, 0, 6000, ROOM_END, 3 * SECOND)).isEqualTo(6000 + 15_000 / 6);
+    }
+
+    @Test
+    void oneLateUploadWithNoRoomLeftDoesNotHoldPublishersFarBelowTheStoresPace() {
+        ration.update(true, 0, 0, 0, 0);
+        long end = ration.update(true, 0, 0, 0, SECOND);
+
+        for (long tick = 1; tick <= 50; tick++) {
+            end = ration.update(true, tick / 5, end, tick / 5 * 1000, SECOND + tick * SECOND / 10);
+        }
+
+        assertThat(end).isBetween(7000L, 10_000L);
     }
 
     @Test

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.function.BooleanSupplier;
 
 /** What must come about once the faults have stopped. */
 final class Aftermath {
@@ -71,7 +70,10 @@ final class Aftermath {
         Program operator = Operator.start(venue, venue.anyHost(), OptionalInt.empty());
         Reader.start(venue, venue.anyHost(), From.START, Subscriber.Options.DEFAULTS);
         venue.await("a leader is confirmed", LIMIT_NS, () -> !operator.isAlive());
-        requireSubscribersAtTheEnd();
+        venue.await(
+                "every subscriber is at the end",
+                LIMIT_NS,
+                () -> venue.readers.stream().allMatch(Reader::isFinished));
         for (Member member : venue.members) {
             venue.await(member + " has the whole stream", LIMIT_NS, () -> member.firstLacking(Long.MAX_VALUE) < 0);
             venue.await(member + " has sealed it", LIMIT_NS, () -> venue.chronicle.isSealedOn(member.holder));
@@ -79,30 +81,6 @@ final class Aftermath {
         if (venue.plan.settings().cold().exists()) {
             venue.await("the cold tier has it", LIMIT_NS, venue.chronicle::isOffloaded);
         }
-    }
-
-    /**
-     * Readers that chose the same node may want more in the time allowed than its setting lets it send. They get that time
-     * once more, but only if they have used the whole rate, and none that is left has had less than half an even share.
-     */
-    private void requireSubscribersAtTheEnd() {
-        List<Reader> readers =
-                venue.readers.stream().filter(it -> !it.isFinished()).toList();
-        List<Long> starts = readers.stream().map(Reader::position).toList();
-        BooleanSupplier allAreThere = () -> venue.readers.stream().allMatch(Reader::isFinished);
-        if (venue.world.runUntil(allAreThere, LIMIT_NS)) {
-            return;
-        }
-        long total = 0;
-        long least = Long.MAX_VALUE;
-        for (int i = 0; i < readers.size(); i++) {
-            long bytes = readers.get(i).position() - starts.get(i);
-            total += bytes;
-            least = readers.get(i).isFinished() ? least : Math.min(least, bytes);
-        }
-        long allowed = venue.plan.settings().replayBytesPerSecond() * (LIMIT_NS / SECOND);
-        boolean heldByTheSetting = total >= allowed - allowed / 20 && least >= allowed / readers.size() / 2;
-        venue.await("every subscriber is at the end", heldByTheSetting ? LIMIT_NS : 0, allAreThere);
     }
 
     /** The node runs, but some of its links to its peers stay cut, which also strands publishers on their hosts. */
