@@ -63,11 +63,14 @@ final class Rig {
     }
 
     Rig(long diskBudgetBytes, int maxSessions, int segmentBytes) {
+        this(settings(diskBudgetBytes, maxSessions, segmentBytes, 1 << 30));
+    }
+
+    Rig(Settings settings) {
         TraceLogging.sendTo(world);
         fabric.tap(datagram -> taps.forEach(tap -> tap.accept(datagram)));
         List<Long> addresses = hosts.stream().map(host -> host.address(7000)).toList();
-        cluster = new Cluster(
-                nodeKey.clusterId(), addresses, List.of(), settings(diskBudgetBytes, maxSessions, segmentBytes));
+        cluster = new Cluster(nodeKey.clusterId(), addresses, List.of(), settings);
         for (int id = 0; id < NODES; id++) {
             Program format = hosts.get(id).start("format");
             Node.format(cluster, id, drives.get(id).mount(format), format.host().memory());
@@ -164,7 +167,7 @@ final class Rig {
         program.run(new Poller("main", network, poll));
     }
 
-    private static Settings settings(long diskBudgetBytes, int maxSessions, int segmentBytes) {
+    static Settings settings(long diskBudgetBytes, int maxSessions, int segmentBytes, long replayBytesPerSecond) {
         return new Settings(
                 segmentBytes,
                 4,
@@ -178,7 +181,7 @@ final class Rig {
                 diskBudgetBytes,
                 false,
                 1,
-                1 << 30,
+                replayBytesPerSecond,
                 8 << 20,
                 Settings.Cold.NONE,
                 "",

@@ -34,6 +34,8 @@ public enum Counter {
     SUBSCRIBERS,
     SUBSCRIBERS_BEHIND,
     FEED_BYTES_SENT,
+    /** The part of that which counts against {@code replay_per_second}, peers' catch-ups aside. */
+    REPLAY_BYTES_SENT,
     ARCHIVE_BYTES_READ,
     DAMAGED_STRIDES,
     REPAIRED_STRIDES,

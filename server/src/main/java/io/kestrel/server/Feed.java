@@ -183,13 +183,9 @@ final class Feed implements Worker {
         return outlets.anyIsWaiting(terms.commit()) ? BUDGET_WAIT_NS : SWEEP_NS;
     }
 
-    /** Stragglers and the rest draw on one replay budget, so those that have just gone without go first. */
     private int takeTurns(long commit) {
-        int toStragglers = stragglersGoFirst ? stragglers.serve(commit, nowNs) : 0;
-        int toOthers = outlets.takeTurns(commit, nowNs);
-        toStragglers += stragglers.serve(commit, nowNs);
-        stragglersGoFirst = toStragglers == 0 && (stragglersGoFirst || toOthers > 0);
-        return toStragglers + toOthers;
+        int first = stragglersGoFirst ? stragglers.serve(commit, nowNs) : 0;
+        return first + outlets.takeTurns(commit, nowNs) + stragglers.serve(commit, nowNs);
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
@@ -231,6 +227,15 @@ final class Feed implements Worker {
     /** A reader trails if it needs what is before this: bytes that have left memory, or are over a sweep old. */
     long recentFrom() {
         return Math.max(earlierCommit, terms.floor());
+    }
+
+    /** Stragglers and the rest draw on one budget, so whichever has just done so comes last when it refills. */
+    void onReplayed(Outlet outlet, int bytes) {
+        switchboard.onReplayed(outlet.session.grant(), bytes, leads(), nowNs);
+        if (outlet.session.grant().role() != Grant.Role.NODE) {
+            counters.add(Counter.REPLAY_BYTES_SENT, bytes);
+            stragglersGoFirst = !outlet.straggles();
+        }
     }
 
     boolean leads() {

@@ -216,7 +216,7 @@ final class Outlet implements Outflow.Source {
             supply(slot, stride, offset, end);
         }
         slot.spent |= end == slot.bytes.capacity();
-        feed.switchboard.onReplayed(session.grant(), end - offset, feed.leads(), nowNs);
+        feed.onReplayed(this, end - offset);
         return end - offset;
     }
 
