@@ -70,10 +70,7 @@ final class Aftermath {
         Program operator = Operator.start(venue, venue.anyHost(), OptionalInt.empty());
         Reader.start(venue, venue.anyHost(), From.START, Subscriber.Options.DEFAULTS);
         venue.await("a leader is confirmed", LIMIT_NS, () -> !operator.isAlive());
-        venue.await(
-                "every subscriber is at the end",
-                LIMIT_NS,
-                () -> venue.readers.stream().allMatch(Reader::isFinished));
+        new Homecoming(venue).require(LIMIT_NS);
         for (Member member : venue.members) {
             venue.await(member + " has the whole stream", LIMIT_NS, () -> member.firstLacking(Long.MAX_VALUE) < 0);
             venue.await(member + " has sealed it", LIMIT_NS, () -> venue.chronicle.isSealedOn(member.holder));

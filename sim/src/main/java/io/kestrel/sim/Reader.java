@@ -58,9 +58,9 @@ final class Reader extends Actor {
         return subscriber.via();
     }
 
-    /** 0 until it has found its place. */
+    /** Negative until it has found its place. */
     long position() {
-        return subscriber.isLocated() ? subscriber.position() : 0;
+        return subscriber.isLocated() ? subscriber.position() : -1;
     }
 
     boolean isFinished() {

@@ -158,11 +158,15 @@ final class Venue {
     void await(String what, long limitNs, BooleanSupplier condition) {
         world.note("waiting until %s", what);
         if (!world.runUntil(condition, limitNs)) {
-            members.forEach(member -> world.note("%s", member.describe()));
-            gateways.forEach(gateway -> world.note("%s", gateway));
-            readers.forEach(reader -> world.note("%s", reader));
+            describe();
             throw new Violation("no progress: waited %d ms in vain until %s", limitNs / MS, what);
         }
+    }
+
+    void describe() {
+        members.forEach(member -> world.note("%s", member.describe()));
+        gateways.forEach(gateway -> world.note("%s", gateway));
+        readers.forEach(reader -> world.note("%s", reader));
     }
 
     private void audit() {

@@ -1,0 +1,76 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+
+import io.kestrel.log.Counter;
+import io.kestrel.sim.world.Violation;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Requires that every subscriber reaches the end in time. Those that chose the same node may want more in that time than
+ * its setting lets it send. So they may go on, a moment at a time, while that node sends all that it may and shares it out.
+ */
+final class Homecoming {
+    private static final long MOMENT_NS = 500 * MS;
+
+    private final Venue venue;
+    /** Where each unfinished reader was when this period began, or when it found its place. */
+    private final Map<Reader, Long> starts = new HashMap<>();
+
+    private final Map<Member, Long> replayedBefore = new LinkedHashMap<>();
+
+    Homecoming(Venue venue) {
+        this.venue = venue;
+    }
+
+    void require(long limitNs) {
+        venue.world.note("waiting until every subscriber is at the end");
+        long beganNs = venue.world.nowNs();
+        List<Member> excused = venue.members;
+        for (long periodNs = limitNs; ; periodNs = MOMENT_NS) {
+            starts.clear();
+            venue.members.forEach(member -> replayedBefore.put(member, member.count(Counter.REPLAY_BYTES_SENT)));
+            boolean allAreThere = venue.world.runUntil(this::look, periodNs);
+            boolean onlyTheExcusedSent = excused.containsAll(thatReplayed(1));
+            if (allAreThere && onlyTheExcusedSent) {
+                return;
+            }
+            long allowed = venue.plan.settings().replayBytesPerSecond() * (periodNs / MS) / (SECOND / MS);
+            excused = thatReplayed(allowed - allowed / 20);
+            if (!onlyTheExcusedSent || excused.isEmpty() || !eachHadHalfAShareOf(allowed)) {
+                venue.describe();
+                throw new Violation(
+                        "no progress: waited %d ms in vain until every subscriber is at the end",
+                        (venue.world.nowNs() - beganNs) / MS);
+            }
+        }
+    }
+
+    private boolean look() {
+        boolean allAreThere = true;
+        for (Reader reader : venue.readers) {
+            allAreThere &= reader.isFinished();
+            if (!reader.isFinished() && reader.position() >= 0) {
+                starts.putIfAbsent(reader, reader.position());
+            }
+        }
+        return allAreThere;
+    }
+
+    private List<Member> thatReplayed(long bytes) {
+        return venue.members.stream()
+                .filter(member -> member.count(Counter.REPLAY_BYTES_SENT) - replayedBefore.get(member) >= bytes)
+                .toList();
+    }
+
+    private boolean eachHadHalfAShareOf(long bytes) {
+        return venue.readers.stream()
+                .filter(reader -> !reader.isFinished())
+                .allMatch(reader -> starts.containsKey(reader)
+                        && reader.position() - starts.get(reader) >= bytes / starts.size() / 2);
+    }
+}
