@@ -18,7 +18,7 @@ final class Ration {
 
     private long end = NONE;
     private long updatedNs;
-    /** Twice the longest wait for the store, fading with each upload: more would hold publishers below the store's pace. */
+    /** Over twice the longest wait for the store, fading with each upload: more would hold publishers below the store's pace. */
     private long spreadNs;
 
     Ration(int maxDebtBytes) {
@@ -29,14 +29,14 @@ final class Ration {
     long update(boolean isShort, long storedEnd, long durable, long roomEnd, long nowNs) {
         boolean isSlow = !storing.goesOn(storedEnd, nowNs);
         long waitedNs = nowNs - storing.advancedNs();
-        spreadNs = Math.clamp(
-                waitedNs == 0 ? spreadNs - spreadNs / 8 : Math.max(spreadNs, 2 * waitedNs), 1, MAX_SPREAD_NS);
+        spreadNs = waitedNs == 0 ? spreadNs - spreadNs / 8 : Math.max(spreadNs, waitedNs * 5 / 2);
         if (!isShort) {
             end = NONE;
             spreadNs = 0;
         } else if (end != NONE) {
             end = Math.max(end, durable - maxDebtBytes);
-            end += (long) ((double) (roomEnd - end) * Math.min(1, (double) (nowNs - updatedNs) / (double) spreadNs));
+            double share = (double) (nowNs - updatedNs) / (double) Math.clamp(spreadNs, 1, MAX_SPREAD_NS);
+            end += (long) ((double) (roomEnd - end) * Math.min(1, share));
         } else if (isSlow) {
             end = durable;
         }

@@ -20,11 +20,11 @@ class RationTest {
     }
 
     @Test
-    void whatIsLeftIsSpreadOverTwiceTheWaitSoFar() {
+    void whatIsLeftIsSpreadOverTwoAndAHalfTimesTheWaitSoFar() {
         begin();
 
-        assertThat(ration.update(true, 0, 1000, ROOM_END, 2 * SECOND)).isEqualTo(1000 + 20_000 / 4);
-        assertThat(ration.update(true, 0, 6000, ROOM_END, 3 * SECOND)).isEqualTo(6000 + 15_000 / 6);
+        assertThat(ration.update(true, 0, 1000, ROOM_END, 2 * SECOND)).isEqualTo(1000 + 20_000 / 5);
+        assertThat(ration.update(true, 0, 5000, ROOM_END, 3 * SECOND)).isEqualTo(5000 + 16_000 * 2 / 15);
     }
 
     @Test
