@@ -5,6 +5,7 @@ import static io.kestrel.sim.world.World.SECOND;
 
 import io.kestrel.log.Counter;
 import io.kestrel.sim.world.Violation;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,13 +13,14 @@ import java.util.Map;
 
 /**
  * Requires that every subscriber reaches the end in time. Those that chose the same node may want more in that time than
- * its setting lets it send. So they may go on, a moment at a time, while that node sends all that it may and shares it out.
+ * its setting lets it send. So they may go on, a moment at a time, if that node has sent all that it may in every
+ * moment, and they now get all of it, in fair shares. The last moment, in which they finish, is not held to that.
  */
 final class Homecoming {
     private static final long MOMENT_NS = 500 * MS;
 
     private final Venue venue;
-    /** Where each unfinished reader was when this period began, or when it found its place. */
+    /** Where each unfinished reader was when this moment began, or when it found its place. */
     private final Map<Reader, Long> starts = new HashMap<>();
 
     private final Map<Member, Long> replayedBefore = new LinkedHashMap<>();
@@ -30,18 +32,23 @@ final class Homecoming {
     void require(long limitNs) {
         venue.world.note("waiting until every subscriber is at the end");
         long beganNs = venue.world.nowNs();
-        List<Member> excused = venue.members;
-        for (long periodNs = limitNs; ; periodNs = MOMENT_NS) {
+        long allowed = venue.plan.settings().replayBytesPerSecond() * (MOMENT_NS / MS) / (SECOND / MS);
+        long nearlyAll = allowed - allowed / 20;
+        List<Member> excused = new ArrayList<>(venue.members);
+        for (long waitedNs = MOMENT_NS; ; waitedNs += MOMENT_NS) {
             starts.clear();
             venue.members.forEach(member -> replayedBefore.put(member, member.count(Counter.REPLAY_BYTES_SENT)));
-            boolean allAreThere = venue.world.runUntil(this::look, periodNs);
-            boolean onlyTheExcusedSent = excused.containsAll(thatReplayed(1));
-            if (allAreThere && onlyTheExcusedSent) {
+            boolean allAreThere = venue.world.runUntil(this::look, MOMENT_NS);
+            boolean onlyTheExcusedAreLate = waitedNs <= limitNs || excused.containsAll(thatReplayed(1));
+            if (allAreThere && onlyTheExcusedAreLate) {
                 return;
             }
-            long allowed = venue.plan.settings().replayBytesPerSecond() * (periodNs / MS) / (SECOND / MS);
-            excused = thatReplayed(allowed - allowed / 20);
-            if (!onlyTheExcusedSent || excused.isEmpty() || !eachHadHalfAShareOf(allowed)) {
+            excused.retainAll(thatReplayed(nearlyAll));
+            boolean heldByTheSetting = onlyTheExcusedAreLate
+                    && !excused.isEmpty()
+                    && progress() >= nearlyAll * excused.size()
+                    && eachHadHalfAShareOf(allowed);
+            if (waitedNs >= limitNs && !heldByTheSetting) {
                 venue.describe();
                 throw new Violation(
                         "no progress: waited %d ms in vain until every subscriber is at the end",
@@ -59,6 +66,12 @@ final class Homecoming {
             }
         }
         return allAreThere;
+    }
+
+    private long progress() {
+        return starts.entrySet().stream()
+                .mapToLong(start -> start.getKey().position() - start.getValue())
+                .sum();
     }
 
     private List<Member> thatReplayed(long bytes) {
