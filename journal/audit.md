@@ -1,5 +1,8 @@
 # The audit
 
+**The present code has not been checked in full.** Two later checks follow this one, of [a slow store](#a-slow-store-holes-in-it-and-a-full-device) and of [c18e8ba](#the-check-of-c18e8ba). Each left a finding open, and
+the ration and the sharing of replays have changed since.
+
 An independent check of **021a7e0** (2027-01-05), made from the design, the README, `docs/` and the public interfaces, without
 reading the server or its tests. Its recorder and checker are not in the repository.
 
@@ -142,6 +145,61 @@ S3Proxy, and 21k msg/s of up to 64 KiB. The faults were:
 - slow disks; 1% loss, duplication and reordering; a clock that jumped.
 
 On 3 nodes there were 12,975,190 messages and 104M deliveries; on 5, 12,367,361 and 124M. Each broke the rule of finding 3 as first written, and none as replaced. `verify` passed everywhere.
+
+## A slow store, holes in it, and a full device
+
+Another independent check of 021a7e0 took up three things that the one above had left out: 3 nodes, segments of 1 MiB, 10k msg/s (5 MB/s), and a stand-in for S3. The rules were fixed first, and eight doctored records each broke one.
+**Nothing acknowledged was lost, moved, doubled or altered:** every node replayed it all, and `verify` passed. **But a store that was only slow led to refusals.**
+
+| run | messages | seen | result |
+|---|--:|---|---|
+| the uploader killed; the leader; all; the uploader wiped | 656,625; 796,307; 397,337; 771,225 | 5 to 11 holes after 9 kills of 12 (the rest do not count); filled within 8.3 s of the restart, then recycled | held |
+| a store of 1.2 MB/s, with full disks | 514,458 | the store's pace, but silences of up to 11.9 s, 9,734 refused, and 8 handovers | **broken: refusals** |
+| a store of 0.4 MB/s | 340,727 | a silence of 28.5 s, and 48,615 refused, 64 of them for room | **broken: refusals, and silence** |
+| a follower's device full, the leader's, and all | 657,349 | it stopped; it handed over and stopped; publishes were refused. Level within 2.5 s of room | held |
+
+Two more runs gave no verdict: their script stopped before any fault. We then ran the same seven, unchanged, on c18e8ba, a7c9e09 and 937d416. Every rule held but the one against refusals, which **still fails**,
+now only by clients' own timeouts: [slow-store.md](slow-store.md) has each run. With every node killed, service took up to 12 s to return while the store caught up.
+
+## The check of c18e8ba
+
+Repeated after the first fixes for a slow store (2027-01-05), with a new recorder and checker, and rules fixed before the runs. **No sequenced message was lost, moved, doubled or altered,
+and no rule broke in any of ten runs.** A light run's record was doctored in 36 ways, and each broke the rule that it should. It found one shortfall that its rules did not cover:
+
+**While a slow store holds publishers back, a large message can starve on a shared connection.** With five IDs on each `Connection`, the next offer of an ID was pushed back for up to 61 s
+while the others went on. In all 40 IDs' longest waits the message had 26 to 64 KiB, so small ones probably take the outbox's room first. The rule for a slow store counted the silence of all IDs together; one for each ID would have broken.
+
+| promise | evidence | result |
+|---|---|---|
+| 1. Sequenced is never lost or moved; an epoch has one leader | every acknowledgment against the final stream; apart, 4 power losses of the leader and 2 of all, one with slow followers' disks and the leader's disk then removed; every node wiped | held |
+| 2. The same bytes at the same positions, from where a reader asks | 5 to 17 readers a run, by a running hash of every message; through relays, and from every node across the cold tier | held |
+| 2, 6. Damage is not served | on one machine: a tail, a ballot, and two older segments, which were repaired; that node had standing first, as promise 6 allows | held within its limit |
+| 3. At most once, in order; conflicts; fences | twins; apart, 2,776 retries, 1,420 conflicts and 654 take-overs | held |
+| 4. A slow subscriber is told, and resumes | stalls of 3, 6 and 40 s; publishers' latency was not compared | held; **partly checked** |
+| 5. One prompt answer; refused is absent; nothing without a majority | the slowest took 5.03 s of 5; apart, 0.56M refused, and 5 spells a run with no majority | held |
+| 5. A majority serves every ID | at peak, silences of at most 66 ms; apart, 0.14 s, but 0.52 and 0.59 s for a leader that could speak and not hear | held, but for the finding |
+| 6. An old or empty disk does not vote, and catches up | an old copy and a stale node did not elect; a wiped node had standing within 4.0 s at peak, and 3.3 s apart | held |
+| 7. A runaway starves nobody; memory is bounded | one got 9.1M and 8.5M messages in, in 10 s, and the others' longest silence was 34 ms; at most 1.2 GB of anonymous memory | held |
+| 8. Only a key gets in; a revoked one is out | a foreign key, a widened range, a raised role, and a key revoked in use, in every run | held |
+| The store may be down | for 8 s, no silence or refusal; for 40 s, 156 to 158 MiB of 160 were taken, then publishes were refused; the rate was back in 2 s | held |
+| A slow store holds publishers to its pace | 2 MB/s against 6, for 90 s, and a follower lost: no refusal; 0.84 to 1.10 segments sequenced for each stored, about 1.2 MB/s; silences under 0.2 s, but once 3.2 s; up to 16,314 offers timed out | held, but for the finding |
+| 2M msg/s; a node that is behind copies at twice that | 2.0M in every second between the load's start and end; copies at 860 to 1,330 MB/s; seals at most 0.06 GB behind at the end | held **on this machine** |
+
+The peak runs were on an AMD EPYC whose disk moved up to 3.4 GB/s, against 2.1 before, and was not seen to hold the stream back. So they do not show that findings 1 and 2 are mended.
+
+| run | rate | seconds | messages | deliveries | `bench`'s p99 |
+|---|--:|--:|--:|--:|--:|
+| peak, and the second behind it, once the first was replayed and verified | 2M | 50, 45 | 98,038,554; 88,053,808 | 588M, 440M | 29, 24 ms |
+| another such pair, added before the first's records were checked | 2M | 50, 45 | 98,028,477; 88,029,118 | 588M, 440M | 46, 28 ms |
+| separate machines, 3 and 5 nodes | 31k | 526 | 22,128,930; 21,576,162 | 249M, 330M | |
+| the store down and slow, on one machine, 3 and 5 nodes | 31k | 230 | 5,186,143; 5,213,289 | 59M, 80M | |
+| light, the one that was doctored; and damaged and wiped disks | 31k | 47, 102 | 1,259,871; 2,909,984 | 14M, 33M | |
+
+`verify` passed after each, and none was repeated. Apart, nodes had 4 cores and budgets of 160 MiB, with keys, a chain of two relays and a stand-in for S3; on 5 nodes most faults hit two at once.
+There were also two-way, one-way and total partitions, pauses, a killed relay, and 1% loss, duplication and reordering. Three of the four light runs shared their host with other work. Four trials on earlier code broke no rule, and do not count.
+
+**Not checked this time:** all that the last check left out, but a slow store; and flapping, stalls of every node, clock jumps, a replaced machine, partial partitions, answers lost on their own, damage on separate machines, killed publishers,
+expiry, `--trust-disk`, a store that hangs or loses objects, a real S3 service, seals by hand, SoupBinTCP, and the README's commands. The power loss still keeps direct writes and tears none.
 
 ## The earlier checks
 

@@ -81,6 +81,9 @@ soon after. The process tests and the benchmark found none of them.
 | On a saturated disk it got only a live writer's share, and never gained | the same | `Haste`, and whole backlogs in one write: [returning-at-peak.md](returning-at-peak.md) |
 | A sealer or an uploader that had fallen behind memory could stay behind for as long as the load lasted | samples of each thread's disk traffic | `Forerunner`; `ColdTier.take` |
 | A stall of a whole host cost an election, as a node counted its own stall against the leader; and overload unseated leaders that were only late | independent check, flapping a follower | `Election.onStall`, `ElectionTimer.leniencyNs`: [election-timeout.md](election-timeout.md) |
+| With a slow store, uploads went out of order and multiplied, the lead changed hands, and publishes were refused | independent check | [slow-store.md](slow-store.md) |
+| While the sequencer had no room, one session of a lane got all that was freed, and the others starved | the answers in that check | it keeps its turn: the same |
+| While `replay_per_second` was the limit, one distant reader took all of it | simulator, seed 14528 | the same |
 | A subscriber tried a damaged batch in shared memory over and over | reading the code | `LocalStream.distrust` |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
 
@@ -94,6 +97,7 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 | A bit flipped between a write and its sync was in no record of what the disk held before the damage, so the node was blamed for a batch that it had synced | seed 7573 | `Folder.copyBeforeDamage`: that write counts once it is synced, and not before |
 | The world goes on inside a disk call, and other workers' calls nest in it. At 26 deep one call lasted 16 s, so 2 s of load became 21 s, more than the replay budget could serve within the limit; and a wait of 5.7 s passed a limit of 5 s | seed 8446 | `World.interleave`: the same stalls within a run, but they add no time from 50 ms after its end |
 | Standing was sampled once a millisecond. A node that gained it, reported, and was overtaken by recycling within that time was judged by its emptied disk, though it had caught up | seeds 35375 and 98870 | `Member.hasPaid`: what it owes is checked when it first serves. No run changes |
+| Three readers of one node were owed more than its `replay_per_second` allows in the 5 s that they were given | seed 14528 | `Homecoming`: more time, only while that node sends all that it may. Independent readers rejected two laxer forms. The wait for a bare majority's replay may have the same flaw |
 | Test clusters took ports from 17,000 to 32,000 even on a host whose kernel hands those out, so a node could find one of its own taken | `chaos` on such hosts, seeds 97001, 97200 and 97300 | `Ports.outside` |
 
 ## Open
@@ -102,10 +106,14 @@ None that is known loses data or gives a wrong answer.
 
 | bug | to repeat | what is known |
 |---|---|---|
+| Under lasting back-pressure, a large message starves on a `Connection` that several client IDs share: for 61 s, against promise 7 | [the check of c18e8ba](audit.md#the-check-of-c18e8ba): five IDs a connection, and a slow store | Small messages probably take the outbox's room first; not isolated |
+| With a store far slower than the load, some messages time out unsent, and are refused with those behind them | [the check of a slow store](audit.md#a-slow-store-holes-in-it-and-a-full-device) | Uploads end in bunches, and the ration only softens that: [slow-store.md](slow-store.md) |
+| A publisher on `Connection` whose key is revoked sees only timeouts | the check of c18e8ba | Not looked into |
 | At peak with all nodes on one disk, a restarted node copies at less than twice the live rate, so a majority that needs it waits longer than it should | [the audit](audit.md), finding 1 | It is level in 6 to 9 s. The limit is the disk, and then the copier's core thread: [returning-at-peak.md](returning-at-peak.md) |
 | A wiped node's copy at peak holds publishers back, may begin twice, and leaves its seals gigabytes behind | the audit, finding 2 | A long copy is not hurried, and may not end on a saturated disk until the load eases |
 | A node that has just been restarted under load can pass its `disk_budget`: 91 segments against 80 | the audit, "also seen" | Only a leader refuses for lack of room, and a node recycles nothing until it has sealed it and checked the store |
 | On an overloaded host a live leader is sometimes voted out | 18 busy loops on 8 cores: 1 run of 48 | It follows a stall of the leader that outlasts the timeout: [election-timeout.md](election-timeout.md) |
+| A node's feed threads race for its replay budget, so their readers' shares may be uneven | not seen; found by reading | Turns are kept within one feed only: [slow-store.md](slow-store.md) |
 | A leader that is deposed as it wakes does not log that it was held up | pause it for longer than a timeout | The warning is the `Leader`'s, which is gone by then |
 
 ## Left as limits
