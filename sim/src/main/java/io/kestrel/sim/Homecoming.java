@@ -14,7 +14,7 @@ import java.util.Map;
 /**
  * Requires that every subscriber reaches the end in time. Those that chose the same node may want more in that time than
  * its setting lets it send. So they may go on, a moment at a time, if that node has sent all that it may in every
- * moment, and they now get all of it, in fair shares. The last moment, in which they finish, is not held to that.
+ * moment, and they got all of it, lately in fair shares. The last moment, in which they finish, is not held to that.
  */
 final class Homecoming {
     private static final long MOMENT_NS = 500 * MS;
@@ -44,10 +44,10 @@ final class Homecoming {
                 return;
             }
             excused.retainAll(thatReplayed(nearlyAll));
-            boolean heldByTheSetting = onlyTheExcusedAreLate
-                    && !excused.isEmpty()
-                    && progress() >= nearlyAll * excused.size()
-                    && eachHadHalfAShareOf(allowed);
+            if (progress() < nearlyAll * excused.size()) {
+                excused.clear();
+            }
+            boolean heldByTheSetting = onlyTheExcusedAreLate && !excused.isEmpty() && eachHadHalfAShareOf(allowed);
             if (waitedNs >= limitNs && !heldByTheSetting) {
                 venue.describe();
                 throw new Violation(
