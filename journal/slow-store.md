@@ -4,7 +4,7 @@
 We had written that publishers are then held back to its pace. They were refused instead, and once heard nothing for 28 s. The check's rule allows no refusal of any kind while the store is slow.
 
 The store's log showed why. Four uploads that start together share the bandwidth and end together, after 14 s. Meanwhile the uploader took segments in memory before the oldest, which room waited for. The leader
-looked for a segment only once *both* followers had found it, and handed over because they had room first. Each handover moved the turn to upload, until twelve uploads shared the store.
+looked for a segment only once *both* followers had found it, and handed over because they had room first. Two or three nodes came to upload at once, we think because each handover moves the turn.
 
 Those had plain cures: the oldest goes first once room is short, a node looks for whatever any peer has found, and room that the others have only just got is no reason to hand over. The bunches were harder.
 Each cell is one run of 90 s, beside three to six other clusters. Rows from the third on have those cures.
@@ -22,15 +22,16 @@ Each cell is one run of 90 s, beside three to six other clusters. Rows from the 
 | rationed over twice the store's recent waits (a7c9e09) | 0; 0 | **352**; 61,966 |
 | over 2.5 times, kept through a bunch (937d416); beside a full build too | **1,297**; 38,681 | **2,526**; 66,810 |
 
-After the first row, no refusal was for room. One message of a client waited its whole timeout unsent, and the numbers behind it were then refused as skipping ahead.
+**The first row is no fair baseline:** its run at 0.4 MB/s began with a backlog of 27 segments, and no other did. Against the second row, the last shows no gain in refusals.
+From the fourth row on, no refusal was for room; we did not look in the second and third. One message of a client waited its whole timeout unsent, and the numbers behind it were then refused as skipping ahead.
 Those answers are true, but **the rule still fails,** and we have not changed it. The load is 4 to 14 times the store's pace, so a client's queue takes about its timeout to drain, and any trough tips it over.
 One run a cell cannot say that the last row is better than the one before, or worse. The stagger may deserve another try beside the present ration.
 
 **The stagger** evened out the ends at 1.2 MB/s, but at 0.4 its estimate of an upload's length swung between 4 and 11 s. In a small model it also cost about a tenth of the throughput of a noisy store whose limit is each
 connection's, as we expect of S3. So it went. We did not build a controller for the number of streams: it would have been in every real store's path, and we have no real store to try it on.
 
-**The ration** costs no throughput, since room that is held back is used later. It begins when fewer than 16 segments, and less than half the disk, are left, and no node has got a segment into the store for a second. Spread over a fixed
-20 s it did harm when it began with no room left: one late upload then held publishers to a thirtieth of the store's pace. So the spread follows the store's waits. Twice the wait left troughs too deep between bunches. Three times failed our own test of the first harm. The factor
+**The ration** should cost no throughput, since room that is held back is used later; but a later check saw 1.2 MB/s through a store of 2, and we have not traced that. It begins when fewer than 16 segments, and less than half the disk, are left, and no node has got a segment into the store for a second. Spread over a fixed
+20 s it did harm when it began with no room left: one late upload then cut acknowledgments from about 3,000 a second to 100. So the spread follows the store's waits. Twice the wait left troughs too deep between bunches. Three times failed our own test of the first harm. The factor
 of 2.5, like the cap of 20 s, was chosen on this one workload. A reading found that the first version used up the publishers' patience and delayed a needed handover; both are mended.
 
 ## The same one was always first
@@ -40,6 +41,10 @@ So the first session got all room that was freed. That broke promise 7, and need
 
 The next long run of the simulator failed on seed 14528, with the same fault on the read side: when `replay_per_second` was the limit, one distant reader took all of it. They now keep their places too, and near and distant readers
 take turns as two groups. A node's feed threads still race for that budget.
+
+That seed still failed: three readers were owed about 18 MB by a node that may send 11.3 in the 5 s allowed. Moving readers between nodes would have overridden the operator's setting, so we replaced the rule. Independent readers
+planted faults and rejected three forms. A second 5 s (c18e8ba) passed replay at 70% of the setting. Judging the first 5 s as one lump (a7c9e09) passed a freeze of 0.9 s. Checking progress only at the end (a233ddd) passed 90% waste.
+The last reader's own change caught that, and is in a65a0af. The seed does not guard the fix itself; `ReplayBudgetTest` does.
 
 **What to learn from it.** Round robin is fair only if a turn that gets nothing is not counted as one. Our tests of fairness had one greedy client against modest ones, or room for all in each round. The first versions of two new tests also
 passed without their fixes, until we took the fixes out to see.
