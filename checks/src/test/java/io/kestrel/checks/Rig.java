@@ -112,7 +112,11 @@ final class Rig {
     }
 
     Key key(Grant.Role role, int client) {
-        return nodeKey.issue(new Grant(world.random().nextLong(), role, client, client));
+        return key(role, client, client);
+    }
+
+    Key key(Grant.Role role, int firstClient, int lastClient) {
+        return nodeKey.issue(new Grant(world.random().nextLong(), role, firstClient, lastClient));
     }
 
     void tap(Consumer<Datagram> tap) {

@@ -37,12 +37,12 @@ final class Sender implements Publisher.Listener {
     private final Rig rig;
 
     Sender(Rig rig, Machine machine, int client) {
-        this(rig, machine, client, false);
+        this(rig, machine, rig.key(Grant.Role.PUBLISH, client), client, false);
     }
 
-    private Sender(Rig rig, Machine machine, int client, boolean twin) {
+    private Sender(Rig rig, Machine machine, Key key, int client, boolean twin) {
         this.rig = rig;
-        this.key = rig.key(Grant.Role.PUBLISH, client);
+        this.key = key;
         this.program = machine.start("publisher " + client);
         Network network = program.host().networks().get();
         Connection.Options options = new Connection.Options(Via.AUTO, 5 * World.SECOND, 128 << 10);
@@ -52,7 +52,12 @@ final class Sender implements Publisher.Listener {
     }
 
     static Sender twin(Rig rig, int client) {
-        return new Sender(rig, rig.outside, client, true);
+        return new Sender(rig, rig.outside, rig.key(Grant.Role.PUBLISH, client), client, true);
+    }
+
+    /** Its key allows the next client ID too. */
+    static Sender ofTwoClients(Rig rig, int client) {
+        return new Sender(rig, rig.outside, rig.key(Grant.Role.PUBLISH, client, client + 1), client, false);
     }
 
     Sender awaitOpen() {

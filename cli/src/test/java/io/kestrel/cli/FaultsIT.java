@@ -12,9 +12,11 @@ import io.kestrel.client.Via;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.log.From;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +124,27 @@ class FaultsIT {
                     .startsWith("{\"seq\":3,\"outcome\":\"sequenced\"");
             assertThat(gateway.endInput().exitCode()).isEqualTo(1);
             assertThat(cluster.replay()).map(Entry::payload).containsExactly("before", "during", "after");
+        }
+    }
+
+    /** A queue in front of a full connection would use up its messages' time, and they would be refused unsent. */
+    @Test
+    void aFullConnectionHoldsTheCallerBackInsteadOfQueueingItsMessages() {
+        Kestrel.Options options = new Kestrel.Options(Via.AUTO, Duration.ofSeconds(5));
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                Kestrel kestrel = Kestrel.connect(cluster.cluster, cluster.key(), options)) {
+            Gateway gateway = kestrel.gateway(1);
+            Run.until("the gateway is open", () -> gateway.publish(new byte[1]) instanceof Outcome.Sequenced);
+            cluster.kill(cluster.ids());
+
+            List<CompletableFuture<Outcome>> earlier = new ArrayList<>();
+            CompletableFuture<Outcome> last = gateway.publishAsync(new byte[1000]);
+            while (!(last.getNow(null) instanceof Outcome.Refused)) {
+                earlier.add(last);
+                last = gateway.publishAsync(new byte[1000]);
+            }
+
+            assertThat(earlier).isNotEmpty().map(CompletableFuture::join).hasOnlyElementsOfType(Outcome.Unknown.class);
         }
     }
 

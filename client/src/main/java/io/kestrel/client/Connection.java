@@ -192,9 +192,16 @@ public final class Connection implements AutoCloseable {
         return requests.outbox.hasRoomForControl();
     }
 
+    int roomBytes() {
+        return requests.outbox.roomBytes();
+    }
+
     boolean enqueue(Publisher owner, long seq, boolean isNew, DirectBuffer buffer, int offset, int length) {
-        touch();
-        return requests.add(owner, seq, isNew, buffer, offset, length);
+        boolean isAdded = requests.add(owner, seq, isNew, buffer, offset, length);
+        if (isAdded) {
+            touch();
+        }
+        return isAdded;
     }
 
     /** No datagram announces an answer that comes through shared memory. */

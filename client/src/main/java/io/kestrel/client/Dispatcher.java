@@ -12,8 +12,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -33,8 +33,7 @@ final class Dispatcher implements Worker {
     private final LentMemory memory;
     private final Connection connection;
     private final long timeoutNs;
-    /** Fair, so that parcels wait in the order of their deadlines. */
-    private final Semaphore room = new Semaphore(ROOM_BYTES, true);
+    private final AtomicLong waitingBytes = new AtomicLong();
 
     private final Queue<Dispatch> opening = new ConcurrentLinkedQueue<>();
     private final Queue<Parcel> waiting = new ConcurrentLinkedQueue<>();
@@ -42,10 +41,16 @@ final class Dispatcher implements Worker {
     /** Those with messages that timed out, and whose answers therefore come unannounced. */
     private final Set<Dispatch> overdue = new HashSet<>();
     /**
-     * A message timed out unsent while callers queued behind it. Until one can be sent again, the rest fail at once:
-     * otherwise each roomful of a long backlog would wait out a timeout of its own.
+     * A message timed out unsent while a caller was held. Until one can be sent again, the rest fail at once:
+     * otherwise each message of a long backlog would wait out a timeout of its own.
      */
     private boolean jammed;
+
+    /**
+     * How much may wait before callers are held. It is no more than the connection will take: a queue in front of a full
+     * one would use up its messages' time, so that a cluster which is only slow would see them refused.
+     */
+    private volatile int roomBytes = ROOM_BYTES;
 
     private volatile Thread owner;
     private volatile Rejection rejection;
@@ -95,14 +100,15 @@ final class Dispatcher implements Worker {
             String reason = "a message has 1 to " + connection.maxPayloadBytes() + " bytes, not " + bytes.length;
             return CompletableFuture.completedFuture(new Outcome.Refused(seq, reason));
         }
+        int parcelBytes = bytes.length + PARCEL_OVERHEAD_BYTES;
         // The owner would wait for itself.
-        int roomBytes = Thread.currentThread() == owner ? 0 : bytes.length + PARCEL_OVERHEAD_BYTES;
-        Parcel parcel = new Parcel(dispatch, seq, bytes.clone(), roomBytes, clock.nanoTime() + timeoutNs);
-        if (roomBytes > 0) {
-            room.acquireUninterruptibly(roomBytes);
-        }
+        boolean isHeld = waitingBytes.addAndGet(parcelBytes) > roomBytes && Thread.currentThread() != owner;
+        Parcel parcel = new Parcel(dispatch, seq, bytes.clone(), parcelBytes, isHeld, clock.nanoTime() + timeoutNs);
         waiting.add(parcel);
         announce();
+        if (isHeld) {
+            parcel.hold.join();
+        }
         return parcel.outcome;
     }
 
@@ -169,8 +175,8 @@ final class Dispatcher implements Worker {
 
     private synchronized void failWaiting() {
         for (Parcel parcel = waiting.poll(); parcel != null; parcel = waiting.poll()) {
-            room.release(parcel.roomBytes);
             parcel.dispatch.failUnsent(parcel, ended);
+            parcel.releaseCaller();
         }
         opening.forEach(dispatch -> dispatch.opening.complete(ended));
     }
@@ -197,16 +203,18 @@ final class Dispatcher implements Worker {
                 jammed = false;
                 sent.add(parcel);
             } else if (jammed || parcel.deadlineNs <= nowNs) {
-                jammed |= room.hasQueuedThreads();
+                jammed |= waitingBytes.get() - freedBytes > roomBytes;
                 parcel.dispatch.failUnsent(parcel, diagnose(NOT_SENT));
             } else {
                 break;
             }
             waiting.remove();
+            parcel.releaseCaller();
             freedBytes += parcel.roomBytes;
         }
+        roomBytes = jammed ? ROOM_BYTES : Math.min(ROOM_BYTES, connection.roomBytes());
         if (freedBytes > 0) {
-            room.release(freedBytes);
+            waitingBytes.addAndGet(-freedBytes);
         }
         return count;
     }

@@ -33,6 +33,9 @@ final class Outbox {
     /** The entry that the leader last had to look up. Nothing is sent behind it, as the leader would ignore that. */
     private long lookedUp = -1;
 
+    /** The largest message pushed back since this was empty. All need that much room, or small ones would starve it. */
+    private int contestedBytes;
+
     Outbox(Ring ring) {
         this.ring = ring;
     }
@@ -46,17 +49,24 @@ final class Outbox {
     }
 
     boolean hasRoomForControl() {
-        return tail + ENTRY_HEADER_BYTES + Request.bytes(0) - head <= ring.capacity();
+        return freeBytes() >= ENTRY_HEADER_BYTES + Request.bytes(0);
+    }
+
+    /** How much of further messages, with their headers, will certainly be accepted. */
+    int roomBytes() {
+        return freeBytes() - RESERVE_BYTES - contestedBytes;
     }
 
     /** Returns where the caller writes the request, or -1 if there is no room. */
     long add(int owner, boolean isNew, int payloadBytes, long deadlineNs) {
         int bytes = ENTRY_HEADER_BYTES + Request.bytes(payloadBytes);
-        if (tail + bytes + (payloadBytes > 0 ? RESERVE_BYTES : 0) - head > ring.capacity()) {
+        if (freeBytes() < (payloadBytes > 0 ? Math.max(bytes, contestedBytes) + RESERVE_BYTES : bytes)) {
+            contestedBytes = Math.max(contestedBytes, bytes);
             return -1;
         }
         if (isEmpty()) {
             ring.rewindTo(tail);
+            contestedBytes = 0;
         }
         ring.putLong(tail + DEADLINE, deadlineNs);
         ring.putInt(tail + OWNER, owner);
@@ -141,6 +151,10 @@ final class Outbox {
         long request = givenUp + ENTRY_HEADER_BYTES;
         givenUp = request + requestBytes(givenUp);
         return request;
+    }
+
+    private int freeBytes() {
+        return (int) (ring.capacity() - (tail - head));
     }
 
     private int requestBytes(long entry) {

@@ -8,6 +8,8 @@ final class Parcel {
     final long deadlineNs;
     /** How much of the {@link Dispatcher}'s waiting room it takes. */
     final int roomBytes;
+    /** Null if there was room for it. Otherwise its caller waits for this, until it has left the waiting room. */
+    final CompletableFuture<Void> hold;
 
     final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     /** {@link Outcome#NO_SEQ} until it is sent, unless the caller chose one. */
@@ -15,11 +17,18 @@ final class Parcel {
     /** Null once it has been sent. */
     byte[] bytes;
 
-    Parcel(Dispatch dispatch, long seq, byte[] bytes, int roomBytes, long deadlineNs) {
+    Parcel(Dispatch dispatch, long seq, byte[] bytes, int roomBytes, boolean isHeld, long deadlineNs) {
         this.dispatch = dispatch;
         this.seq = seq;
         this.bytes = bytes;
         this.roomBytes = roomBytes;
+        this.hold = isHeld ? new CompletableFuture<>() : null;
         this.deadlineNs = deadlineNs;
+    }
+
+    void releaseCaller() {
+        if (hold != null) {
+            hold.complete(null);
+        }
     }
 }
