@@ -11,11 +11,6 @@ final class Headway {
         this.patienceNs = patienceNs;
     }
 
-    /** As of the last {@link #goesOn}. */
-    long advancedNs() {
-        return advancedNs;
-    }
-
     boolean goesOn(long position, long nowNs) {
         advancedNs = position > last ? nowNs : advancedNs;
         last = position;

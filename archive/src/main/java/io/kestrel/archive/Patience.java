@@ -6,12 +6,16 @@ import java.util.concurrent.TimeUnit;
 final class Patience {
     private static final long FAILING_NS = TimeUnit.SECONDS.toNanos(3);
 
-    /** A store that has not failed may be only starting, or in the middle of a long upload. */
-    private static final long SILENT_NS = TimeUnit.SECONDS.toNanos(20);
+    private final long silentNs;
 
     private long hadRoomNs;
     private long furthestStored;
     private long failuresWhileThereWasRoom;
+
+    /** @param silentNs for a store that has not failed, and may be only starting, or in the middle of a long upload */
+    Patience(long silentNs) {
+        this.silentNs = silentNs;
+    }
 
     /** An upload is as good a sign as room, which follows once this node has checked it. */
     boolean lasts(boolean hasRoom, long storedEnd, long failures, long nowNs) {
@@ -20,6 +24,6 @@ final class Patience {
             furthestStored = Math.max(furthestStored, storedEnd);
             failuresWhileThereWasRoom = failures;
         }
-        return nowNs - hadRoomNs < (failures > failuresWhileThereWasRoom ? FAILING_NS : SILENT_NS);
+        return nowNs - hadRoomNs < (failures > failuresWhileThereWasRoom ? FAILING_NS : silentNs);
     }
 }

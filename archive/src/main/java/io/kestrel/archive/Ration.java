@@ -12,12 +12,13 @@ final class Ration {
     private static final long SLOW_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_SPREAD_NS = TimeUnit.SECONDS.toNanos(20);
 
-    private final Headway storing = new Headway(-1, SLOW_NS);
     /** The stream passes the ration by a request or so, which the next must make up for. Only a follower is further past. */
     private final int maxDebtBytes;
 
     private long end = NONE;
     private long updatedNs;
+    private long storedEnd = -1;
+    private long storedNs;
     /** Over twice the longest wait for the store, fading with each upload: more would hold publishers below the store's pace. */
     private long spreadNs;
 
@@ -25,22 +26,36 @@ final class Ration {
         this.maxDebtBytes = maxDebtBytes;
     }
 
-    /** Returns how far the stream may go for now. Once begun, rationing lasts for as long as room is short. */
-    long update(boolean isShort, long storedEnd, long durable, long roomEnd, long nowNs) {
-        boolean isSlow = !storing.goesOn(storedEnd, nowNs);
-        long waitedNs = nowNs - storing.advancedNs();
+    /**
+     * Returns how far the stream may go for now. Once begun, rationing lasts for as long as room is short.
+     *
+     * @param reserveBytes the very last of the room, which only trickles out, so that a store that slows while the disk is
+     *     full does not stop the stream dead
+     */
+    long update(boolean isShort, long newStoredEnd, long durable, long roomEnd, long reserveBytes, long nowNs) {
+        storedNs = newStoredEnd > storedEnd ? nowNs : storedNs;
+        storedEnd = newStoredEnd;
+        long waitedNs = nowNs - storedNs;
+        long elapsedNs = nowNs - updatedNs;
+        updatedNs = nowNs;
         spreadNs = waitedNs == 0 ? spreadNs - spreadNs / 8 : Math.max(spreadNs, waitedNs * 5 / 2);
         if (!isShort) {
             end = NONE;
             spreadNs = 0;
-        } else if (end != NONE) {
+            return NONE;
+        }
+        if (end != NONE) {
             end = Math.max(end, durable - maxDebtBytes);
-            double share = (double) (nowNs - updatedNs) / (double) Math.clamp(spreadNs, 1, MAX_SPREAD_NS);
-            end += (long) ((double) (roomEnd - end) * Math.min(1, share));
-        } else if (isSlow) {
+            end += Math.max(
+                    share(roomEnd - reserveBytes - end, elapsedNs, spreadNs),
+                    share(roomEnd - end, elapsedNs, MAX_SPREAD_NS));
+        } else if (waitedNs >= SLOW_NS) {
             end = durable;
         }
-        updatedNs = nowNs;
-        return end;
+        return end == NONE ? roomEnd - reserveBytes : end;
+    }
+
+    private static long share(long bytes, long elapsedNs, long overNs) {
+        return (long) (bytes * Math.min(1, (double) elapsedNs / Math.clamp(overNs, 1, MAX_SPREAD_NS)));
     }
 }

@@ -17,6 +17,11 @@ public final class Retention {
     private static final int SEGMENTS_ALWAYS_KEPT = 4;
 
     private static final int SEGMENTS_RATIONED = 16;
+    private static final int RESERVE_SHARE_OF_RATIONED = 8;
+    private static final long WAIT_FOR_ROOM_NS = TimeUnit.SECONDS.toNanos(20);
+
+    /** Longer than it takes to replace an uploader that hangs: giving up too soon spends the room at once, and stops the stream. */
+    private static final long RATION_WITHOUT_UPLOADS_NS = TimeUnit.SECONDS.toNanos(40);
 
     /** Checking or sealing that has not advanced for this long is no longer counted on in the forecast. */
     private static final long HEADWAY_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
@@ -59,8 +64,8 @@ public final class Retention {
     private final Headway checking = new Headway(-1, HEADWAY_PATIENCE_NS);
     private final Headway sealing = new Headway(0, HEADWAY_PATIENCE_NS);
 
-    private final Patience waiting = new Patience();
-    private final Patience rationing = new Patience();
+    private final Patience waiting = new Patience(WAIT_FOR_ROOM_NS);
+    private final Patience rationing = new Patience(RATION_WITHOUT_UPLOADS_NS);
     private final Ration ration;
 
     private volatile long roomEnd = Long.MAX_VALUE;
@@ -179,9 +184,11 @@ public final class Retention {
     private void measureRation(long durable, long end, long failures, long nowNs) {
         long storedEnd = custody.storedEndAnywhere();
         long spareBytes = usableBytes - (durable - Math.max(segments.oldest(), storedEnd));
-        isShort = storedEnd >= 0 && spareBytes < Math.min(bytes(SEGMENTS_RATIONED), usableBytes / 2);
+        long rationedBytes = Math.min(bytes(SEGMENTS_RATIONED), usableBytes / 2);
+        isShort = storedEnd >= 0 && spareBytes < rationedBytes;
         boolean isWorthIt = rationing.lasts(!isShort, storedEnd, failures, nowNs);
-        rationEnd = ration.update(isShort && isWorthIt, storedEnd, durable, end, nowNs);
+        long reserveBytes = rationedBytes / RESERVE_SHARE_OF_RATIONED;
+        rationEnd = ration.update(isShort && isWorthIt, storedEnd, durable, end, reserveBytes, nowNs);
     }
 
     /** Tells the operator how long the room will last, counting what the cold tier would free. */

@@ -174,6 +174,17 @@ class RetentionTest {
         assertThat(retention.isMakingRoom()).isTrue();
     }
 
+    @Test
+    void silentStoreEndsTheRationOnlyOnceAnotherUploaderHasHadItsChance() {
+        Retention retention = rationed();
+
+        retention.review(archive.writer.durable(), 35 * SECOND);
+        assertThat(retention.rationEnd()).isNotEqualTo(Ration.NONE);
+
+        retention.review(archive.writer.durable(), 45 * SECOND);
+        assertThat(retention.rationEnd()).isEqualTo(Ration.NONE);
+    }
+
     private Retention rationed() {
         custody = new Custody(9L * SEGMENT, 0, 0);
         Retention retention = review(new Retention.Policy(NEVER, 12L * SEGMENT, false, 1));

@@ -79,13 +79,13 @@ final class Roster {
         return node.nowNs() < troubledUntilNs;
     }
 
-    /** Whether a peer will see to it. One that has gone past it, or is far from it, will not. */
+    /** Whether a peer will see to it. One that has gone past it will not, nor one that is idle and far from it. */
     boolean isLeftToPeer(long segment) {
         for (int id = 0; id < peers.length(); id++) {
             Account peer = live(id);
             if (peer != null && peer.storedEnd() >= 0 && peer.storedEnd() <= segment && !hangs(peer)) {
                 boolean near = segment < peer.storedEnd() + windowBytes;
-                if (segment < peer.busyEnd() || (near && goesFirst(peer))) {
+                if (segment < peer.busyEnd() || isAtWorkBefore(peer, segment) || (near && goesFirst(peer))) {
                     return true;
                 }
             }
@@ -132,6 +132,11 @@ final class Roster {
     /** No peer that answers has anything before this on its disk. */
     long oldestOnPeers() {
         return livePeers().stream().mapToLong(Account::oldest).min().orElse(Long.MAX_VALUE);
+    }
+
+    /** A second uploader would share a slow store's bandwidth with the first, and delay the segment that room waits for. */
+    private static boolean isAtWorkBefore(Account peer, long segment) {
+        return peer.busyEnd() > 0 && !peer.troubled() && segment < peer.agreedEnd();
     }
 
     /** A peer may answer this node and yet be cut off from the leader, and would then be waited for in vain. */
