@@ -9,15 +9,17 @@ import io.kestrel.log.From;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nothing that was sent with a key follows its revocation in the stream. All times are virtual. */
+/** Nothing that was sent with a key follows its revocation in the stream, and nothing that follows is sent to it. All times are virtual. */
 class RevocationTest {
     private static final int LEAKED = 1;
     private static final int OTHER = 2;
@@ -50,6 +52,24 @@ class RevocationTest {
         assertThat(revoked).isNotDone();
         assertThatNothingMoreGetsIn(leaked);
         assertThat(revoked).isCompleted();
+    }
+
+    @Test
+    void readerIsSentNothingThatFollowsItsRevocation() {
+        Key leaked = rig.key(Grant.Role.SUBSCRIBE, 0);
+        Sender sender = publishOnce(false);
+        List<Long> read = new ArrayList<>();
+        Program program = rig.outside.start("subscriber");
+        Subscriber.Options options = new Subscriber.Options(Via.UDP, List.of());
+        Subscriber reader =
+                Rig.subscribe(program, rig.cluster, leaked, From.START, options, message -> read.add(message.seq()));
+        rig.await("it has read", () -> !read.isEmpty());
+
+        rig.await("it has returned", operator.revoke(leaked.grant().keyId())::isDone);
+        sender.publish(5);
+        rig.await("it has been turned away", () -> reader.rejection().orElse(null) == Rejection.REVOKED);
+
+        assertThat(read).containsExactly(1L);
     }
 
     private Sender publishOnce(boolean sharesMemory) {

@@ -158,7 +158,8 @@ final class Outlet implements Outflow.Source {
     public int send(long position, int maxBytes) {
         Wire wire = beginSupply(position, false);
         int bytes = Math.min(maxBytes, wire.room());
-        if (position + bytes > feed.terms.commit()) {
+        // In this order: the ledger knows of a revocation before anything after it is published.
+        if (position + bytes > feed.terms.commit() || feed.outlets.isRevoked(session.grant())) {
             return 0;
         }
         if (!feed.terms.copy(position, wire.out(), wire.extend(0), bytes)) {

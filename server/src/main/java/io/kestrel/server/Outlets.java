@@ -119,6 +119,10 @@ final class Outlets implements Gate.Sessions {
         onChanged();
     }
 
+    boolean isRevoked(Grant grant) {
+        return ledger.isRevoked(grant.keyId());
+    }
+
     void close(Outlet outlet) {
         byId.remove(outlet.session.id());
         inTurn.remove(outlet);
@@ -132,7 +136,7 @@ final class Outlets implements Gate.Sessions {
         if (!grant.maySubscribe()) {
             return Rejection.BAD_KEY;
         }
-        return ledger.isRevoked(grant.keyId()) ? Rejection.REVOKED : null;
+        return isRevoked(grant) ? Rejection.REVOKED : null;
     }
 
     @Override
