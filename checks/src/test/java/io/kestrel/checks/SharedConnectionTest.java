@@ -6,43 +6,60 @@ import io.kestrel.client.Publisher;
 import io.kestrel.sim.world.World;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Client IDs on one connection share its outbox. All times are virtual. */
 class SharedConnectionTest {
-    private static final int SMALL_BYTES = 100;
-
     private final Rig rig = new Rig();
-    private final Sender small = Sender.ofTwoClients(rig, 1).awaitOpen();
-    private final Publisher large = small.connection.publisher(2, small);
-    private final UnsafeBuffer payload = new UnsafeBuffer(new byte[small.connection.maxPayloadBytes()]);
+    private final Sender greedy = Sender.ofTwoClients(rig, 1).awaitOpen();
+    private final Publisher other = greedy.connection.publisher(2, greedy);
+    private final UnsafeBuffer payload = new UnsafeBuffer(new byte[greedy.connection.maxPayloadBytes()]);
 
-    @Test
-    void largeMessageIsNotStarvedBySmallOnesThatTakeRoomAsItIsFreed() {
-        rig.await("both are open", () -> large.state() == Publisher.State.OPEN);
+    @ParameterizedTest
+    @ValueSource(ints = {8, 1000})
+    void publisherThatOffersLastIsNotStarvedByOneThatTakesAllRoomAsItIsFreed(int greedyBytes) {
+        rig.await("both are open", () -> other.state() == Publisher.State.OPEN);
         rig.fabric.throttle(rig.outside, rig.hosts.get(rig.leader()), 256 << 10, 64 << 10);
 
         for (int round = 0; round < 3000; round++) {
-            while (small.publisher.offer(payload, 0, SMALL_BYTES) == Publisher.Offer.ACCEPTED) {
-                // It takes whatever room there is.
-            }
+            takeAllRoom(greedyBytes);
+            other.offer(payload, 0, payload.capacity());
             rig.world.runFor(World.MS);
-            large.offer(payload, 0, payload.capacity());
         }
 
-        assertThat(large.lastSequenced()).isGreaterThan(3);
-        assertThat(small.failures).isEmpty();
+        assertThat(other.lastSequenced()).isGreaterThan(10);
+        assertThat(greedy.publisher.lastSequenced()).isGreaterThan(10);
+        assertThat(greedy.failures).isEmpty();
+    }
+
+    @Test
+    void roomIsNotKeptForLongForAMessageThatIsNeverOfferedAgain() {
+        rig.await("both are open", () -> other.state() == Publisher.State.OPEN);
+        int alone = takeAllRoom(8);
+        assertThat(other.offer(payload, 0, payload.capacity())).isEqualTo(Publisher.Offer.BACK_PRESSURED);
+
+        rig.world.runFor(2 * World.SECOND);
+
+        assertThat(takeAllRoom(8)).isEqualTo(alone);
     }
 
     @Test
     void offerThatIsPushedBackDoesNotKeepTheOwnerFromSleeping() {
         rig.holdAtLeader("", World.SECOND);
-        while (small.offer()) {
-            // It fills the outbox.
+        takeAllRoom(Sender.PAYLOAD_BYTES);
+        rig.await("there is nothing to do", () -> greedy.connection.patienceNs() > 0);
+
+        assertThat(greedy.offer()).isFalse();
+
+        assertThat(greedy.connection.patienceNs()).isPositive();
+    }
+
+    private int takeAllRoom(int bytes) {
+        int count = 0;
+        while (greedy.publisher.offer(payload, 0, bytes) == Publisher.Offer.ACCEPTED) {
+            count++;
         }
-        rig.await("there is nothing to do", () -> small.connection.patienceNs() > 0);
-
-        assertThat(small.offer()).isFalse();
-
-        assertThat(small.connection.patienceNs()).isPositive();
+        return count;
     }
 }

@@ -141,6 +141,7 @@ class FaultsIT {
             CompletableFuture<Outcome> last = gateway.publishAsync(new byte[1000]);
             while (!(last.getNow(null) instanceof Outcome.Refused)) {
                 earlier.add(last);
+                assertThat(earlier).hasSizeLessThan(10_000);
                 last = gateway.publishAsync(new byte[1000]);
             }
 

@@ -193,7 +193,7 @@ public final class Connection implements AutoCloseable {
     }
 
     int roomBytes() {
-        return requests.outbox.roomBytes();
+        return requests.roomBytes();
     }
 
     boolean enqueue(Publisher owner, long seq, boolean isNew, DirectBuffer buffer, int offset, int length) {

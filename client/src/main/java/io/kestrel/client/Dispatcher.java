@@ -41,7 +41,7 @@ final class Dispatcher implements Worker {
     /** Those with messages that timed out, and whose answers therefore come unannounced. */
     private final Set<Dispatch> overdue = new HashSet<>();
     /**
-     * A message timed out unsent while a caller was held. Until one can be sent again, the rest fail at once:
+     * A message timed out unsent while its caller was held. Until one can be sent again, the rest fail at once:
      * otherwise each message of a long backlog would wait out a timeout of its own.
      */
     private boolean jammed;
@@ -203,14 +203,14 @@ final class Dispatcher implements Worker {
                 jammed = false;
                 sent.add(parcel);
             } else if (jammed || parcel.deadlineNs <= nowNs) {
-                jammed |= waitingBytes.get() - freedBytes > roomBytes;
+                jammed |= parcel.hold != null;
                 parcel.dispatch.failUnsent(parcel, diagnose(NOT_SENT));
             } else {
                 break;
             }
             waiting.remove();
             parcel.releaseCaller();
-            freedBytes += parcel.roomBytes;
+            freedBytes += parcel.weightBytes;
         }
         roomBytes = jammed ? ROOM_BYTES : Math.min(ROOM_BYTES, connection.roomBytes());
         if (freedBytes > 0) {

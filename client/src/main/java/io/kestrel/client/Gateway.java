@@ -54,8 +54,9 @@ public final class Gateway {
     }
 
     /**
-     * Copies the message, and waits only if too much is unanswered already. The future never fails. It is completed on
-     * the connection's thread, so what depends on it must not block.
+     * Copies the message, and waits only if too much is unanswered already. Once such a wait has lasted a whole timeout,
+     * messages fail at once until there is room again. The future never fails. It is completed on the connection's
+     * thread, or by {@link Kestrel#close}, so what depends on it must not block.
      */
     public CompletableFuture<Outcome> publishAsync(byte[] bytes) {
         return dispatcher.submit(dispatch, Outcome.NO_SEQ, bytes);

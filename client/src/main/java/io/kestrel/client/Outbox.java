@@ -33,9 +33,6 @@ final class Outbox {
     /** The entry that the leader last had to look up. Nothing is sent behind it, as the leader would ignore that. */
     private long lookedUp = -1;
 
-    /** The largest message pushed back since this was empty. All need that much room, or small ones would starve it. */
-    private int contestedBytes;
-
     Outbox(Ring ring) {
         this.ring = ring;
     }
@@ -48,25 +45,24 @@ final class Outbox {
         return head < sent;
     }
 
+    static int entryBytes(int payloadBytes) {
+        return ENTRY_HEADER_BYTES + Request.bytes(payloadBytes);
+    }
+
     boolean hasRoomForControl() {
-        return freeBytes() >= ENTRY_HEADER_BYTES + Request.bytes(0);
+        return freeBytes() >= entryBytes(0);
     }
 
-    /** How much of further messages, with their headers, will certainly be accepted. */
+    /** For messages, as {@link #entryBytes} counts them. */
     int roomBytes() {
-        return freeBytes() - RESERVE_BYTES - contestedBytes;
+        return freeBytes() - RESERVE_BYTES;
     }
 
-    /** Returns where the caller writes the request, or -1 if there is no room. */
+    /** Returns where the caller writes the request, for which it must have found room. */
     long add(int owner, boolean isNew, int payloadBytes, long deadlineNs) {
-        int bytes = ENTRY_HEADER_BYTES + Request.bytes(payloadBytes);
-        if (freeBytes() < (payloadBytes > 0 ? Math.max(bytes, contestedBytes) + RESERVE_BYTES : bytes)) {
-            contestedBytes = Math.max(contestedBytes, bytes);
-            return -1;
-        }
+        int bytes = entryBytes(payloadBytes);
         if (isEmpty()) {
             ring.rewindTo(tail);
-            contestedBytes = 0;
         }
         ring.putLong(tail + DEADLINE, deadlineNs);
         ring.putInt(tail + OWNER, owner);

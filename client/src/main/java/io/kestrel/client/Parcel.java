@@ -7,7 +7,7 @@ final class Parcel {
     final Dispatch dispatch;
     final long deadlineNs;
     /** How much of the {@link Dispatcher}'s waiting room it takes. */
-    final int roomBytes;
+    final int weightBytes;
     /** Null if there was room for it. Otherwise its caller waits for this, until it has left the waiting room. */
     final CompletableFuture<Void> hold;
 
@@ -17,11 +17,11 @@ final class Parcel {
     /** Null once it has been sent. */
     byte[] bytes;
 
-    Parcel(Dispatch dispatch, long seq, byte[] bytes, int roomBytes, boolean isHeld, long deadlineNs) {
+    Parcel(Dispatch dispatch, long seq, byte[] bytes, int weightBytes, boolean isHeld, long deadlineNs) {
         this.dispatch = dispatch;
         this.seq = seq;
         this.bytes = bytes;
-        this.roomBytes = roomBytes;
+        this.weightBytes = weightBytes;
         this.hold = isHeld ? new CompletableFuture<>() : null;
         this.deadlineNs = deadlineNs;
     }

@@ -35,7 +35,7 @@ public final class Publisher {
     /** What became of an offer. Only an accepted message has left the caller's hands. */
     public enum Offer {
         ACCEPTED,
-        /** Too much is unanswered. Poll, and offer it again. */
+        /** Too much is unanswered. Poll, and offer it again: publishers that do so take turns at the room that is freed. */
         BACK_PRESSURED,
         /** The cluster has not yet confirmed that the client ID is this publisher's. Poll, and offer it again. */
         OPENING,
@@ -60,6 +60,9 @@ public final class Publisher {
     final Listener listener;
     private final Connection connection;
     private final int client;
+
+    /** When a message was last accepted, by the {@link Claim}'s count. */
+    long lastTurn;
 
     private State state = State.OPENING;
     private long lastSequenced;

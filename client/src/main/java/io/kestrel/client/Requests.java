@@ -20,6 +20,7 @@ final class Requests {
     private static final int NO_OWNER = -1;
 
     final Outbox outbox;
+    private final Claim claim = new Claim();
     private final Ring ring;
     private final Host host;
     private final Grant grant;
@@ -31,7 +32,7 @@ final class Requests {
     Requests(Host host, Grant grant, Connection.Options options) {
         this.host = host;
         this.grant = grant;
-        this.timeoutNs = options.timeoutNs();
+        this.timeoutNs = Math.min(options.timeoutNs(), Long.MAX_VALUE / 4);
         this.ring = new Ring(host.memory().allocate(options.outboxBytes()));
         this.outbox = new Outbox(ring);
     }
@@ -49,6 +50,11 @@ final class Requests {
 
     long deadlineNs() {
         return outbox.deadlineNs();
+    }
+
+    /** How much of further messages, with their headers, will certainly be accepted. */
+    int roomBytes() {
+        return outbox.roomBytes() - claim.bytes();
     }
 
     Publisher open(Connection connection, int client, boolean twin, Publisher.Listener listener) {
@@ -71,10 +77,14 @@ final class Requests {
     }
 
     boolean add(Publisher owner, long seq, boolean isNew, DirectBuffer buffer, int offset, int length) {
-        long at = outbox.add(owner.index, isNew, length, newDeadlineNs());
-        if (at < 0) {
+        long nowNs = host.clock().nanoTime();
+        int bytes = Outbox.entryBytes(length);
+        if (bytes + claim.bytesKeptFrom(owner, nowNs) > outbox.roomBytes()) {
+            claim.onPushedBack(owner, bytes, nowNs);
             return false;
         }
+        claim.onAccepted(owner);
+        long at = outbox.add(owner.index, isNew, length, nowNs + timeoutNs);
         Request.putHeader(ring, at, Request.MESSAGE, owner.client(), seq, owner.token, length);
         ring.put(at + Request.HEADER_BYTES, buffer, offset, length);
         return true;
@@ -194,15 +204,11 @@ final class Requests {
     }
 
     private void addControl(int owner, int type, int client, long seq, long token) {
-        long at = outbox.add(owner, false, 0, newDeadlineNs());
-        if (at < 0) {
+        if (!outbox.hasRoomForControl()) {
             throw new KestrelException("Too much is unanswered on this connection; poll it, then try again.");
         }
+        long at = outbox.add(owner, false, 0, host.clock().nanoTime() + timeoutNs);
         Request.putHeader(ring, at, type, client, seq, token, 0);
-    }
-
-    private long newDeadlineNs() {
-        return host.clock().nanoTime() + Math.min(timeoutNs, Long.MAX_VALUE / 4);
     }
 
     private int giveUpBefore(long nowNs, Failure failure) {

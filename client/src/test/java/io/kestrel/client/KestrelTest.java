@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class KestrelTest {
@@ -24,14 +26,11 @@ class KestrelTest {
     /** Less than the 2 MiB that a gateway's buffers take, or a subscription's 1 MiB. */
     private static final long ALLOWED_KIB_EACH = 700;
 
+    private final Key key = Key.found(7, new SecureRandom()).issue(new Grant(1, Grant.Role.ADMIN, 0, 1));
+
     @Test
     void closedClientsHoldNoBuffersThoughTheCollectorCannotTakeThem(@TempDir Path folder) throws IOException {
-        Key root = Key.found(7, new SecureRandom());
-        Key key = root.issue(new Grant(1, Grant.Role.ADMIN, 0, 1));
-        Path file = folder.resolve(ClusterFile.NAME);
-        List<String> nobody = List.of("127.0.0.3:16000", "127.0.0.3:16020", "127.0.0.3:16040");
-        ClusterFile.write(file, root.clusterId(), nobody, List.of(), Map.of("shared_memory", folder.toString()));
-        Cluster cluster = ClusterFile.read(file);
+        Cluster cluster = nobody(folder);
         List<Kestrel> closed = new ArrayList<>();
         List<Subscription> left = new ArrayList<>();
         Kestrel.Options options = new Kestrel.Options(Via.UDP, Duration.ZERO);
@@ -48,6 +47,29 @@ class KestrelTest {
 
         assertThat(residentKib() - beforeKib).isLessThan(CLIENTS * ALLOWED_KIB_EACH);
         assertThat(closed).hasSameSizeAs(left);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void closingEndsAFullClientThoughACallbackPublishes(@TempDir Path folder) {
+        Kestrel kestrel = Kestrel.connect(nobody(folder), key, new Kestrel.Options(Via.UDP, Duration.ofDays(1)));
+        Gateway gateway = kestrel.gateway(1);
+        CompletableFuture<Outcome> followUp =
+                gateway.publishAsync(new byte[1]).thenCompose(_ -> gateway.publishAsync(new byte[64 << 10]));
+        for (int i = 0; i < 3; i++) {
+            assertThat(gateway.publishAsync(new byte[64 << 10])).isNotDone();
+        }
+
+        kestrel.close();
+
+        assertThat(followUp.join()).isInstanceOf(Outcome.Refused.class);
+    }
+
+    private Cluster nobody(Path folder) {
+        Path file = folder.resolve(ClusterFile.NAME);
+        List<String> nobody = List.of("127.0.0.3:16000", "127.0.0.3:16020", "127.0.0.3:16040");
+        ClusterFile.write(file, key.clusterId(), nobody, List.of(), Map.of("shared_memory", folder.toString()));
+        return ClusterFile.read(file);
     }
 
     private static long residentKib() throws IOException {
