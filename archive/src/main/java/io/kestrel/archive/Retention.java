@@ -20,7 +20,7 @@ public final class Retention {
     private static final int RESERVE_SHARE_OF_RATIONED = 8;
     private static final long WAIT_FOR_ROOM_NS = TimeUnit.SECONDS.toNanos(20);
 
-    /** Longer than it takes to replace an uploader that hangs: giving up too soon spends the room at once, and stops the stream. */
+    /** Longer than the wait for room: giving up on a store that is only slow spends the room at once, and stops the stream. */
     private static final long RATION_WITHOUT_UPLOADS_NS = TimeUnit.SECONDS.toNanos(40);
 
     /** Checking or sealing that has not advanced for this long is no longer counted on in the forecast. */
@@ -70,6 +70,7 @@ public final class Retention {
 
     private volatile long roomEnd = Long.MAX_VALUE;
     private volatile long rationEnd = Ration.NONE;
+    private volatile long reserveBytes;
     private volatile boolean isShort;
     private volatile long measuredNs;
     private volatile long fullFrom;
@@ -120,6 +121,11 @@ public final class Retention {
     /** For any thread: while room is being made, messages wait from this position on. */
     public long rationEnd() {
         return rationEnd;
+    }
+
+    /** For any thread: the last of the room, which the ration lets only trickle out. */
+    public long reserveBytes() {
+        return reserveBytes;
     }
 
     /** For any thread: the cold tier is so far behind that publishers may soon wait for its next segment. */
@@ -187,7 +193,7 @@ public final class Retention {
         long rationedBytes = Math.min(bytes(SEGMENTS_RATIONED), usableBytes / 2);
         isShort = storedEnd >= 0 && spareBytes < rationedBytes;
         boolean isWorthIt = rationing.lasts(!isShort, storedEnd, failures, nowNs);
-        long reserveBytes = rationedBytes / RESERVE_SHARE_OF_RATIONED;
+        reserveBytes = isShort ? rationedBytes / RESERVE_SHARE_OF_RATIONED : 0;
         rationEnd = ration.update(isShort && isWorthIt, storedEnd, durable, end, reserveBytes, nowNs);
     }
 

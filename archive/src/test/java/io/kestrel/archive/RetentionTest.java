@@ -175,7 +175,7 @@ class RetentionTest {
     }
 
     @Test
-    void silentStoreEndsTheRationOnlyOnceAnotherUploaderHasHadItsChance() {
+    void silentStoreEndsTheRationOnlyAfterLongerThanPublishersWait() {
         Retention retention = rationed();
 
         retention.review(archive.writer.durable(), 35 * SECOND);

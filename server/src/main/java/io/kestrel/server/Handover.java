@@ -104,8 +104,9 @@ final class Handover {
 
     /** The leader is the last to learn of room that the cold tier has freed, so room that the others have only just got is no reason to go. */
     private void makeWayForRoom(long nowNs) {
-        boolean isShort = retention.roomEnd() - replica.end() < node.geometry().segmentBytes() / 2;
-        int roomier = successorWithRoom(nowNs);
+        long neededEnd = replica.end() + retention.reserveBytes();
+        boolean isShort = retention.roomEnd() - neededEnd < node.geometry().segmentBytes() / 2;
+        int roomier = successorWithRoom(neededEnd, nowNs);
         if (roomier == Ballot.NOBODY) {
             othersShortNs = nowNs;
         } else if (isShort
@@ -116,8 +117,8 @@ final class Handover {
     }
 
     /** Only if a majority can go on without this node: otherwise refusing is better than filling their disks too. */
-    private int successorWithRoom(long nowNs) {
-        long enough = replica.end() + 2L * node.geometry().segmentBytes();
+    private int successorWithRoom(long neededEnd, long nowNs) {
+        long enough = neededEnd + 2L * node.geometry().segmentBytes();
         int withRoom = 0;
         int best = Ballot.NOBODY;
         for (int peer = 0; peer < roomEnds.length; peer++) {

@@ -85,7 +85,7 @@ final class Roster {
             Account peer = live(id);
             if (peer != null && peer.storedEnd() >= 0 && peer.storedEnd() <= segment && !hangs(peer)) {
                 boolean near = segment < peer.storedEnd() + windowBytes;
-                if (segment < peer.busyEnd() || isAtWorkBefore(peer, segment) || (near && goesFirst(peer))) {
+                if (segment < peer.busyEnd() || isWorkingTowards(peer, segment) || (near && goesFirst(peer))) {
                     return true;
                 }
             }
@@ -135,7 +135,7 @@ final class Roster {
     }
 
     /** A second uploader would share a slow store's bandwidth with the first, and delay the segment that room waits for. */
-    private static boolean isAtWorkBefore(Account peer, long segment) {
+    private static boolean isWorkingTowards(Account peer, long segment) {
         return peer.busyEnd() > 0 && !peer.troubled() && segment < peer.agreedEnd();
     }
 

@@ -118,6 +118,21 @@ class OffloadScenarioTest {
     }
 
     @Test
+    void leaderThatAloneIsHeldToTheStoresPaceHandsOverToNodesWithRoom() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD, 30 * DAY_NS, 1000));
+        stage.awaitSegments(20);
+        stage.awaitSegments(20);
+        Member full = stage.leader();
+        stage.faults.fillDisk(full, 0, 60 * SECOND);
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 0, 300 * MS, 60 * SECOND);
+
+        stage.venue.await("it has handed over", 20 * SECOND, () -> full.count(Counter.HANDOVERS) > 0);
+
+        stage.faults.heal();
+        stage.finish();
+    }
+
+    @Test
     void allThatTheStoreHoldsIsRoomWhileItIsDown() {
         fillDisksOf(64);
         stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 60 * SECOND);
