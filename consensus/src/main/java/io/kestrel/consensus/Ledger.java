@@ -107,6 +107,7 @@ public final class Ledger implements Appender.Checkpoints {
                 case Frame.MESSAGE -> onMessage(client(batch.client()), batch.seq(), batch.framePosition());
                 case Frame.FENCE -> onFence(batch.client(), batch.buffer().getLong(batch.payloadOffset()));
                 case Frame.REVOCATION -> onRevocation(batch.seq());
+                case Frame.MARKER -> onCommit(Math.min(batch.seq(), batch.position()));
                 case Frame.CHECKPOINT -> onCheckpoint(batch.buffer(), batch.payloadOffset());
                 default -> {}
             }
@@ -117,7 +118,7 @@ public final class Ledger implements Appender.Checkpoints {
     /** The epoch is noted first: if the marker spills into a new segment, that segment's checkpoint must know of it. */
     public void appendMarker(Appender appender, int epoch) {
         onBatch(epoch, appender.position());
-        appender.claim(Frame.MARKER, 0, 0, 0);
+        appender.claim(Frame.MARKER, 0, commit, 0);
         appender.flush();
     }
 

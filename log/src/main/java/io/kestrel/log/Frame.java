@@ -14,7 +14,7 @@ public final class Frame {
 
     /** A client's message: the only type that subscribers see. */
     public static final int MESSAGE = 1;
-    /** Carries nothing. Its commit shows that a majority followed this leader after it was appended. */
+    /** Its number is a committed position. Its own commit shows that a majority followed this leader after it was appended. */
     public static final int MARKER = 2;
     /** Hands a client ID to a new publisher. */
     public static final int FENCE = 3;

@@ -5,6 +5,7 @@ import io.kestrel.log.Appender;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Frame;
+import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Pipe;
@@ -26,6 +27,7 @@ final class Sequencer {
 
     private static final long MAX_REST_NS = 16_000;
 
+    private final Geometry geometry;
     private final Replica replica;
     private final Ledger ledger;
     private final Handoff[] handoffs;
@@ -40,6 +42,12 @@ final class Sequencer {
     /** For each lane and slot, the last ticket that was told to begin again. What else it has sent is ignored. */
     private final Int2IntHashMap[] voided;
 
+    /**
+     * The end of a marker whose commit position was segments old, as after a restart. Once it is committed, another says so.
+     * Otherwise restart after restart could leave the log's word on that so far back that no marker would fit the buffers.
+     */
+    private long restateAt = Long.MAX_VALUE;
+
     private long restUntilNs = Long.MIN_VALUE;
     private int firstLane;
 
@@ -47,16 +55,16 @@ final class Sequencer {
     private int prefetched;
 
     Sequencer(Context node, Core.Parts parts, int epoch, Registrar.StepDown stepDown) {
+        this.geometry = node.geometry();
         this.replica = parts.replica();
         this.ledger = replica.ledger;
         this.handoffs = parts.handoffs();
         this.counters = node.counters();
         this.epoch = epoch;
-        this.appender =
-                new Appender(node.geometry(), replica.terms, replica.chain, ledger, parts.roster()::stampNs, epoch);
+        this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, parts.roster()::stampNs, epoch);
         this.registrar = new Registrar(node, parts, appender, epoch, stepDown);
-        this.maxUncommittedBytes = node.geometry().segmentBytes() / 2;
-        this.slackBytes = 3 * node.geometry().strideBytes();
+        this.maxUncommittedBytes = geometry.segmentBytes() / 2;
+        this.slackBytes = 3 * geometry.strideBytes();
         this.holds = new long[handoffs.length];
         this.voided = new Int2IntHashMap[handoffs.length];
         Arrays.setAll(voided, lane -> new Int2IntHashMap(0));
@@ -68,6 +76,9 @@ final class Sequencer {
             return false;
         }
         ledger.appendMarker(appender, epoch);
+        boolean isStale = geometry.segmentStart(replica.end()) - geometry.segmentStart(replica.commit())
+                > geometry.segmentBytes();
+        restateAt = isStale ? Math.min(restateAt, replica.end()) : Long.MAX_VALUE;
         replica.onAppended();
         return true;
     }
@@ -76,6 +87,9 @@ final class Sequencer {
     int sequence(long nowNs) {
         if (nowNs < restUntilNs) {
             return 1;
+        }
+        if (replica.commit() >= restateAt && !appendMarker()) {
+            return 0;
         }
         long before = replica.end();
         long limit = Math.min(bufferLimit(), replica.commit() + maxUncommittedBytes);
