@@ -137,7 +137,8 @@ final class Replica {
     /** The position must be a batch's end, in a log that is known to match the leader's. */
     void commitTo(long position) {
         ledger.onCommit(Math.min(position, end()));
-        if (standing && commit() > published) {
+        // A fresh copy knows of no revocation until it has its first checkpoint.
+        if (standing && commit() > published && ledger.epochs().last() != 0) {
             published = commit();
             terms.publish(published);
             onPublished.run();
