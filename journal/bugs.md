@@ -9,6 +9,8 @@ soon after. The process tests and the benchmark found none of them.
 |---|---|---|
 | A follower with epochs 6 and 9 met a leader with 6 and 8, and cut its log at the end of the leader's 8: in the middle of one of its own batches | simulator, 1 seed in 40,000; 15 in 3,000 once leaders were silenced in a row | 970f156 |
 | An epoch's marker could spill past a checkpoint that did not know the epoch, so two diverged logs could be taken to match | a property of `Ledger` | 9b9fb14 |
+| Until its next sweep, a node went on sending to a revoked key; one that had been down or paused sent it up to 48,855 messages from after the revocation | independent check | 1d8fb5f |
+| A node that began a fresh copy forgot the revoked keys, but could still serve the cold tier | an independent reading; no test holds it | e3c8d47 |
 | A listener that threw, or polled, in the middle of a run of answers gave later messages the wrong positions | reading | a9ef252 |
 | A retry could be called *refused* while an earlier copy might still arrive | reading | a905912 |
 | A position near 2⁶³ in a reader's demand overflowed a check, and uncommitted bytes were sent | reading | 6699997 |
@@ -84,6 +86,11 @@ soon after. The process tests and the benchmark found none of them.
 | With a slow store, uploads went out of order and multiplied, the lead changed hands, and publishes were refused | independent check | [slow-store.md](slow-store.md) |
 | While the sequencer had no room, one session of a lane got all that was freed, and the others starved | the answers in that check | it keeps its turn: the same |
 | While `replay_per_second` was the limit, one distant reader took all of it | simulator, seed 14528 | the same |
+| After restarts of every node at two segment boundaries in a row, no leader could ever commit | simulator, seed 63818 | [a-stale-commit.md](a-stale-commit.md) |
+| Under lasting back-pressure, a large message starved on a shared `Connection`, for 61 s | independent check | `Claim`: [a-full-connection.md](a-full-connection.md) |
+| A `Gateway`'s messages timed out unsent on a cluster that was only slow; its outcomes came up to a timeout late; `close` hung if a callback published | independent checks | the same |
+| A client that was pushed back spun | `top` | the same |
+| With a slow store, all nodes came to upload the same segments, and nothing was sequenced for a minute | our runs of that check | [slow-store.md](slow-store.md) |
 | A subscriber tried a damaged batch in shared memory over and over | reading the code | `LocalStream.distrust` |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
 
@@ -106,9 +113,7 @@ None that is known loses data or gives a wrong answer.
 
 | bug | to repeat | what is known |
 |---|---|---|
-| Under lasting back-pressure, a large message starves on a `Connection` that several client IDs share: for 61 s, against promise 7 | [the check of c18e8ba](audit.md#the-check-of-c18e8ba): five IDs a connection, and a slow store | Small messages probably take the outbox's room first; not isolated |
-| With a store far slower than the load, some messages time out unsent, and are refused with those behind them | [the check of a slow store](audit.md#a-slow-store-holes-in-it-and-a-full-device) | Uploads end in bunches, and the ration only softens that: [slow-store.md](slow-store.md) |
-| A publisher on `Connection` whose key is revoked sees only timeouts | the check of c18e8ba | Not looked into |
+| With a store far slower than the load, many messages time out as unknown, and the store may be half idle | [the check of a slow store](audit.md) | The outbox holds more than a timeout's worth, and uploads move in step: [slow-store.md](slow-store.md) |
 | At peak with all nodes on one disk, a restarted node copies at less than twice the live rate, so a majority that needs it waits longer than it should | [the audit](audit.md), finding 1 | It is level in 6 to 9 s. The limit is the disk, and then the copier's core thread: [returning-at-peak.md](returning-at-peak.md) |
 | A wiped node's copy at peak holds publishers back, may begin twice, and leaves its seals gigabytes behind | the audit, finding 2 | A long copy is not hurried, and may not end on a saturated disk until the load eases |
 | A node that has just been restarted under load can pass its `disk_budget`: 91 segments against 80 | the audit, "also seen" | Only a leader refuses for lack of room, and a node recycles nothing until it has sealed it and checked the store |

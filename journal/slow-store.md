@@ -24,15 +24,38 @@ Each cell is one run of 90 s, beside three to six other clusters. Rows from the 
 
 **The first row is no fair baseline:** its run at 0.4 MB/s began with a backlog of 27 segments, and no other did. Against the second row, the last shows no gain in refusals.
 From the fourth row on, no refusal was for room; we did not look in the second and third. One message of a client waited its whole timeout unsent, and the numbers behind it were then refused as skipping ahead.
-Those answers are true, but **the rule still fails,** and we have not changed it. The load is 4 to 14 times the store's pace, so a client's queue takes about its timeout to drain, and any trough tips it over.
-One run a cell cannot say that the last row is better than the one before, or worse. The stagger may deserve another try beside the present ration.
+Those answers are true, but **the rule still failed.** The load is 4 to 14 times the store's pace, so a client's queue takes about its timeout to drain, and any trough tips it over.
+One run a cell cannot say that the last row is better than the one before, or worse.
 
 **The stagger** evened out the ends at 1.2 MB/s, but at 0.4 its estimate of an upload's length swung between 4 and 11 s. In a small model it also cost about a tenth of the throughput of a noisy store whose limit is each
 connection's, as we expect of S3. So it went. We did not build a controller for the number of streams: it would have been in every real store's path, and we have no real store to try it on.
 
-**The ration** should cost no throughput, since room that is held back is used later; but a later check saw 1.2 MB/s through a store of 2, and we have not traced that. It begins when fewer than 16 segments, and less than half the disk, are left, and no node has got a segment into the store for a second. Spread over a fixed
+**The ration** should cost no throughput, since room that is held back is used later; a later check saw 1.2 MB/s through a store of 2, probably for the reason given below. It begins when fewer than 16 segments, and less than half the disk, are left, and no node has got a segment into the store for a second. Spread over a fixed
 20 s it did harm when it began with no room left: one late upload then cut acknowledgments from about 3,000 a second to 100. So the spread follows the store's waits. Twice the wait left troughs too deep between bunches. Three times failed our own test of the first harm. The factor
 of 2.5, like the cap of 20 s, was chosen on this one workload. A reading found that the first version used up the publishers' patience and delayed a needed handover; both are mended.
+
+## Four more causes
+
+We had been tuning one constant against four separate faults, and one run a cell hid that. With the same check, unchanged, eight clusters side by side and each row adding to the one above:
+
+| design | refused at 1.2 MB/s | at 0.4 MB/s |
+|---|---|---|
+| as above (5dab708) | 0 | 5,306 |
+| [the caller waits, not its messages](a-full-connection.md) | 0, 0 | 12,018, and **100,400** with a silence of 63 s |
+| (the same with no ration; not kept) | 638 | 3,885 |
+| one node uploads at a time | 0, 0 | 168, 0, 0, 622, 0, 636 |
+| a reserve, 40 s of patience, and a client that sleeps (0ed24cb) | 0, 0 | 0, 0, 0, 0, 0, 0 |
+
+Most of these runs began with a backlog, on an overloaded host. The last row's three changes were not tried apart, and it had the lighter load, as its clients no longer spun.
+
+- **Uploaders multiplied.** A node whose threads were all uploading could not look at what others had stored, so it seemed far behind, and a second node began on later segments. Each election added another.
+  The oldest segment then took over 30 s, which counts as hanging, so all three uploaded the same four. Now a node waits for a peer's uploads to end. The simulator cannot see this, as its uploads end as they begin; `RosterTest` holds it.
+- **The ration gave up after 20 s** without progress, and spent its room at once. Four uploads took up to 19 s. It now waits 40, so a store that hangs brings refusals for room after 60 s, not 40.
+- **A store that slowed with the disk already full** left nothing to ration. The last two segments now only trickle out. A reader saw that this could keep a leader that alone is short of room from handing over, so the
+  reserve counts there too; we could not make the simulator show that fault.
+
+The ration stays: without it even the faster store had refusals, though that is one run. Messages still time out as *unknown*, 51,000 to 60,000 a run at 0.4 MB/s.
+The store is also underused. Its stand-in limits each direction apart, and four streams in step all write and then all read back, so it took as few as 13 segments where about 32 would fit. One run still uploaded four segments twice; we do not know why.
 
 ## The same one was always first
 
