@@ -9,7 +9,10 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A node makes up for what it lacks while the others recycle their disks to a cold tier. */
 class RejoinScenarioTest {
@@ -48,26 +51,43 @@ class RejoinScenarioTest {
         stage.finish();
     }
 
-    @Test
-    void shortCopyThatSlowDisksKeepFromGainingIsHurriedAndEndsWhileTheyAreStillSlow() {
-        stage = new Stage(3);
-        Gateway.start(
-                stage.venue,
-                stage.venue.clientHosts.getFirst(),
-                new Gateway.Load(2, 4, false, MS, 8, 0, 5 * SECOND),
-                Via.UDP);
-        Member behind = stage.followers().getFirst();
+    /** The stream keeps its pace, as a majority has fast disks, so this copy would never end unless it were hurried. */
+    @ParameterizedTest
+    @MethodSource("delaysMs")
+    void shortCopyThatASlowDiskKeepsFromGainingIsHurriedAndEndsWhileItIsStillSlow(int delayMs) {
+        Member behind = leaveBehind(5, 8, delayMs);
+        Member source = stage.followers().getLast();
+        stage.faults.slowDisk(source, 60 * MS, 1000 * SECOND);
+        stage.venue.members.stream()
+                .filter(member -> member != source && member != behind)
+                .forEach(member -> stage.faults.block(stage.venue.cluster.feedAddress(member.id), 1000 * SECOND));
+
+        behind.start();
+
+        stage.await("it is hurried", () -> source.count(Counter.CATCH_UPS_HURRIED) > 0);
+        stage.await("it is level", () -> behind.state().durable() >= stage.venue.chronicle.end());
+        stage.finish();
+    }
+
+    /** These disks slow the stream too, so it is chance whether the copy gains enough unaided. */
+    @ParameterizedTest
+    @MethodSource("delaysMs")
+    void shortCopyFromSlowDisksIsHurriedUnlessItGainsAndEndsWhileTheyAreStillSlow(int delayMs) {
+        Member behind = leaveBehind(3, 16, delayMs);
         List<Member> others =
                 stage.venue.members.stream().filter(member -> member != behind).toList();
-        behind.kill();
-        stage.awaitSegments(16);
         others.forEach(member -> stage.faults.slowDisk(member, 60 * MS, 1000 * SECOND));
+        long startEnd = stage.venue.chronicle.end();
 
         behind.start();
 
         stage.await(
-                "it is hurried", () -> others.stream().anyMatch(member -> member.count(Counter.CATCH_UPS_HURRIED) > 0));
-        stage.await("it is level", () -> behind.state().durable() >= stage.venue.chronicle.end());
+                "it is level", () -> behind.state() != null && behind.state().durable() >= stage.venue.chronicle.end());
+        if (others.stream().allMatch(member -> member.count(Counter.CATCH_UPS_HURRIED) == 0)) {
+            assertThat(stage.venue.chronicle.end() - startEnd)
+                    .as("the stream's growth during a copy that was not hurried, at twice its rate or more")
+                    .isLessThan(startEnd);
+        }
         stage.finish();
     }
 
@@ -143,5 +163,26 @@ class RejoinScenarioTest {
         stage.await("it is repaired", () -> member.count(Counter.REPAIRED_STRIDES) > 0);
         assertThat(member.firstLacking(10_000)).isNegative();
         stage.finish();
+    }
+
+    private static IntStream delaysMs() {
+        return IntStream.range(0, 15);
+    }
+
+    /** Under load, a follower is killed and stays down for that many segments. The delay only varies what follows. */
+    private Member leaveBehind(int nodes, int segments, int delayMs) {
+        stage = new Stage(nodes);
+        if (delayMs > 0) {
+            stage.world.runFor(delayMs * MS);
+        }
+        Gateway.start(
+                stage.venue,
+                stage.venue.clientHosts.getFirst(),
+                new Gateway.Load(2, 4, false, MS, 8, 0, 5 * SECOND),
+                Via.UDP);
+        Member behind = stage.followers().getFirst();
+        behind.kill();
+        stage.awaitSegments(segments);
+        return behind;
     }
 }
