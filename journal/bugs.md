@@ -105,6 +105,7 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 | The world goes on inside a disk call, and other workers' calls nest in it. At 26 deep one call lasted 16 s, so 2 s of load became 21 s, more than the replay budget could serve within the limit; and a wait of 5.7 s passed a limit of 5 s | seed 8446 | `World.interleave`: the same stalls within a run, but they add no time from 50 ms after its end |
 | Standing was sampled once a millisecond. A node that gained it, reported, and was overtaken by recycling within that time was judged by its emptied disk, though it had caught up | seeds 35375 and 98870 | `Member.hasPaid`: what it owes is checked when it first serves. No run changes |
 | Three readers of one node were owed more than its `replay_per_second` allows in the 5 s that they were given | seed 14528 | `Homecoming`: more time, only while that node sends all that it may. Independent readers rejected three laxer forms; the last named the one change with which it would accept, and that was made. The wait for a bare majority's replay may have the same flaw |
+| The test that a short copy is hurried relied on chance: its slow disks slowed the stream too, so one start in four gained unaided, and it passed even if hurrying did nothing | a change to the client moved it onto such a start | Two tests: one in which the copy cannot gain, and the old case from 30 starts. An independent reader planted 27 faults, rejected our form as less strict, and gave the one that we took |
 | Test clusters took ports from 17,000 to 32,000 even on a host whose kernel hands those out, so a node could find one of its own taken | `chaos` on such hosts, seeds 97001, 97200 and 97300 | `Ports.outside` |
 
 ## Open

@@ -69,10 +69,16 @@ class RejoinScenarioTest {
         stage.finish();
     }
 
-    /** These disks slow the stream too, so it is chance whether the copy gains enough unaided. */
-    @ParameterizedTest
-    @MethodSource("delaysMs")
-    void shortCopyFromSlowDisksIsHurriedUnlessItGainsAndEndsWhileTheyAreStillSlow(int delayMs) {
+    /** These disks slow the stream too, so about one copy in four gains enough unaided. */
+    @Test
+    void shortCopyFromSlowDisksIsHurriedUnlessItGainsAndEndsWhileTheyAreStillSlow() {
+        long hurried = IntStream.range(0, 30).filter(this::copyFromSlowDisks).count();
+
+        assertThat(hurried).as("hurried copies, of 30").isGreaterThanOrEqualTo(15);
+    }
+
+    /** Returns whether it was hurried. */
+    private boolean copyFromSlowDisks(int delayMs) {
         Member behind = leaveBehind(3, 16, delayMs);
         List<Member> others =
                 stage.venue.members.stream().filter(member -> member != behind).toList();
@@ -83,12 +89,14 @@ class RejoinScenarioTest {
 
         stage.await(
                 "it is level", () -> behind.state() != null && behind.state().durable() >= stage.venue.chronicle.end());
-        if (others.stream().allMatch(member -> member.count(Counter.CATCH_UPS_HURRIED) == 0)) {
+        boolean hurried = others.stream().anyMatch(member -> member.count(Counter.CATCH_UPS_HURRIED) > 0);
+        if (!hurried) {
             assertThat(stage.venue.chronicle.end() - startEnd)
                     .as("the stream's growth during a copy that was not hurried, at twice its rate or more")
                     .isLessThan(startEnd);
         }
         stage.finish();
+        return hurried;
     }
 
     @Test
