@@ -48,7 +48,7 @@ final class Porter {
                 node.settings().cold().streams());
         this.packer = new Packer(store, reader, memory, node.id(), network::giveWay);
         this.catalog = new Catalog(disk, memory, node.geometry());
-        this.isWanted = segment -> segment < storedByPeers || !parts.roster().isLeftToPeer(segment);
+        this.isWanted = segment -> segment < storedByPeers || !isLeftToPeer(segment);
     }
 
     /** A node that hears no majority still looks for what its peers have stored, or it could never recycle. */
@@ -81,9 +81,13 @@ final class Porter {
                 : parts.storage().terms.floor() + node.geometry().segmentBytes();
     }
 
+    private boolean isLeftToPeer(long segment) {
+        return parts.roster().isLeftToPeer(segment, tier.storedEnd());
+    }
+
     /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */
     private boolean upload(long segment) {
-        if (segment >= parts.agreedEnd() || parts.roster().isLeftToPeer(segment)) {
+        if (segment >= parts.agreedEnd() || isLeftToPeer(segment)) {
             return false;
         }
         Imprint imprint = catalog.get(segment);

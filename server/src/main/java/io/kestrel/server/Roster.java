@@ -79,12 +79,15 @@ final class Roster {
         return node.nowNs() < troubledUntilNs;
     }
 
-    /** Whether a peer will see to it. One that has gone past it will not, nor one that is idle and far from it. */
-    boolean isLeftToPeer(long segment) {
+    /**
+     * Whether a peer will see to it. One that has gone past it will not, nor one that is idle and far behind this node.
+     * Far from the segment is not enough: this node would then take the newest, and leave the oldest to wait for them.
+     */
+    boolean isLeftToPeer(long segment, long ownStoredEnd) {
         for (int id = 0; id < peers.length(); id++) {
             Account peer = live(id);
             if (peer != null && peer.storedEnd() >= 0 && peer.storedEnd() <= segment && !hangs(peer)) {
-                boolean near = segment < peer.storedEnd() + windowBytes;
+                boolean near = ownStoredEnd < peer.storedEnd() + windowBytes;
                 if (segment < peer.busyEnd() || isWorkingTowards(peer, segment) || (near && goesFirst(peer))) {
                     return true;
                 }
