@@ -13,7 +13,7 @@ queue, which `pub` uses like any other program.
 - *Give up for good at the first timeout.* Prompt, but a long-lived gateway would never publish again.
 - *Fail at once whenever the last message timed out.* A caller that retries in a loop would spin, and a message sent
   just as the cluster returns would fail for no reason.
-- **Chosen: fail at once only after a jam**, which is a message that timed out unsent while callers were queued
+- **Chosen: fail at once only after a jam** ([since changed](a-full-connection.md)), which is a message that timed out unsent while callers were queued
   behind it. The first message that can be sent ends the jam. With no node running, 3,000,000 lines with
   `--timeout 1s` were all reported in 4.4 s, JVM start included (one run, 32 cores).
 

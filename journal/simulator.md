@@ -89,7 +89,7 @@ before, after fixes for what that had found. Every failure of the system was a l
 | 8ba3e6c, the same system | 0 |
 | aa8ac65 and 021a7e0 | 0 |
 | 625cd1a | 1: [a stale commit position](a-stale-commit.md) |
-| 6c01891 | 0 |
+| 6c01891 and e3c8d47 | 0 |
 
 At ed35445, `./kestrel chaos --seconds 480` also passed four times side by side (seeds 95000 and 95100 on 3 nodes, 95200 and 95300 on 5): 445 faults,
 6.1M messages, and at most 8.2 s without service. So did `--seconds 60 --seed 7300 --rate 30000` on two cores. Both held at 67dfc4d too, with seeds 96000 to 96300 and

@@ -54,6 +54,9 @@ Most of these runs began with a backlog, on an overloaded host. The last row's t
 - **A store that slowed with the disk already full** left nothing to ration. The last two segments now only trickle out. A reader saw that this could keep a leader that alone is short of room from handing over, so the
   reserve counts there too; we could not make the simulator show that fault.
 
+The next check found one more way in: an uploader that was handed the lead kept the segments that were beyond the *follower's* window, the newest four, and the oldest waited 17 s for them. A peer is now near or far
+by where both nodes are, whatever the segment (8dfa85b).
+
 The ration stays: without it even the faster store had refusals, though that is one run. Messages still time out as *unknown*, 51,000 to 60,000 a run at 0.4 MB/s.
 The store is also underused. Its stand-in limits each direction apart, and four streams in step all write and then all read back, so it took as few as 13 segments where about 32 would fit. One run still uploaded four segments twice; we do not know why.
 

@@ -13,8 +13,8 @@ import org.agrona.DirectBuffer;
  * }
  * }</pre>
  *
- * <p>Every accepted message gets exactly one call of the listener, in order. A message whose outcome is unknown is
- * still being resent, so the numbers after it can follow without a gap.
+ * <p>Every accepted message gets exactly one call of the listener, in order. A message that has timed out is still
+ * being resent, so the numbers after it can follow without a gap. After {@link Failure#UNSETTLED} it is not.
  */
 public final class Publisher {
     /** The position of a duplicate whose first copy is no longer kept. */
