@@ -27,6 +27,10 @@ send it anyway: memory would have no bound. Nor did we size the outbox by its de
 The caller used to wait on a semaphore *before* its message was queued; now it queues first. That also mended two faults that a check found in the old code on the same day. Outcomes came up to 4.8 s late, as a message could be queued behind
 one with a later deadline. And `close` hung for good if a callback published while the room was full.
 
+**That is not enough.** The next check put a runaway thread beside modest gateways on one `Kestrel`, with a store of 1 MB/s. Each got its turns, but every message waited behind the runaway's megabyte, and
+none was acknowledged in time for 21 to 56 s. The outbox needs a bound in time: no more than the cluster has lately answered in a fraction of the timeout. We have not built that. It must not hold a caller
+through a fail-over, nor make an idle client's first burst crawl, and it cannot hold a callback that publishes.
+
 **Found by looking at `top`:** a pushed-back offer marked the connection as due, so its owner never slept. Each held-back `pub` burned a core, and those cores were much of the "loaded host" in our own runs.
 
 **What to learn from it.** A queue in front of a full queue only spends its messages' time. And write the test of fairness in the order that is worst for the victim.

@@ -1,7 +1,122 @@
 # The audit
 
-**The present code has not been checked in full.** Two later checks follow this one, of [a slow store](#a-slow-store-holes-in-it-and-a-full-device) and of [c18e8ba](#the-check-of-c18e8ba). Each left a finding open, and
-the ration and the sharing of replays have changed since.
+The newest check is first, and is of the present code: only comments, tests and documents have changed since. **It is not passed:** [bugs.md](bugs.md#open) has what is open.
+The recorders and checkers are not in the repository.
+
+## The check of 8dfa85b
+
+An independent check of the round's final code (2027-01-05), from the documents and public interfaces alone. It repeated both checks of e3c8d47 with their rules, workloads and timing unchanged, each run once.
+**No sequenced message was lost, moved, doubled or altered in 31 runs. Twenty-nine held every rule. Three rules broke, in two runs: findings 1 to 3.**
+Three records were doctored in 103 ways, and each broke the rule that it should.
+
+### Findings
+
+1. **Under a runaway gateway, live readers fell behind again.** In each of its 10 seconds, every reader that is not tied to a node must get a message of that second. On separate machines, with 5 nodes, that failed 25 times.
+   One follower fed a relay and two readers, so it owed three copies of 25 MB/s. It sent 27 to 45 MB/s, on a machine that lost up to a quarter of its processor time to its host.
+   The relay's readers trailed by 2.1 s; they were level with their relay, so they were not told. A direct reader trailed by 14 s and 190 MB, was told, and missed nothing. It was still behind when the leader's machine was destroyed, which broke the rule once more.
+   *Judgement: within the limits of [promises 2 and 4](../docs/promises.md) while the runaway lasted.* They do not explain what followed: for 8 s after the load eased, that reader got 6 MB/s and gained almost nothing. *That cause is unknown;* the follower was then also uploading.
+   The reader did not move to any of three followers that kept up, and gained only once its own became leader. In all four runs, the links' counters suggest that the relay and the direct reader chose the same follower.
+2. **With a slow store, six IDs with the default timeout had no acknowledgment for 21 to 25 s.** The rule allows under 20, and e3c8d47 had 4.2. The store took 1 MB/s, and they shared a `Kestrel` with a runaway thread.
+   There was no election. The first upload took 9 s, and the stream ran at 0.3 to 0.7 MB/s for 16 s, too slowly to drain a full outbox within a timeout. An ID with a connection of its own went 7.7 s at most.
+   *Judgement: within the limit of promise 7.* That limit was written this round, after a trial. For gateways that share a connection it narrows the design's "a runaway gateway cannot starve the others", and the default timeout is no protection.
+3. **Two messages lie behind ones that were published later.** With no room left, each was told "unknown", and its number. It was not resent, and the gateway gave lower numbers to later calls. The caller's retry then got in, behind those.
+   One number was told to three different messages; one got in, and another's retry got a conflict. *Judgement: no promise of the design is broken,* as the copy that got in was the retry, and the rule blames the first call.
+   *But the documents are wrong here.* `Gateway` and promise 5 say that an unknown message is still being resent, so that later ones can follow it. One that is unknown for want of room can be overtaken, or lose its number. (We have since corrected both texts, and not the client.)
+4. **With a slow store, handing the lead to the uploader still costs a silence.** This broke no rule. On 5 nodes no steady ID had an acknowledgment for 7.7 s, one had none for 12.1 s, and 38,708 offers timed out.
+   The fix held: the oldest segment went first, and a follower took over. But its first four uploads came together, 8.9 s after the last before them. The run on 3 nodes had 0.17 s, but its uploader stayed a follower.
+
+Also seen: `verify --cluster` once took 100 s instead of 2, on a stream that was expiring. It passed, and we do not know why it waited. One run on a busy host had two elections before any fault; a leader logged that it was held up.
+
+*Apart* means on separate machines.
+
+| promise | evidence | result |
+|---|---|---|
+| 1. Sequenced is never lost or moved; an epoch has one leader | every acknowledgment against the final stream; apart, power losses of the leader and of all, one with slow disks; every node wiped; the leader's machine destroyed | held |
+| 2. The same bytes at the same positions, from where a reader asks | 5 to 22 readers a run, by a running hash; through relays, and from every node across the cold tier | held |
+| 2. Time never goes back | the leader's clock 30 s back and 3 s ahead; a follower's an hour ahead. Stamps were at most 1.31 s early | held |
+| 2, 6. Damage is not served, is repaired on a node, and `verify` names it | older segments changed, cut and removed; cold objects changed, cut, swapped and deleted; a changed index; a wrong head | held |
+| 2, 3. An expired position is an error; at most once across retention | with and without a cold tier, after all rebooted, and under a wiped leader | held |
+| 3. At most once, in order; conflicts; fences | twins; apart, 4,908 retries, 2,537 conflicts and 1,144 take-overs; answers lost for 8 s | held |
+| 4. A slow subscriber is told, and resumes | stalls of 3, 6 and 40 s; publishers' latency was not compared | held; **partly checked** |
+| 5. One prompt answer; refused is absent; nothing without a majority | the slowest took 5.05 s of 5; apart, 0.51M refused, and 7 spells on each size with no majority | held |
+| 5. A majority serves every ID | silences of at most 0.06 s at peak; apart, 0.16 s, but 0.56 s for a leader that could speak and not hear; partial partitions | held |
+| 5. A majority serves subscribers | through every failure and partition but one; under a runaway, in three runs of four | **broken: finding 1** |
+| 5. Flapping, stalls and rubbish cost no election | a follower paused 20 times and killed 4 times, twice; 100 stalls of every node; 120,000 random and mutated datagrams | held |
+| 5. A full archive refuses, and holds exactly what was acknowledged | 335,669 messages in 64 MiB, and 0.55M refused, across a fail-over | held |
+| 6. An old, empty or damaged disk does not vote, and catches up | none elected with a stale node; a wiped node had standing within 4.7 s at peak and 3.9 s apart, and a new machine within 9.2 s | held |
+| 6. A node whose process alone died is back at once; one host dead and one rebooted waits | all killed and two started: served within 3.3 s; `status` named whom it awaited; `--trust-disk` refused an empty disk, vouched once, and lost nothing | held |
+| 7. A runaway or dying publisher harms no other; memory is bounded | apart, a runaway cost the others at most 36 ms; 24 were killed as they sent; a node had at most 1.3 GB of anonymous memory | held |
+| 7. IDs that share a `Connection` each get in | with a slow store, none waited over 0.61 s to be accepted, and their shares were within 4% | held |
+| 8. Only a key gets in; a revoked one is out | a foreign key, a widened range, a raised role, a key revoked in use; seven cases of a node or relay that was away | held |
+| The store may be down, or hang | down 8 s: no refusal; down 40 s or hung 90 s: 156 to 160 MiB of 160 were taken, then publishes were refused; the rate was back in 2 s | held |
+| A slow store holds publishers to its pace | 2 MB/s against 6: no refusal; 0.90 to 1.12 segments sequenced for each stored; silences of 0.1, 0.2, 2.2 and 7.7 s | held; **finding 4** |
+| An upload is read back; seals can be checked by hand | the store changed, dropped, cut and lost objects, and all replayed; `zstd` and SHA-256 of 283 segments gave `verify`'s head | held |
+| SoupBinTCP; 1 byte to 64 KiB; `dev`, `demo` and the README | three sessions through a killed leader, a killed relay and no majority; 677 sizes; every command as written, on loopback | held |
+| `Gateway`: one outcome, within the timeout; refused is absent; `close` ends every call | 102.8M calls, none over 34 ms late; 2.1M refused; of 3.1M unknown, 2.8M got in, under the number told; up to 37,245 open calls ended in 0.04 s | held |
+| `Gateway`: the order of calls is kept | some 700 threads; blocking, async and from callbacks | **broken: finding 3** |
+| `Gateway`: a runaway starves nobody; memory is bounded | beside 1.7 to 1.9M msg/s, no ID waited over 0.47 s; at most 340 MB of anonymous memory | **broken with a slow store: finding 2** |
+| 2M msg/s; a node that is behind copies at twice that | the median second had 2.0M in each run; copies at 720 to 1,010 MB/s; `bench`'s p99 was 41 to 64 ms | held **on one machine** |
+
+| run | rate | messages | broken |
+|---|--:|--:|---|
+| peak for 50 s, and a second of 45 s behind it | 2M | 98,029,210; 88,049,661 | none |
+| the same pair again | 2M | 98,033,517; 88,042,254 | none |
+| apart, 527 s of power losses, partitions, wipes and store faults, on 3 and 5 nodes | 31k | 24,196,366; 20,045,898 | none; finding 4 |
+| apart, 397 s of a destroyed machine, clocks, lost answers and damage, on 3 and 5 nodes | 31k | 17,918,135; 17,415,937 | **finding 1,** on 5 |
+| the store down and slow, on 3 and 5 nodes | 31k | 5,371,198; 5,366,586 | none |
+| damaged and wiped disks | 31k | 2,903,848 | none |
+| two light runs, which were doctored | 31k | 1,264,085; 1,136,822 | none |
+| flapping, killed publishers, and all killed; the same on 8 cores with 16 busy loops | 21k | 1,755,596; 2,055,264 | none |
+| every node stalled; one dead and one rebooted; rubbish datagrams | 21k | 1,213,756; 789,876; 494,621 | none |
+| a full archive | 30k | 731,816 | none |
+| a store that hangs; that lies; that loses objects | 60k, 21k, 60k | 4,094,724; 1,528,852; 3,042,886 | none |
+| expiry after 20 s, without and with a cold tier | 15k | 1,201,601; 1,146,201 | none |
+| SoupBinTCP and sizes; a key revoked while a node or relay was away; the README | | 499,724; 2,107,000; not counted | none |
+| `Gateway` under faults and runaways, on 3 and 5 nodes | up to 2M | 38,744,163; 43,094,167 | none |
+| the same on 3 with no runaway, which was doctored | 23k | 1,737,454 | none |
+| `Gateway` with the store slow, and then down | | 14,772,182 | **findings 2 and 3** |
+
+`verify` passed, and no process stopped by itself. The peak runs had a machine of 32 cores to themselves. The other local runs shared it, at load averages of up to 40.
+Apart, nodes had 4 cores of varying speed, and their links were tunnels that use those cores. Below peak, segments had 2 MiB. The store was a folder or a stand-in for S3.
+
+### The round on e3c8d47, and the trials before it
+
+The same 31 runs, at load averages of up to 170, lost nothing either. Four broke one rule each.
+
+| broke on e3c8d47 | judgement | on 8dfa85b |
+|---|---|---|
+| Under a runaway, on 3 nodes apart, a live reader fell 285 MB behind | Within the limit of promise 4: see below | finding 1 |
+| 155 of `Gateway`'s 86.9M outcomes came up to 0.32 s late, in one moment | Cause unknown. It misses promise 5's "within its timeout", and no limit excuses that. The load average was over 100, so the host is likely | held, on a quieter host |
+| One election among rubbish datagrams, with 77 ms of silence | Cause unknown. It breaks no promise of the design, and is within promise 5's limit if the host held the leader up | held, on a quieter host |
+| A follower that was paused during a revocation let that key read 1,000 earlier messages | Within the limit of promise 8, which was written after the trials | held, though not fixed |
+
+**What node 0's link had to carry** in the first. The stream was 47 MB/s. That follower fed two readers, uploaded every segment and read it back, and probably fed the relay too. So it owed about 175 MB/s out (1.4 Gbit/s; 125 without the relay), and took 80 in.
+This is worked out, not measured. In this round's same run, node 0 was measured: 155 MB/s out and 70 in for a stream of 42, which is three copies and the uploads. The same two readers fell behind in the runaway's last 0.2 s.
+So that link was probably at its limit. But once behind, the two readers got only 7 MB/s each, which left it at about 95. The shared rate for those who trail seems to yield more than it must.
+
+**Bugs found.** Trials on 5dab708 found three, which were fixed before e3c8d47 and not seen again. Each broke a promise.
+`Kestrel.close()` could hang for good, and a caller could wait 9.8 s of 5 (promise 5). A node that was away during a revocation gave that key up to 48,855 later messages (promise 8).
+The round on e3c8d47 found a fourth, which broke no rule: with a slow store, a new leader uploaded newer segments before the oldest, and silences were 10.3 and 12.4 s. 8dfa85b fixes that order, but see finding 4.
+
+There were 31 trials, which do not count. Besides those bugs, one had answers 0.43 s late at a load average of 94, for an unknown cause; one was spoiled by a jump of the wall clock; and four gave no verdict.
+In one, apart, a leader lost the lead with no fault and stopped answering. Its log went with its machine, so that cause is unknown too. (We read its states afterwards: it went on answering, and its durable position stood still for 2.5 s, which suggests a stall of its disk.)
+
+**Four rules were eased** after the trials and before the runs on e3c8d47.
+
+| easing | justified? |
+|---|---|
+| With a slow store and a runaway, only IDs with the default timeout must be served every 20 s | **No.** A trial had broken the rule, and the new one is less strict. The documents excused a timeout, not a minute of them. As first written it breaks for 18 of 31 IDs in each round, with silences of up to 56 s then and 25 s now |
+| A gateway that is still opening may fence a newer one | Yes, though it too followed a broken rule. Nothing orders two that open at once, and a confirmed one is held to the rule as before. Promise 3 now says so. Neither round needed it |
+| Service after a restart within 20 s, not 10 | **No,** but harmless. It allowed for a busy host, and mended no fault of the test. Both rounds meet 10 s, with 3.9 and 3.3 |
+| The store hangs for 90 s, not 65 | Yes. The documented wait for a refusal had grown to 60 s, and it came after 60.4 |
+
+We hold the system to the first form of both rules that were eased without good reason.
+
+**Not checked:** figures for latency, fail-over and capacity; 4M msg/s and bursts; 2,000 subscribers; 5 nodes at peak, or peak on separate machines; 30 days; a failed sync or a full device; a real S3 service, or a store slower than 1 MB/s;
+an object lost after its last check, but for `verify` naming it; power loss on a relay's or the store's host; a majority's clocks wrong; a publisher known to die inside an append; an interrupted caller of `Gateway`; `Gateway` on separate machines;
+SoupBinTCP's time-outs, limit on sessions and expired numbers; the build and the release archive. The power loss keeps direct writes and tears none, so it may not reveal a missing sync. On one machine a reboot was a kill and a removed witness.
+
+## The check of 021a7e0
 
 An independent check of **021a7e0** (2027-01-05), made from the design, the README, `docs/` and the public interfaces, without
 reading the server or its tests. Its recorder and checker are not in the repository.
@@ -9,7 +124,7 @@ reading the server or its tests. Its recorder and checker are not in the reposit
 **No record showed a sequenced message lost, moved, doubled or altered. All five runs at peak held every rule as first written, and so did both runs with flapping.**
 Only a rule since replaced broke: finding 3. Findings 1 and 2 are shortfalls that no rule forbids.
 
-## Findings
+### Findings
 
 1. **At peak on a shared disk, a restarted node copies at less than twice the live rate, and a majority that needs it waits.**
    The leader is killed and started 2 s later, and 8 to 10 s after that the next leader is paused for 1 s. The stream is 273 MB/s. Later, a follower is wiped.
@@ -34,7 +149,7 @@ Also seen: beside 64 busy loops, one election with no fault, just after the star
 On separate machines, a leader that could speak but not hear cost 0.53 s of silence; 11 times a node throttled a reader, as asking for too many repairs; and a node whose damaged
 segment no peer still had gave up its oldest segments, which the store had.
 
-## The method
+### The method
 
 Publishers on `Connection` record each offer's number, checksum and times, and its answer. Beside 20 or 40 steady IDs there
 are twins, an ID that changes hands every 1.5 s, and retries of old numbers with the same bytes and with others. Subscribers
@@ -48,7 +163,7 @@ the fault's 1 to 4 s, and on separate machines subscribers must get one too. A n
 **The checker bites.** A light run's record was doctored in 33 ways, and each broke the rule that it should: a message lost, doubled, swapped or altered;
 an answer moved, late or missing; service without a majority; a starved client; standing too early, or never; two leaders; an entry without a key.
 
-## Changes to the test that were proposed
+### Changes to the test that were proposed
 
 Each came after a failure; someone else judged it.
 
@@ -58,7 +173,7 @@ Each came after a failure; someone else judged it.
 - **The second peak run alone, and not at once behind the first: rejected as a replacement, and kept as an addition.** The disk does fall at times, [with no Kestrel on it too](returning-at-peak.md).
   But two of five failures had no such fall, and the same rule under easier conditions is not as strict.
 
-## Promise, evidence and result
+### Promise, evidence and result
 
 "Apart" is the two runs on separate machines, "peak" the five at peak, and "by hand" the command line. All are of 021a7e0.
 
@@ -108,7 +223,7 @@ or is known to die inside an append; replayed or forged datagrams from the path;
 alerts and the dashboard. The power loss that was used drops what was not synced, but keeps direct writes and tears none, so it
 may not reveal a missing sync.
 
-## Every run
+### Every run
 
 **On one machine** of 32 cores: 3 nodes with `disk_budget = "4GiB"` on one disk, a relay, and a cold tier in a folder in memory. The recorder
 offered 500k msg/s, and `./kestrel bench --cluster F --rate 1500000` the rest, checking its own answers; the recorder's subscribers
@@ -158,8 +273,8 @@ Another independent check of 021a7e0 took up three things that the one above had
 | a store of 0.4 MB/s | 340,727 | a silence of 28.5 s, and 48,615 refused, 64 of them for room | **broken: refusals, and silence** |
 | a follower's device full, the leader's, and all | 657,349 | it stopped; it handed over and stopped; publishes were refused. Level within 2.5 s of room | held |
 
-Two more runs gave no verdict: their script stopped before any fault. We then ran the same seven, unchanged, on c18e8ba, a7c9e09 and 937d416. Every rule held but the one against refusals, which **still fails**,
-now only by clients' own timeouts: [slow-store.md](slow-store.md) has each run. With every node killed, service took up to 12 s to return while the store caught up.
+Two more runs gave no verdict: their script stopped before any fault. We then ran the same seven, unchanged, on c18e8ba, a7c9e09 and 937d416. Every rule held but the one against refusals, which failed
+by clients' own timeouts. On e3c8d47 and 8dfa85b every rule held. [slow-store.md](slow-store.md) has the runs. With every node killed, service took up to 16 s to return while the store caught up.
 
 ## The check of c18e8ba
 

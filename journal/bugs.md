@@ -114,10 +114,14 @@ None that is known loses data or gives a wrong answer.
 
 | bug | to repeat | what is known |
 |---|---|---|
-| With a store far slower than the load, many messages time out as unknown, and the store may be half idle | [the check of a slow store](audit.md) | The outbox holds more than a timeout's worth, and uploads move in step: [slow-store.md](slow-store.md) |
-| At peak with all nodes on one disk, a restarted node copies at less than twice the live rate, so a majority that needs it waits longer than it should | [the audit](audit.md), finding 1 | It is level in 6 to 9 s. The limit is the disk, and then the copier's core thread: [returning-at-peak.md](returning-at-peak.md) |
-| A wiped node's copy at peak holds publishers back, may begin twice, and leaves its seals gigabytes behind | the audit, finding 2 | A long copy is not hurried, and may not end on a saturated disk until the load eases |
-| A node that has just been restarted under load can pass its `disk_budget`: 91 segments against 80 | the audit, "also seen" | Only a leader refuses for lack of room, and a node recycles nothing until it has sealed it and checked the store |
+| On a slow cluster, a runaway gateway makes the others of its `Kestrel` time out, for up to 56 s at a stretch, which falls short of promise 7 | [the audit](audit.md#the-check-of-8dfa85b), finding 2 | Their messages get in, but behind 1 MiB of the runaway's. The outbox is bounded in bytes, and should be in time: [a-full-connection.md](a-full-connection.md) |
+| Readers of a follower whose link is full fall many seconds behind, get less than the link could spare, and stay on that node; one gained nothing for 8 s after the load eased | the same, finding 1 | Not traced. The `Allowance` may take the node's own uploads for a queue of its making. A reader never leaves a source for being slow |
+| A `Gateway`'s message that is unknown for lack of room is not resent, so later calls can pass it or take its number | the same, finding 3 | Every answer is true, and the documents now say so; the check's rule still fails |
+| With a store far slower than the load, many messages time out as unknown, the store may be half idle, and a change of uploader costs a silence of up to 12 s | the same, finding 4 | Uploads move in step: [slow-store.md](slow-store.md) |
+| `verify --cluster` once took 100 s on a stream that was expiring; and when a hung store came back, the lead changed hands four times in 0.25 s | the checks of 8dfa85b and e3c8d47 | Not traced |
+| At peak with all nodes on one disk, a restarted node copies at less than twice the live rate, so a majority that needs it waits longer than it should | [the check of 021a7e0](audit.md#the-check-of-021a7e0), finding 1 | It is level in 6 to 9 s. The limit is the disk, and then the copier's core thread: [returning-at-peak.md](returning-at-peak.md) |
+| A wiped node's copy at peak holds publishers back, may begin twice, and leaves its seals gigabytes behind | the same, finding 2 | A long copy is not hurried, and may not end on a saturated disk until the load eases |
+| A node that has just been restarted under load can pass its `disk_budget`: 91 segments against 80 | the same, "also seen" | Only a leader refuses for lack of room, and a node recycles nothing until it has sealed it and checked the store |
 | On an overloaded host a live leader is sometimes voted out | 18 busy loops on 8 cores: 1 run of 48 | It follows a stall of the leader that outlasts the timeout: [election-timeout.md](election-timeout.md) |
 | A node's feed threads race for its replay budget, so their readers' shares may be uneven | not seen; found by reading | Turns are kept within one feed only: [slow-store.md](slow-store.md) |
 | A leader that is deposed as it wakes does not log that it was held up | pause it for longer than a timeout | The warning is the `Leader`'s, which is gone by then |
