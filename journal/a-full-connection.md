@@ -24,13 +24,13 @@ explicit numbers, all behind it were then refused as skipping ahead. We had spen
 Now no more may wait than the outbox will take. Beyond that the caller is held with its one message, which is refused only if no room for it is freed in a whole timeout. We did not report such a message as unknown and
 send it anyway: memory would have no bound. Nor did we size the outbox by its delay, so under lasting overload its messages still time out as unknown, and get in later.
 
-The caller used to wait on a semaphore *before* its message was queued; now it queues first. That also mended two faults that a check found in the old code on the same day. Outcomes came up to 4.8 s late, as a message could be queued behind
+The caller used to wait on a semaphore *before* its message was queued; now it queues first. That also mended two faults that a check found in the old code on the same day. Outcomes came up to 4.8 s late, we think because a message could be queued behind
 one with a later deadline. And `close` hung for good if a callback published while the room was full.
 
 **That is not enough.** The next check put a runaway thread beside modest gateways on one `Kestrel`, with a store of 1 MB/s. Each got its turns, but every message waited behind the runaway's megabyte, and
 none was acknowledged in time for 21 to 56 s. The outbox needs a bound in time: no more than the cluster has lately answered in a fraction of the timeout. We have not built that. It must not hold a caller
 through a fail-over, nor make an idle client's first burst crawl, and it cannot hold a callback that publishes.
 
-**Found by looking at `top`:** a pushed-back offer marked the connection as due, so its owner never slept. Each held-back `pub` burned a core, and those cores were much of the "loaded host" in our own runs.
+**Found by looking at `top`:** a pushed-back offer marked the connection as due, so its owner never slept. Many processes ran at a full core each; we took them for the held-back `pub`s, and so for much of the load in our own runs.
 
 **What to learn from it.** A queue in front of a full queue only spends its messages' time. And write the test of fairness in the order that is worst for the victim.

@@ -6,7 +6,7 @@ A node that starts knows only what its last checkpoint says is committed, and do
 *marker* opens the new segment, and that checkpoint can only repeat the old figure. When this happened at two boundaries in a row, the figure was three segments behind the log's end. The buffers hold four, less some slack. So there was no room for
 a marker, and without one nothing commits.
 
-With segments of 64 MiB that takes restarts of every node at just such moments. It is likelier than it sounds, as a power loss tends to lose a new segment's file whole. The fault was old: earlier runs of 100,000 seeds had missed it,
+With segments of 64 MiB that takes restarts of every node at just such moments. We have not seen it outside the simulator. The fault was old: earlier runs of 100,000 seeds had missed it,
 and a change to the client moved this one onto it. `RestartTest` brings it about on purpose.
 
 | option | why, or why not |

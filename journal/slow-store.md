@@ -46,7 +46,7 @@ We had been tuning one constant against four separate faults, and one run a cell
 | one node uploads at a time | 0, 0 | 168, 0, 0, 622, 0, 636 |
 | a reserve, 40 s of patience, and a client that sleeps (0ed24cb) | 0, 0 | 0, 0, 0, 0, 0, 0 |
 
-Most of these runs began with a backlog, on an overloaded host. The last row's three changes were not tried apart, and it had the lighter load, as its clients no longer spun.
+Most of these runs began with a backlog, on an overloaded host. The last row's three changes were not tried apart, and it had the lighter load, as its clients no longer spun. The causes below are read from the store's log, not isolated.
 
 - **Uploaders multiplied.** A node whose threads were all uploading could not look at what others had stored, so it seemed far behind, and a second node began on later segments. Each election added another.
   The oldest segment then took over 30 s, which counts as hanging, so all three uploaded the same four. Now a node waits for a peer's uploads to end. The simulator cannot see this, as its uploads end as they begin; `RosterTest` holds it.
@@ -57,7 +57,7 @@ Most of these runs began with a backlog, on an overloaded host. The last row's t
 The next check found one more way in: an uploader that was handed the lead kept the segments that were beyond the *follower's* window, the newest four, and the oldest waited 17 s for them. A peer is now near or far
 by where both nodes are, whatever the segment (8dfa85b).
 
-The ration stays: without it even the faster store had refusals, though that is one run. Messages still time out as *unknown*, 51,000 to 60,000 a run at 0.4 MB/s.
+The ration stays: without it even the faster store had refusals, though that is one run, and at 0.4 MB/s the run without it had fewer than either with it. Messages still time out as *unknown*, 51,000 to 60,000 a run at 0.4 MB/s.
 The store is also underused. Its stand-in limits each direction apart, and four streams in step all write and then all read back, so it took as few as 13 segments where about 32 would fit. One run still uploaded four segments twice; we do not know why.
 
 ## The same one was always first
@@ -73,4 +73,4 @@ planted faults and rejected three forms. A second 5 s (c18e8ba) passed replay at
 The last reader's own change caught that, and is in a65a0af. The seed does not guard the fix itself; `ReplayBudgetTest` does.
 
 **What to learn from it.** Round robin is fair only if a turn that gets nothing is not counted as one. Our tests of fairness had one greedy client against modest ones, or room for all in each round. The first versions of two new tests also
-passed without their fixes, until we took the fixes out to see.
+passed without their fixes, until we took the fixes out to see. We made their loads harder (60 gateways for 12; a store that takes up to 8 s for 2), which nobody else has judged.

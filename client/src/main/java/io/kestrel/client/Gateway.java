@@ -14,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
  * }
  * }</pre>
  *
- * <p>Every message has its outcome within the timeout. One that timed out is still being resent, so later messages follow
- * it; one that is unknown for lack of room is not, and a later one may take its number. A message has 1 byte to 64 KiB; any other is refused and takes no number.
+ * <p>Every message has its outcome within the timeout. One that timed out after it was sent is still being resent, so later
+ * messages follow it; one that is unknown for lack of room is not, and a later one may take its number. A message has 1 byte to 64 KiB; any other is refused and takes no number.
  */
 public final class Gateway {
     private final Dispatcher dispatcher;
