@@ -18,11 +18,11 @@ import io.kestrel.client.Outcome;
 import io.kestrel.log.os.HostMemory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -148,9 +148,18 @@ class ArchiveIT {
         return position;
     }
 
-    private static List<Path> files(Path root, String pattern) throws IOException {
-        try (Stream<Path> paths = Files.walk(root)) {
-            return paths.filter(path -> path.toString().matches(".*" + pattern)).toList();
+    /** Uploads are renamed meanwhile, and {@link Files#walk} fails on a name that has gone since it was listed. */
+    private static List<Path> files(Path folder, String pattern) throws IOException {
+        List<Path> found = new ArrayList<>();
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(folder)) {
+            for (Path entry : entries) {
+                if (Files.isDirectory(entry)) {
+                    found.addAll(files(entry, pattern));
+                } else if (entry.toString().matches(".*" + pattern)) {
+                    found.add(entry);
+                }
+            }
         }
+        return found;
     }
 }
