@@ -57,9 +57,13 @@ final class Faults {
     }
 
     void block(long address, long durationNs) {
-        world.note("nothing reaches %s for %d ms", Address.toString(address), durationNs / MS);
-        venue.fabric.setBlocked(address, true);
-        undoAfter(durationNs, () -> venue.fabric.setBlocked(address, false));
+        block(venue.fabric.machines(), address, durationNs);
+    }
+
+    void block(List<Machine> from, long address, long durationNs) {
+        world.note("%s cannot reach %s for %d ms", from, Address.toString(address), durationNs / MS);
+        from.forEach(one -> venue.fabric.setBlocked(one, address, true));
+        undoAfter(durationNs, () -> from.forEach(one -> venue.fabric.setBlocked(one, address, false)));
     }
 
     void isolate(Member member, long durationNs) {
@@ -95,6 +99,12 @@ final class Faults {
         world.note("the disk of %s takes up to %d ms a call for %d ms", member, extraNs / MS, durationNs / MS);
         member.drive.slowBy(extraNs);
         undoAfter(durationNs, () -> member.drive.slowBy(0));
+    }
+
+    void slowReads(Member member, long extraNs, long durationNs) {
+        world.note("the disk of %s takes up to %d ms a read for %d ms", member, extraNs / MS, durationNs / MS);
+        member.drive.slowReadsBy(extraNs);
+        undoAfter(durationNs, () -> member.drive.slowReadsBy(0));
     }
 
     void troubleStore(List<Machine> hosts, double failures, long extraNs, long durationNs) {

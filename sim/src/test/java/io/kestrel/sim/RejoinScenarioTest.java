@@ -51,16 +51,20 @@ class RejoinScenarioTest {
         stage.finish();
     }
 
-    /** The stream keeps its pace, as a majority has fast disks, so this copy would never end unless it were hurried. */
+    /**
+     * The stream keeps its pace, so this copy would not end unless it were hurried. Only reads are slow: a source that
+     * wrote as slowly would fall behind the stream for good, and no copy from it could be level.
+     */
     @ParameterizedTest
     @MethodSource("delaysMs")
     void shortCopyThatASlowDiskKeepsFromGainingIsHurriedAndEndsWhileItIsStillSlow(int delayMs) {
-        Member behind = leaveBehind(5, 8, delayMs);
+        Member behind = leaveBehind(5, 16, delayMs);
         Member source = stage.followers().getLast();
-        stage.faults.slowDisk(source, 60 * MS, 1000 * SECOND);
+        stage.faults.slowReads(source, 60 * MS, 1000 * SECOND);
         stage.venue.members.stream()
                 .filter(member -> member != source && member != behind)
-                .forEach(member -> stage.faults.block(stage.venue.cluster.feedAddress(member.id), 1000 * SECOND));
+                .map(member -> stage.venue.cluster.feedAddress(member.id))
+                .forEach(feed -> stage.faults.block(List.of(behind.machine), feed, 1000 * SECOND));
 
         behind.start();
 

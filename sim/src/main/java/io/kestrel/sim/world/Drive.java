@@ -14,7 +14,8 @@ public final class Drive {
     final double interleaving;
 
     Folder folder;
-    long slownessNs;
+    long readSlownessNs;
+    long writeSlownessNs;
     long capacityBytes = ROOMY_BYTES;
     double syncFailures;
     double otherFailures;
@@ -57,7 +58,12 @@ public final class Drive {
 
     /** Every read and write takes up to this much longer. */
     public void slowBy(long extraNs) {
-        slownessNs = extraNs;
+        readSlownessNs = extraNs;
+        writeSlownessNs = extraNs;
+    }
+
+    public void slowReadsBy(long extraNs) {
+        readSlownessNs = extraNs;
     }
 
     /** Something else takes all the free space but this much. */

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.collections.LongHashSet;
 
 /** The hosts, and everything between their sockets. */
 public final class Fabric {
@@ -23,7 +22,6 @@ public final class Fabric {
     private final List<Machine> machines = new ArrayList<>();
     private final Link[] links = new Link[MAX_MACHINES * MAX_MACHINES];
     private final Long2ObjectHashMap<SimSocket> sockets = new Long2ObjectHashMap<>();
-    private final LongHashSet blocked = new LongHashSet();
     private Weather weather = Weather.CALM;
     private Consumer<Datagram> tap = datagram -> {};
 
@@ -60,12 +58,13 @@ public final class Fabric {
         link(from.index, to.index).cuts--;
     }
 
-    /** As a firewall would: nothing from another host reaches that port. */
-    public void setBlocked(long address, boolean isBlocked) {
+    /** As a firewall would: nothing from that host reaches that port of another. */
+    public void setBlocked(Machine from, long address, boolean isBlocked) {
+        Link link = link(from.index, Machine.indexOf(address));
         if (isBlocked) {
-            blocked.add(address);
+            link.blocked.add(address);
         } else {
-            blocked.remove(address);
+            link.blocked.remove(address);
         }
     }
 
@@ -105,7 +104,7 @@ public final class Fabric {
         int to = Machine.indexOf(datagram.to());
         if (from == to) {
             deliver(datagram, LOOPBACK_NS);
-        } else if (link(from, to).cuts == 0 && !blocked.contains(datagram.to())) {
+        } else if (link(from, to).cuts == 0 && !link(from, to).blocked.contains(datagram.to())) {
             long waitNs = link(from, to).enqueue(bytes.length, world.nowNs());
             if (waitNs < 0) {
                 world.mark(Mark.LINK_QUEUE_OVERFLOWED);

@@ -1,7 +1,10 @@
 package io.kestrel.sim.world;
 
+import org.agrona.collections.LongHashSet;
+
 /** One direction between two hosts. */
 final class Link {
+    final LongHashSet blocked = new LongHashSet();
     /** How many partitions cut it at present. */
     int cuts;
 

@@ -123,9 +123,9 @@ final class SimDisk implements Disk {
     }
 
     /** The call returns at once, and its thread pays before its next cycle. */
-    private void takeTime() {
+    private void takeTime(long slownessNs) {
         if (world.running != null) {
-            world.running.hold(world.random().nextLong(2 * drive.latencyNs + drive.slownessNs));
+            world.running.hold(world.random().nextLong(2 * drive.latencyNs + slownessNs));
         }
     }
 
@@ -152,7 +152,7 @@ final class SimDisk implements Disk {
             if (bytes > 0) {
                 into.putBytes(at, inode.live, (int) offset, bytes);
             }
-            takeTime();
+            takeTime(drive.readSlownessNs);
             stepUnlocked();
             return bytes;
         }
@@ -164,7 +164,7 @@ final class SimDisk implements Disk {
             byte[] bytes = new byte[length];
             from.getBytes(at, bytes);
             inode.write(Math.toIntExact(offset), bytes);
-            takeTime();
+            takeTime(drive.writeSlownessNs);
             step();
         }
 
