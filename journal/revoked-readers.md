@@ -10,4 +10,4 @@ that node let the key in, caught up past the revocation, and sent it up to 48,85
 | **Look at each send, after reading the commit position** (1d8fb5f) | The ledger has the revocation before anything later is published. No later message in seven cases, on each of two commits |
 
 The price is a look-up for each datagram, which we did not time alone; [replays](../docs/capacity.md) were no slower than before, within much noise. A node that has not heard of the revocation still
-serves what came before it, as it did once in those 14 cases. A reader then found that a fresh copy forgot the revoked keys until its first checkpoint, so it now publishes nothing until then (e3c8d47).
+serves what came before it, as it did once in those 14 cases. A reader then found that a fresh copy forgot the revoked keys until its first checkpoint, so it now publishes nothing until then (e3c8d47). `ReplicaTest` holds that.

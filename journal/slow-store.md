@@ -52,7 +52,7 @@ Most of these runs began with a backlog, on an overloaded host. The last row's t
   The oldest segment then took over 30 s, which counts as hanging, so all three uploaded the same four. Now a node waits for a peer's uploads to end. The simulator cannot see this, as its uploads end as they begin; `RosterTest` holds it.
 - **The ration gave up after 20 s** without progress, and spent its room at once. Four uploads took up to 19 s. It now waits 40, so a store that hangs brings refusals for room after 60 s, not 40.
 - **A store that slowed with the disk already full** left nothing to ration. The last two segments now only trickle out. A reader saw that this could keep a leader that alone is short of room from handing over, so the
-  reserve counts there too; we could not make the simulator show that fault.
+  reserve counts there too; we could not make the simulator show that fault, so `HandoverTest` holds it.
 
 The next check found one more way in: an uploader that was handed the lead kept the segments that were beyond the *follower's* window, the newest four, and the oldest waited 17 s for them. A peer is now near or far
 by where both nodes are, whatever the segment (8dfa85b).

@@ -1,0 +1,66 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.DiskWriter;
+import io.kestrel.archive.os.FolderDisk;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Settings;
+import io.kestrel.log.Counters;
+import io.kestrel.log.Memory;
+import io.kestrel.log.os.HostMemory;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Impairment;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The storage of node 0 of three, over an empty folder, with no threads and no network. */
+final class EmptyNode implements AutoCloseable {
+    static final int SEGMENT = 64 << 10;
+
+    final Context context;
+    final Storage storage;
+    final Replica replica;
+
+    Runnable onPublished = () -> {};
+
+    private final FolderDisk disk;
+
+    EmptyNode(Path folder) {
+        Memory memory = new HostMemory(folder.resolve("memory"));
+        Host host = new Host(() -> 0, () -> 0, null, memory, null);
+        Cluster cluster = new Cluster(1, List.of(1L << 16, 2L << 16, 3L << 16), List.of(), settings());
+        Counters counters = new Counters();
+        this.context = new Context(host, cluster, null, 0, counters);
+        this.disk = new FolderDisk(folder.resolve("data"));
+        this.storage = new Storage(context, disk, false);
+        DiskWriter writer =
+                new DiskWriter(storage.segments, storage.terms.ring(), 0, memory, host.clock(), counters, () -> {});
+        this.replica = new Replica(storage, writer, counters, () -> {}, () -> onPublished.run());
+    }
+
+    @Override
+    public void close() {
+        storage.close();
+        disk.close();
+    }
+
+    private static Settings settings() {
+        return new Settings(
+                SEGMENT,
+                4,
+                1500,
+                Settings.defaults(8).electionTimeoutNs(),
+                1,
+                0,
+                SEGMENT,
+                16,
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                false,
+                1,
+                1 << 30,
+                1 << 20,
+                Settings.Cold.NONE,
+                "",
+                Impairment.NONE);
+    }
+}

@@ -1,0 +1,50 @@
+package io.kestrel.server;
+
+import static io.kestrel.server.EmptyNode.SEGMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.consensus.Ledger;
+import io.kestrel.log.Appender;
+import io.kestrel.log.Chain;
+import io.kestrel.log.Geometry;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicaTest {
+    private static final long START = 10L * SEGMENT;
+    private static final long KEY = 7;
+
+    @Test
+    void freshCopyPublishesNothingUntilItKnowsTheRevokedKeys(@TempDir Path folder) {
+        try (EmptyNode node = new EmptyNode(folder)) {
+            Replica replica = node.replica;
+            List<Boolean> revokedWhenPublished = new ArrayList<>();
+            node.onPublished = () -> revokedWhenPublished.add(replica.ledger.isRevoked(KEY));
+            replica.gainStanding();
+
+            replica.restartAt(START);
+            replica.commitTo(START);
+            assertThat(replica.terms.commit()).isZero();
+
+            long end = receiveCheckpointWithRevocation(node);
+            replica.absorb(end);
+            replica.commitTo(end);
+            assertThat(replica.terms.commit()).isEqualTo(end);
+            assertThat(revokedWhenPublished).containsExactly(true);
+        }
+    }
+
+    /** Lays the leader's first batch of the segment in the term buffers, and returns its end. */
+    private static long receiveCheckpointWithRevocation(EmptyNode node) {
+        Geometry geometry = node.context.geometry();
+        Ledger leaders = new Ledger(node.context.cluster().id(), geometry);
+        leaders.onRevocation(KEY);
+        Chain chain = new Chain(geometry);
+        chain.startAt(START);
+        leaders.appendMarker(new Appender(geometry, node.replica.terms, chain, leaders, () -> 1, 1), 1);
+        return chain.position();
+    }
+}
