@@ -15,10 +15,10 @@ final class Ration {
     /** The stream passes the ration by a request or so, which the next must make up for. Only a follower is further past. */
     private final int maxDebtBytes;
 
+    private final Headway storing = new Headway(-1);
+
     private long end = NONE;
     private long updatedNs;
-    private long storedEnd = -1;
-    private long storedNs;
     /** Over twice the longest wait for the store, fading with each upload: more would hold publishers below the store's pace. */
     private long spreadNs;
 
@@ -32,10 +32,8 @@ final class Ration {
      * @param reserveBytes the very last of the room, which only trickles out, so that a store that slows while the disk is
      *     full does not stop the stream dead
      */
-    long update(boolean isShort, long newStoredEnd, long durable, long roomEnd, long reserveBytes, long nowNs) {
-        storedNs = newStoredEnd > storedEnd ? nowNs : storedNs;
-        storedEnd = newStoredEnd;
-        long waitedNs = nowNs - storedNs;
+    long update(boolean isShort, long storedEnd, long durable, long roomEnd, long reserveBytes, long nowNs) {
+        long waitedNs = storing.stalledNs(storedEnd, nowNs);
         long elapsedNs = nowNs - updatedNs;
         updatedNs = nowNs;
         spreadNs = waitedNs == 0 ? spreadNs - spreadNs / 8 : Math.max(spreadNs, waitedNs * 5 / 2);

@@ -61,8 +61,8 @@ public final class Retention {
     private final Counters counters;
     private final UnsafeBuffer stride;
     private final Forecast forecast = new Forecast();
-    private final Headway checking = new Headway(-1, HEADWAY_PATIENCE_NS);
-    private final Headway sealing = new Headway(0, HEADWAY_PATIENCE_NS);
+    private final Headway checking = new Headway(-1);
+    private final Headway sealing = new Headway(0);
 
     private final Patience waiting = new Patience(WAIT_FOR_ROOM_NS);
     private final Patience rationing = new Patience(RATION_WITHOUT_UPLOADS_NS);
@@ -200,7 +200,7 @@ public final class Retention {
     /** Tells the operator how long the room will last, counting what the cold tier would free. */
     private void foretell(long needed, long storedEnd, long durable, long nowNs) {
         long checkedEnd = storedEnd < 0 ? -1 : custody.checkedEnd();
-        long spareEnd = checking.goesOn(checkedEnd, nowNs) ? storedEnd : checkedEnd;
+        long spareEnd = checking.stalledNs(checkedEnd, nowNs) < HEADWAY_PATIENCE_NS ? storedEnd : checkedEnd;
         long roomBytes = Math.max(0, roomEnd + Math.max(0, spareEnd - needed) - durable);
         boolean knowsColdTier = custody.heldEnd() < 0 || storedEnd >= 0 || !makingRoom;
         if (isSealingABacklog(durable, nowNs) || !reader.isCurrent(nowNs)) {
@@ -219,7 +219,8 @@ public final class Retention {
     /** A node that has just caught up can recycle nothing until it has hashed its copy, which needs no operator. */
     private boolean isSealingABacklog(long durable, long nowNs) {
         long sealedEnd = custody.sealedEnd();
-        return sealing.goesOn(sealedEnd, nowNs) && durable - sealedEnd > bytes(SEGMENTS_ALWAYS_KEPT);
+        return sealing.stalledNs(sealedEnd, nowNs) < HEADWAY_PATIENCE_NS
+                && durable - sealedEnd > bytes(SEGMENTS_ALWAYS_KEPT);
     }
 
     private long bytes(int segmentCount) {
