@@ -33,6 +33,8 @@ public final class ClusterAudit implements AutoCloseable {
     private final List<Network> networks = new ArrayList<>();
 
     private long asked;
+    /** From here on, what a node recycles during the audit is still read through it, as the cold copy ends here. */
+    private long coldEnd = Long.MAX_VALUE;
 
     public ClusterAudit(Host host, Cluster cluster, Key key) {
         if (!key.grant().maySubscribe()) {
@@ -64,7 +66,8 @@ public final class ClusterAudit implements AutoCloseable {
             long expiredEnd =
                     nodes.stream().mapToLong(Account::expiredEnd).max().orElseThrow();
             ColdReader reader = new ColdReader(store, geometry, host.memory());
-            copies.add(new ColdCopy(reader, geometry.segmentBytes(), onDisks, Math.max(end, onDisks), expiredEnd));
+            coldEnd = Math.max(end, onDisks);
+            copies.add(new ColdCopy(reader, geometry.segmentBytes(), onDisks, coldEnd, expiredEnd));
         }
         for (Account node : nodes) {
             Network own = newNetwork();
@@ -79,6 +82,12 @@ public final class ClusterAudit implements AutoCloseable {
     public void close() {
         upstreams.forEach(Upstream::close);
         networks.forEach(Network::close);
+    }
+
+    /** Whether that node has let go of the stride since the audit began, and need not be waited for. */
+    boolean isExcused(int node, long stride) {
+        long segment = cluster.settings().geometry().segmentStart(stride);
+        return segment < Math.min(coldEnd, accounts(segment).get(node).oldest());
     }
 
     List<Account> freshAccounts(long segment) {

@@ -58,6 +58,9 @@ final class NodeCopy implements Copy {
     /** A node serves nothing that fails its checksums, so damage shows as a stride that does not come. */
     @Override
     public int read(long stride, UnsafeBuffer into) {
+        if (cluster.isExcused(atStart.node(), stride)) {
+            return 0;
+        }
         long nowNs = host.clock().nanoTime();
         long wanted = Math.min(stride + into.capacity(), atStart.commit());
         if (stride != next) {

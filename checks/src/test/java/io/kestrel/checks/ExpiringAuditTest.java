@@ -1,0 +1,100 @@
+package io.kestrel.checks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Settings;
+import io.kestrel.server.audit.Audit;
+import io.kestrel.server.audit.ClusterAudit;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Impairment;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Socket;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+/** {@code verify --cluster} on a stream whose start expires meanwhile. All times are virtual. */
+class ExpiringAuditTest {
+    private static final long SEGMENT = Rig.SEGMENT_BYTES;
+
+    private final Rig rig = new Rig(expiringAt(24 * SEGMENT));
+    private final Sender sender = new Sender(rig, rig.hosts.getFirst(), 1).awaitOpen();
+
+    @Test
+    void segmentsThatExpireAfterTheAuditBeganAreNotWaitedFor() {
+        publishUntilAllHaveLetGoOf(0);
+        long startNs = rig.world.nowNs();
+
+        Audit.Result result;
+        try (ClusterAudit audit = new ClusterAudit(blockingHost(), rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0))) {
+            result = audit.verify(null, 0, null, (start, _, _) -> publishUntilAllHaveLetGoOf(start + 10 * SEGMENT));
+        }
+
+        assertThat(result.head().position()).isGreaterThan(result.start() + 15 * SEGMENT);
+        assertThat(rig.world.nowNs() - startNs).isLessThan(3 * World.SECOND);
+    }
+
+    private void publishUntilAllHaveLetGoOf(long segment) {
+        while (Arrays.stream(rig.nodes).anyMatch(node -> node.state().oldest() <= segment)) {
+            sender.publish(10);
+        }
+    }
+
+    /** The audit blocks, so the world goes on while it sleeps. */
+    private Host blockingHost() {
+        Host host = rig.outside.start("verify").host();
+        return new Host(
+                host.clock(),
+                host.wallClock(),
+                host.random(),
+                host.memory(),
+                () -> new Sleeper(host.networks().get(), rig.world));
+    }
+
+    private static Settings expiringAt(long diskBudgetBytes) {
+        return new Settings(
+                Rig.SEGMENT_BYTES,
+                4,
+                1500,
+                30 * World.MS,
+                1,
+                0,
+                Rig.SEGMENT_BYTES,
+                16,
+                Long.MAX_VALUE,
+                diskBudgetBytes,
+                true,
+                1,
+                1 << 30,
+                8 << 20,
+                Settings.Cold.NONE,
+                "",
+                Impairment.NONE);
+    }
+
+    private record Sleeper(Network network, World world) implements Network {
+        @Override
+        public Socket open(long address) {
+            return network.open(address);
+        }
+
+        @Override
+        public void select() {
+            network.select();
+        }
+
+        @Override
+        public void await(long timeoutNs) {
+            world.runFor(Math.min(timeoutNs, World.MS));
+        }
+
+        @Override
+        public void wake() {}
+
+        @Override
+        public void close() {
+            network.close();
+        }
+    }
+}
