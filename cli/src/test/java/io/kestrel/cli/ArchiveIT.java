@@ -15,14 +15,17 @@ import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.Via;
 import io.kestrel.log.os.HostMemory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,19 +81,30 @@ class ArchiveIT {
     void retryThatCannotBeLookedUpStopsHoldingUpThePlainClientOnceItTimesOut() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + cold, SMALL_DISK);
                 Kestrel kestrel = Kestrel.connect(cluster.file)) {
-            publish(cluster, 1, 14);
-            Run.until(
-                    "the start has left every disk",
-                    () -> cluster.ids().stream().noneMatch(id -> Files.exists(Tampering.segment(cluster.data(id), 0))));
-            for (Path object : files(cold, "0000000000000000.*.zst")) {
-                Files.delete(object);
-            }
+            loseTheStart(cluster);
             Gateway gateway = kestrel.gateway(1);
 
             assertThat(gateway.publish(1, line(1, 0).getBytes(StandardCharsets.UTF_8)))
                     .isInstanceOf(Outcome.Unknown.class);
 
             Run.until("it is served again", () -> gateway.publish(new byte[1]) instanceof Outcome.Sequenced);
+        }
+    }
+
+    @Test
+    void twinThatLagsBeyondWhatCanBeLookedUpDoesNotHoldUpTheGatewaysOfItsClient() throws IOException {
+        Kestrel.Options patient = new Kestrel.Options(Via.AUTO, Duration.ofDays(1));
+        try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + cold, SMALL_DISK);
+                Kestrel kestrel = Kestrel.connect(cluster.cluster, cluster.key(), patient)) {
+            loseTheStart(cluster);
+            Gateway twin = kestrel.twin(1);
+            twin.lastSequenced();
+
+            CompletableFuture<Outcome> old = twin.publishAsync(1, line(1, 0).getBytes(StandardCharsets.UTF_8));
+            CompletableFuture<Outcome> other = kestrel.gateway(2).publishAsync(new byte[1]);
+
+            Run.until("the gateway is served", () -> other.getNow(null) instanceof Outcome.Sequenced);
+            assertThat(old).isNotDone();
         }
     }
 
@@ -138,6 +152,16 @@ class ArchiveIT {
             cluster.run("verify")
                     .failsWith(1, "position is " + SEGMENT, "cannot be told from a loss", "--from " + 3 * SEGMENT);
             verify(cluster, "--from", 3 * SEGMENT);
+        }
+    }
+
+    private void loseTheStart(ProcessCluster cluster) throws IOException {
+        publish(cluster, 1, 14);
+        Run.until(
+                "the start has left every disk",
+                () -> cluster.ids().stream().noneMatch(id -> Files.exists(Tampering.segment(cluster.data(id), 0))));
+        for (Path object : files(cold, "0000000000000000.*.zst")) {
+            Files.delete(object);
         }
     }
 

@@ -188,8 +188,8 @@ public final class Connection implements AutoCloseable {
         }
     }
 
-    boolean hasRoomToOpen() {
-        return requests.outbox.hasRoomForControl();
+    Outbox outbox() {
+        return requests.outbox;
     }
 
     int roomBytes() {

@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -9,20 +10,34 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Dispatch implements Publisher.Listener {
     private static final String NO_ROOM = "the cluster has no room for another client ID; use one that it knows";
 
+    private record Refusal(Parcel parcel, Failure failure) {}
+
     final int client;
     /** Why the gateway can never open, or null once it has. */
     final CompletableFuture<String> opening = new CompletableFuture<>();
 
+    /** These two are the {@link Turns}'. */
+    final Queue<Parcel> backlog = new ArrayDeque<>();
+
+    long turn;
+
     private final boolean twin;
+    private final Set<Dispatch> overdue;
     private final Queue<Parcel> unanswered = new ArrayDeque<>();
+    /** Not reported until all behind them are answered: if one of those stays unknown, it needs their numbers filled. */
+    private final Queue<Refusal> refusals = new ArrayDeque<>();
+
+    private final Resends resends = new Resends();
     private final UnsafeBuffer view = new UnsafeBuffer();
     private Publisher publisher;
     private long highestSent;
     private volatile long lastSequenced;
 
-    Dispatch(int client, boolean twin) {
+    /** It adds itself to {@code overdue} when it needs {@link #pollOverdue}. */
+    Dispatch(int client, boolean twin, Set<Dispatch> overdue) {
         this.client = client;
         this.twin = twin;
+        this.overdue = overdue;
     }
 
     long lastSequenced() {
@@ -31,7 +46,7 @@ final class Dispatch implements Publisher.Listener {
 
     /** Asks for the client ID if it has not yet, and returns whether the cluster has answered. */
     boolean pollOpening(Connection connection) {
-        if (publisher == null && connection.hasRoomToOpen()) {
+        if (publisher == null && connection.outbox().hasRoomForControl()) {
             publisher = twin ? connection.twin(client, this) : connection.publisher(client, this);
         }
         if (publisher == null || publisher.state() == Publisher.State.OPENING) {
@@ -42,35 +57,50 @@ final class Dispatch implements Publisher.Listener {
         return true;
     }
 
-    /** Takes note of late answers, and returns whether none is still to come. */
-    boolean pollOverdue() {
+    /** Takes note of late answers, resends what they turned down, and returns whether none is still to come. */
+    boolean pollOverdue(long nowNs) {
         lastSequenced = publisher.lastSequenced();
-        return !publisher.awaitsAnswer();
+        reportRefusals();
+        resends.update(publisher, nowNs);
+        for (byte[] bytes; (bytes = resends.due(publisher, nowNs)) != null; ) {
+            Parcel copy = new Parcel(this, publisher.nextSeq(), bytes, false, nowNs);
+            if (send(copy) != Publisher.Offer.ACCEPTED) {
+                break;
+            }
+            copy.bytes = null;
+        }
+        return resends.isEmpty() && !publisher.awaitsAnswer();
     }
 
-    /** Returns false if the parcel must wait. Otherwise it has been sent, or has its outcome. */
-    boolean offer(Parcel parcel) {
-        if (publisher == null) {
-            return false;
-        }
-        long seq = parcel.seq == Outcome.NO_SEQ ? publisher.nextSeq() : parcel.seq;
-        view.wrap(parcel.bytes);
-        switch (publisher.offer(seq, view, 0, view.capacity())) {
-            case OPENING, BACK_PRESSURED -> {
-                return false;
-            }
-            case ACCEPTED -> {
-                parcel.seq = seq;
-                parcel.bytes = null;
-                highestSent = Math.max(highestSent, seq);
-                unanswered.add(parcel);
-            }
+    /** Whether nothing but the connection's room keeps it from taking a parcel. */
+    boolean isReady() {
+        return publisher != null && publisher.isReady() && !resends.isNext(publisher);
+    }
+
+    boolean lacksRoom(long nowNs) {
+        return resends.isPaused(nowNs);
+    }
+
+    /** Whether later parcels can get in without that one. */
+    boolean maySkip(Parcel parcel) {
+        return parcel.seq == Outcome.NO_SEQ || parcel.seq < publisher.nextSeq();
+    }
+
+    /** Whether an offer would fail whatever room there is. */
+    boolean rejects(Parcel parcel) {
+        return parcel.seq > publisher.nextSeq() || publisher.state() != Publisher.State.OPEN;
+    }
+
+    /** It must be ready, and the connection have room if that is needed. The parcel is then sent, or has its outcome. */
+    void offer(Parcel parcel) {
+        switch (send(parcel)) {
+            case ACCEPTED -> {}
             case SKIPS_AHEAD ->
                 failUnsent(parcel, "this number skips ahead; the client's next number is " + publisher.nextSeq());
             case ENDED ->
                 failUnsent(parcel, publisher.state() == Publisher.State.FENCED ? Failure.FENCED.reason() : NO_ROOM);
+            case OPENING, BACK_PRESSURED -> throw new IllegalStateException("a parcel was offered out of turn");
         }
-        return true;
     }
 
     /**
@@ -81,28 +111,68 @@ final class Dispatch implements Publisher.Listener {
         boolean knowsNumbers = !twin && publisher != null && publisher.state() == Publisher.State.OPEN;
         boolean isNew = parcel.seq == Outcome.NO_SEQ
                 || (knowsNumbers && parcel.seq >= publisher.nextSeq() && parcel.seq > highestSent);
-        parcel.outcome.complete(
-                isNew ? new Outcome.Refused(parcel.seq, reason) : new Outcome.Unknown(parcel.seq, reason));
+        parcel.settle(isNew ? new Outcome.Refused(parcel.seq, reason) : new Outcome.Unknown(parcel.seq, reason));
+    }
+
+    /** Reports a parcel that was sent as unknown, and sees to it that it gets in. */
+    void giveUp(Parcel parcel, String reason) {
+        resends.add(parcel.seq, parcel.bytes);
+        overdue.add(this);
+        parcel.settle(new Outcome.Unknown(parcel.seq, reason));
     }
 
     @Override
     public void onSequenced(long seq, long position, boolean duplicate) {
-        settle(new Outcome.Sequenced(seq, position, duplicate));
+        lastSequenced = publisher.lastSequenced();
+        unanswered.remove().settle(new Outcome.Sequenced(seq, position, duplicate));
+        reportRefusals();
     }
 
     @Override
     public void onFailed(long seq, Failure failure) {
-        if (failure == Failure.TIMED_OUT) {
+        lastSequenced = publisher.lastSequenced();
+        Parcel parcel = unanswered.remove();
+        switch (failure) {
             // Its own deadline has passed as well, so the dispatcher reports it, with what it knows of the cause.
-            unanswered.remove();
-            return;
+            case TIMED_OUT -> {}
+            case FULL, AFTER_GAP, UNSETTLED -> {
+                if (failure == Failure.UNSETTLED && !parcel.isSettled()) {
+                    resends.add(seq, parcel.bytes);
+                }
+                refusals.add(new Refusal(parcel, failure));
+            }
+            case CONFLICT -> parcel.settle(new Outcome.Refused(seq, failure.reason()));
+            case FENCED, CLOSED -> parcel.settle(new Outcome.Unknown(seq, failure.reason()));
         }
-        String reason = failure.reason();
-        settle(failure.isRefusal() ? new Outcome.Refused(seq, reason) : new Outcome.Unknown(seq, reason));
+        reportRefusals();
     }
 
-    private void settle(Outcome outcome) {
-        lastSequenced = publisher.lastSequenced();
-        unanswered.remove().outcome.complete(outcome);
+    private Publisher.Offer send(Parcel parcel) {
+        long seq = parcel.seq == Outcome.NO_SEQ ? publisher.nextSeq() : parcel.seq;
+        view.wrap(parcel.bytes);
+        Publisher.Offer offer = publisher.offer(seq, view, 0, view.capacity());
+        if (offer == Publisher.Offer.ACCEPTED) {
+            parcel.seq = seq;
+            parcel.isSent = true;
+            highestSent = Math.max(highestSent, seq);
+            resends.onOffered(seq);
+            unanswered.add(parcel);
+        }
+        return offer;
+    }
+
+    private void reportRefusals() {
+        while (!refusals.isEmpty() && !publisher.awaitsAnswer()) {
+            Refusal refusal = refusals.remove();
+            Parcel parcel = refusal.parcel;
+            if (parcel.isSettled()) {
+                continue;
+            }
+            if (refusal.failure.isRefusal() && !resends.hasAnyFrom(parcel.seq)) {
+                parcel.settle(new Outcome.Refused(parcel.seq, refusal.failure.reason()));
+            } else {
+                giveUp(parcel, Failure.UNSETTLED.reason());
+            }
+        }
     }
 }

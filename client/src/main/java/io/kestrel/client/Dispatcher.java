@@ -7,7 +7,8 @@ import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Worker;
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,6 @@ import org.agrona.concurrent.NanoClock;
  */
 final class Dispatcher implements Worker {
     private static final int ROOM_BYTES = 256 << 10;
-    private static final int PARCEL_OVERHEAD_BYTES = 64;
     private static final int OFFERS_PER_CYCLE = 1024;
     private static final String NOT_SENT =
             "no majority could be reached in time, or the cluster is overloaded; check `kestrel status`, then retry";
@@ -33,15 +33,23 @@ final class Dispatcher implements Worker {
     private final LentMemory memory;
     private final Connection connection;
     private final long timeoutNs;
+    private final Set<Thread> owners;
     private final AtomicLong waitingBytes = new AtomicLong();
 
     private final Queue<Dispatch> opening = new ConcurrentLinkedQueue<>();
-    private final Queue<Parcel> waiting = new ConcurrentLinkedQueue<>();
-    private final Queue<Parcel> sent = new ArrayDeque<>();
-    /** Those with messages that timed out, and whose answers therefore come unannounced. */
-    private final Set<Dispatch> overdue = new HashSet<>();
+    private final Queue<Parcel> arriving = new ConcurrentLinkedQueue<>();
+    private final Admission admission;
+    private final Turns turns = new Turns();
+    /** Until their outcomes, in the order of their deadlines: those that were sent at once, and those that were not. */
+    private final Queue<Parcel> prompt = new ArrayDeque<>();
+
+    private final Queue<Parcel> delayed = new ArrayDeque<>();
+    /** Those with messages that were reported as unknown, and whose answers therefore come unannounced. */
+    private final Set<Dispatch> overdue = new LinkedHashSet<>();
+
+    private int freedBytes;
     /**
-     * A message timed out unsent while its caller was held. Until one can be sent again, the rest fail at once:
+     * Nothing could be sent in all the time that a caller was held. Until something can, the rest fail at once:
      * otherwise each message of a long backlog would wait out a timeout of its own.
      */
     private boolean jammed;
@@ -52,11 +60,13 @@ final class Dispatcher implements Worker {
      */
     private volatile int roomBytes = ROOM_BYTES;
 
-    private volatile Thread owner;
+    private boolean hasOwner;
     private volatile Rejection rejection;
     private volatile String ended;
 
-    Dispatcher(Host host, Cluster cluster, Key key, Kestrel.Options options) {
+    /** @param owners the threads of all of a client's dispatchers, none of which may wait for any */
+    Dispatcher(Host host, Cluster cluster, Key key, Kestrel.Options options, Set<Thread> owners) {
+        this.owners = owners;
         this.clock = host.clock();
         this.network = host.networks().get();
         this.timeoutNs = options.timeoutNs();
@@ -68,11 +78,12 @@ final class Dispatcher implements Worker {
                 cluster,
                 key,
                 new Connection.Options(options.via(), timeoutNs, outboxBytes));
+        this.admission = new Admission(connection.outbox(), timeoutNs, clock.nanoTime());
     }
 
     /** Any thread. */
     Dispatch open(int client, boolean twin) {
-        Dispatch dispatch = new Dispatch(client, twin);
+        Dispatch dispatch = new Dispatch(client, twin, overdue);
         opening.add(dispatch);
         announce();
         return dispatch;
@@ -100,20 +111,24 @@ final class Dispatcher implements Worker {
             String reason = "a message has 1 to " + connection.maxPayloadBytes() + " bytes, not " + bytes.length;
             return CompletableFuture.completedFuture(new Outcome.Refused(seq, reason));
         }
-        int parcelBytes = bytes.length + PARCEL_OVERHEAD_BYTES;
-        // The owner would wait for itself.
-        boolean isHeld = waitingBytes.addAndGet(parcelBytes) > roomBytes && Thread.currentThread() != owner;
-        Parcel parcel = new Parcel(dispatch, seq, bytes.clone(), parcelBytes, isHeld, clock.nanoTime() + timeoutNs);
-        waiting.add(parcel);
-        announce();
-        if (isHeld) {
+        Parcel parcel = post(dispatch, seq, bytes);
+        if (parcel.hold != null && !owners.contains(Thread.currentThread())) {
             parcel.hold.join();
         }
         return parcel.outcome;
     }
 
+    /** Any thread. It never waits. */
+    Parcel post(Dispatch dispatch, long seq, byte[] bytes) {
+        boolean isHeld = waitingBytes.addAndGet(Parcel.weightBytes(bytes)) > roomBytes;
+        Parcel parcel = new Parcel(dispatch, seq, bytes.clone(), isHeld, clock.nanoTime());
+        arriving.add(parcel);
+        announce();
+        return parcel;
+    }
+
     void requireMayBlock() {
-        if (Thread.currentThread() == owner) {
+        if (owners.contains(Thread.currentThread())) {
             throw new IllegalStateException("this would block the thread that completes the futures");
         }
     }
@@ -122,8 +137,9 @@ final class Dispatcher implements Worker {
     synchronized void end(String reason) {
         if (ended == null) {
             ended = reason;
-            sent.forEach(parcel -> parcel.outcome.complete(new Outcome.Unknown(parcel.seq, reason)));
-            failWaiting();
+            prompt.forEach(this::abandon);
+            delayed.forEach(this::abandon);
+            failArriving();
             connection.close();
             network.close();
             memory.close();
@@ -137,20 +153,28 @@ final class Dispatcher implements Worker {
 
     @Override
     public int doWork() {
-        if (owner == null) {
-            owner = Thread.currentThread();
+        if (!hasOwner) {
+            hasOwner = true;
+            owners.add(Thread.currentThread());
         }
         int work = connection.poll();
         if (!opening.isEmpty()) {
-            opening.removeIf(dispatch -> dispatch.pollOpening(connection));
+            opening.removeIf(this::pollOpening);
             rejection = connection.rejection().orElse(null);
         }
         long nowNs = clock.nanoTime();
-        work += expireSent(nowNs);
+        admission.update(nowNs);
+        work += expire(prompt, nowNs);
         if (!overdue.isEmpty()) {
-            overdue.removeIf(Dispatch::pollOverdue);
+            pollOverdue(nowNs);
         }
-        return work + offerWaiting(nowNs);
+        work += takeArrivals(nowNs) + takeTurns() + expire(delayed, nowNs);
+        roomBytes = jammed ? ROOM_BYTES : Math.clamp(admission.roomBytes(), 0, Math.min(ROOM_BYTES, freeBytes()));
+        if (freedBytes > 0) {
+            waitingBytes.addAndGet(-freedBytes);
+            freedBytes = 0;
+        }
+        return work;
     }
 
     @Override
@@ -160,63 +184,151 @@ final class Dispatcher implements Worker {
 
     @Override
     public long patienceNs() {
-        Parcel oldest = sent.isEmpty() ? waiting.peek() : sent.peek();
-        long patienceNs = connection.patienceNs();
-        return oldest == null ? patienceNs : Math.clamp(oldest.deadlineNs - clock.nanoTime(), 0, patienceNs);
+        long nowNs = clock.nanoTime();
+        long patienceNs = Math.min(connection.patienceNs(), overdue.isEmpty() ? Long.MAX_VALUE : Resends.PAUSE_NS);
+        return Math.clamp(Math.min(timeLeftNs(prompt, nowNs), timeLeftNs(delayed, nowNs)), 0, patienceNs);
+    }
+
+    private boolean pollOpening(Dispatch dispatch) {
+        boolean isAnswered = dispatch.pollOpening(connection);
+        if (isAnswered) {
+            admission.onOpened();
+        }
+        return isAnswered;
     }
 
     private void announce() {
         if (ended == null) {
             network.wake();
         } else {
-            failWaiting();
+            failArriving();
         }
     }
 
-    private synchronized void failWaiting() {
-        for (Parcel parcel = waiting.poll(); parcel != null; parcel = waiting.poll()) {
-            parcel.dispatch.failUnsent(parcel, ended);
-            parcel.releaseCaller();
+    private synchronized void failArriving() {
+        for (Parcel parcel = arriving.poll(); parcel != null; parcel = arriving.poll()) {
+            abandon(parcel);
         }
         opening.forEach(dispatch -> dispatch.opening.complete(ended));
     }
 
-    private int expireSent(long nowNs) {
+    private void abandon(Parcel parcel) {
+        if (parcel.isSent) {
+            parcel.settle(new Outcome.Unknown(parcel.seq, ended));
+        } else {
+            parcel.dispatch.failUnsent(parcel, ended);
+        }
+        parcel.releaseCaller();
+    }
+
+    private long timeLeftNs(Queue<Parcel> parcels, long nowNs) {
+        return parcels.isEmpty() ? Long.MAX_VALUE : parcels.peek().calledNs + timeoutNs - nowNs;
+    }
+
+    private int expire(Queue<Parcel> parcels, long nowNs) {
         int expired = 0;
-        while (!sent.isEmpty() && (sent.peek().outcome.isDone() || sent.peek().deadlineNs <= nowNs)) {
-            Parcel parcel = sent.remove();
-            if (!parcel.outcome.isDone()) {
-                parcel.outcome.complete(new Outcome.Unknown(parcel.seq, diagnose(Failure.TIMED_OUT.reason())));
-                overdue.add(parcel.dispatch);
+        while (!parcels.isEmpty() && (parcels.peek().isSettled() || timeLeftNs(parcels, nowNs) <= 0)) {
+            Parcel parcel = parcels.peek();
+            if (!parcel.isSettled()) {
+                timeOut(parcel);
                 expired++;
+            } else if (parcel.isSent) {
+                admission.onAnswered(parcel);
             }
+            parcels.remove();
         }
         return expired;
     }
 
-    private int offerWaiting(long nowNs) {
-        int count = 0;
-        int freedBytes = 0;
-        for (; count < OFFERS_PER_CYCLE && !waiting.isEmpty(); count++) {
-            Parcel parcel = waiting.element();
-            if (parcel.dispatch.offer(parcel)) {
-                jammed = false;
-                sent.add(parcel);
-            } else if (jammed || parcel.deadlineNs <= nowNs) {
-                jammed |= parcel.hold != null;
-                parcel.dispatch.failUnsent(parcel, diagnose(NOT_SENT));
-            } else {
-                break;
-            }
-            waiting.remove();
-            parcel.releaseCaller();
-            freedBytes += parcel.weightBytes;
+    private void timeOut(Parcel parcel) {
+        if (parcel.isSent) {
+            parcel.dispatch.giveUp(parcel, diagnose(Failure.TIMED_OUT.reason()));
+        } else {
+            jammed |= parcel.hold != null && !admission.hasSentSince(parcel);
+            turnAway(parcel, diagnose(NOT_SENT));
         }
-        roomBytes = jammed ? ROOM_BYTES : Math.min(ROOM_BYTES, connection.roomBytes());
-        if (freedBytes > 0) {
-            waitingBytes.addAndGet(-freedBytes);
+    }
+
+    private void pollOverdue(long nowNs) {
+        for (Iterator<Dispatch> each = overdue.iterator(); each.hasNext(); ) {
+            Dispatch dispatch = each.next();
+            if (dispatch.pollOverdue(nowNs)) {
+                each.remove();
+            }
+            while (dispatch.lacksRoom(nowNs) && !dispatch.backlog.isEmpty()) {
+                turnAway(dispatch.backlog.element(), Failure.FULL.reason());
+            }
+        }
+    }
+
+    private int takeArrivals(long nowNs) {
+        int count = 0;
+        for (; count < OFFERS_PER_CYCLE && !arriving.isEmpty(); count++) {
+            Parcel parcel = arriving.element();
+            Dispatch dispatch = parcel.dispatch;
+            boolean isFirst = dispatch.backlog.isEmpty() && dispatch.isReady();
+            if (isFirst && (dispatch.rejects(parcel) || ((parcel.hold == null || jammed) && fits(parcel)))) {
+                prompt.add(arriving.remove());
+                offer(parcel);
+            } else {
+                delayed.add(arriving.remove());
+                turns.add(parcel);
+                if (dispatch.lacksRoom(nowNs)) {
+                    turnAway(parcel, Failure.FULL.reason());
+                } else if (jammed) {
+                    turnAway(parcel, diagnose(NOT_SENT));
+                }
+            }
         }
         return count;
+    }
+
+    private int takeTurns() {
+        int count = 0;
+        turns.beginRound();
+        for (Parcel parcel = turns.next(); parcel != null; parcel = turns.next(), count++) {
+            Dispatch dispatch = parcel.dispatch;
+            if (!dispatch.rejects(parcel) && !fits(parcel)) {
+                break;
+            }
+            // Otherwise every turn would go to a gateway's oldest message, and none would be answered in time.
+            if (turns.parcels() > 1 && dispatch.maySkip(parcel) && admission.isTooLate(parcel)) {
+                turnAway(parcel, diagnose(NOT_SENT));
+            } else {
+                offer(parcel);
+                turns.remove(parcel);
+            }
+        }
+        return count;
+    }
+
+    /** One whose caller was not held has been promised its room. */
+    private boolean fits(Parcel parcel) {
+        return parcel.weightBytes <= freeBytes() && ((parcel.hold == null && !jammed) || admission.isOpen());
+    }
+
+    private int freeBytes() {
+        return Math.max(0, connection.roomBytes());
+    }
+
+    private void offer(Parcel parcel) {
+        parcel.dispatch.offer(parcel);
+        if (parcel.isSent) {
+            jammed = false;
+            admission.onSent();
+        }
+        release(parcel);
+    }
+
+    private void turnAway(Parcel parcel, String reason) {
+        turns.remove(parcel);
+        parcel.dispatch.failUnsent(parcel, reason);
+        release(parcel);
+    }
+
+    private void release(Parcel parcel) {
+        freedBytes += parcel.weightBytes;
+        parcel.releaseCaller();
     }
 
     private String diagnose(String reason) {

@@ -14,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
  * }
  * }</pre>
  *
- * <p>Every message has its outcome within the timeout. One that timed out after it was sent is still being resent, so later
- * messages follow it; one that is unknown for lack of room is not, and a later one may take its number. A message has 1 byte to 64 KiB; any other is refused and takes no number.
+ * <p>Every message has its outcome within the timeout. One that is unknown after it was sent is resent until it is in, so it
+ * keeps its number and later messages follow it. A message has 1 byte to 64 KiB; any other is refused and takes no number.
  */
 public final class Gateway {
     private final Dispatcher dispatcher;
@@ -54,7 +54,8 @@ public final class Gateway {
     }
 
     /**
-     * Copies the message, and waits only if too much is unanswered already. Once such a wait has lasted a whole timeout,
+     * Copies the message, and waits only if too much is unanswered already. A client's gateways then take turns, by bytes,
+     * and a message whose turn comes too late for an answer may be refused. Once nothing could be sent for a whole timeout,
      * messages fail at once until there is room again. The future never fails. It is completed on the connection's
      * thread, or by {@link Kestrel#close}, so what depends on it must not block.
      */

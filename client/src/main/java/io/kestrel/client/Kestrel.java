@@ -10,11 +10,15 @@ import io.kestrel.transport.os.WorkerThread;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The plain form of the client, for ordinary threaded code. All of its gateways share one connection and one thread.
+ * The plain form of the client, for ordinary threaded code. Its gateways share one connection and one thread.
  * It finds the leader, resends after a fail-over and resumes subscriptions by itself.
  *
  * <pre>{@code
@@ -39,13 +43,17 @@ public final class Kestrel implements AutoCloseable {
         }
     }
 
+    private record Running(Dispatcher dispatcher, WorkerThread thread) {}
+
     private final Cluster cluster;
     private final Key key;
     private final Options options;
     private final Host host;
     private final List<Subscription> subscriptions = new ArrayList<>();
-    private Dispatcher dispatcher;
-    private WorkerThread thread;
+    /** Twins have their own: one that lags has its messages looked up in the archive, which holds up all behind them. */
+    private final Map<Boolean, Running> byTwinship = new HashMap<>();
+
+    private final Set<Thread> owners = ConcurrentHashMap.newKeySet();
     private boolean closed;
 
     private Kestrel(Cluster cluster, Key key, Options options) {
@@ -79,7 +87,7 @@ public final class Kestrel implements AutoCloseable {
 
     /**
      * Shares a client ID with twins that publish the same bytes under the same explicit numbers, so that the stream
-     * holds one of each for as long as any twin lives.
+     * holds one of each for as long as any twin lives. This client's twins share a second connection and thread.
      */
     public Gateway twin(int client) {
         return open(client, true);
@@ -127,27 +135,28 @@ public final class Kestrel implements AutoCloseable {
             if (closed) {
                 return;
             }
-            if (dispatcher != null) {
-                dispatcher.requireMayBlock();
-            }
+            byTwinship.values().forEach(running -> running.dispatcher.requireMayBlock());
             closed = true;
         }
         subscriptions.forEach(Subscription::close);
-        if (dispatcher != null) {
-            thread.close();
-            dispatcher.end(Failure.CLOSED.reason());
+        for (Running running : byTwinship.values()) {
+            running.thread.close();
+            running.dispatcher.end(Failure.CLOSED.reason());
         }
     }
 
     private synchronized Gateway open(int client, boolean twin) {
         requireOpen();
         Requests.requireMayPublish(key.grant(), client);
-        if (dispatcher == null) {
-            Dispatcher started = new Dispatcher(host, cluster, key, options);
-            thread = WorkerThread.start(started, 0, e -> started.end("the client failed (" + e + "); connect again"));
-            dispatcher = started;
-        }
+        Dispatcher dispatcher = byTwinship.computeIfAbsent(twin, _ -> start()).dispatcher;
         return new Gateway(dispatcher, dispatcher.open(client, twin));
+    }
+
+    private Running start() {
+        Dispatcher started = new Dispatcher(host, cluster, key, options, owners);
+        return new Running(
+                started,
+                WorkerThread.start(started, 0, e -> started.end("the client failed (" + e + "); connect again")));
     }
 
     private void requireOpen() {

@@ -41,6 +41,14 @@ final class Outbox {
         return head == tail;
     }
 
+    long head() {
+        return head;
+    }
+
+    long tail() {
+        return tail;
+    }
+
     boolean awaitsAnswer() {
         return head < sent;
     }

@@ -4,9 +4,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** A message on its way from a {@link Gateway}'s caller to its outcome. */
 final class Parcel {
+    private static final int OVERHEAD_BYTES = 64;
+
     final Dispatch dispatch;
-    final long deadlineNs;
-    /** How much of the {@link Dispatcher}'s waiting room it takes. */
+    final long calledNs;
+    /** How much of the {@link Dispatcher}'s waiting room it takes, which is no less than it will of the outbox. */
     final int weightBytes;
     /** Null if there was room for it. Otherwise its caller waits for this, until it has left the waiting room. */
     final CompletableFuture<Void> hold;
@@ -14,16 +16,32 @@ final class Parcel {
     final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     /** {@link Outcome#NO_SEQ} until it is sent, unless the caller chose one. */
     long seq;
-    /** Null once it has been sent. */
+    /** Null once it has its outcome. */
     byte[] bytes;
 
-    Parcel(Dispatch dispatch, long seq, byte[] bytes, int weightBytes, boolean isHeld, long deadlineNs) {
+    boolean isSent;
+
+    Parcel(Dispatch dispatch, long seq, byte[] bytes, boolean isHeld, long calledNs) {
         this.dispatch = dispatch;
         this.seq = seq;
         this.bytes = bytes;
-        this.weightBytes = weightBytes;
+        this.weightBytes = weightBytes(bytes);
         this.hold = isHeld ? new CompletableFuture<>() : null;
-        this.deadlineNs = deadlineNs;
+        this.calledNs = calledNs;
+    }
+
+    static int weightBytes(byte[] bytes) {
+        return bytes.length + OVERHEAD_BYTES;
+    }
+
+    /** Its future is the caller's, who may have cancelled it. */
+    boolean isSettled() {
+        return bytes == null;
+    }
+
+    void settle(Outcome result) {
+        bytes = null;
+        outcome.complete(result);
     }
 
     void releaseCaller() {

@@ -146,6 +146,11 @@ public final class Publisher {
         }
     }
 
+    /** Whether an offer that the connection has room for would be taken, or turned down for good. */
+    boolean isReady() {
+        return state == State.OPEN ? !numberWasRefused : state != State.OPENING;
+    }
+
     boolean awaitsAnswer() {
         return unanswered > 0;
     }

@@ -4,9 +4,11 @@ import io.kestrel.client.Settings;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Answer;
+import io.kestrel.transport.Depth;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Pipe;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -19,6 +21,8 @@ final class Handoff {
 
     static final int ENVELOPE_BYTES = HEAD_BYTES + Long.BYTES;
     static final int REPLY_BYTES = HEAD_BYTES + Answer.BYTES + Long.BYTES;
+
+    private static final long SPAN_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final int SLOT = 0;
     private static final int TICKET = 4;
@@ -36,10 +40,13 @@ final class Handoff {
 
     final Network laneNetwork;
 
+    /** The lane's. While the sequencer is held to a slow pace, requests wait in their sessions, which take turns. */
+    private final Depth depth;
+
     /** Set by the core; null unless this node leads. */
     volatile Reign reign;
 
-    Handoff(Memory memory, Settings settings, Network laneNetwork) {
+    Handoff(Memory memory, Settings settings, Network laneNetwork, long nowNs) {
         int ringBytes = 2 * settings.sessionWindowBytes();
         UnsafeBuffer region = memory.allocate(MemoryPipe.regionBytes(ringBytes, ringBytes));
         this.lane = MemoryPipe.asking(region, ringBytes);
@@ -47,6 +54,18 @@ final class Handoff {
         this.quantumBytes =
                 Math.min(settings.sessionWindowBytes() / 16, settings.geometry().strideBytes() / 4);
         this.laneNetwork = laneNetwork;
+        this.depth = new Depth(nowNs);
+    }
+
+    /** For the lane. */
+    void measure(long nowNs) {
+        int waitingBytes = lane.out().capacity() - lane.writable();
+        depth.update(lane.written() - waitingBytes, lane.written(), SPAN_NS, nowNs);
+    }
+
+    /** For the lane: whether what is waiting will keep the sequencer busy for long enough. */
+    boolean isDeep() {
+        return depth.roomBytes(lane.written()) <= 0;
     }
 
     /** Of an envelope or a reply. {@code slot} and {@code ticket} name a session and its attempt. */

@@ -130,7 +130,7 @@ final class Intake {
                 progress = Progress.HELD;
                 break;
             }
-            if (serving ? Math.max(bytes, handoff.quantumBytes) > room : bytes > room) {
+            if (serving ? handoff.isDeep() || Math.max(bytes, handoff.quantumBytes) > room : bytes > room) {
                 progress = serving ? Progress.NO_ROOM : Progress.HELD;
                 break;
             }

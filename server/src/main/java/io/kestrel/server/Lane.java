@@ -172,6 +172,9 @@ final class Lane implements Worker, AutoCloseable {
                 markReady(intake);
             }
         }
+        if (!ready.isEmpty()) {
+            handoff.measure(nowNs);
+        }
         int moved = 0;
         for (int turns = ready.size(); turns > 0; turns--) {
             Intake intake = ready.remove();

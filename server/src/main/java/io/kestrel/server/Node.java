@@ -218,7 +218,7 @@ public final class Node implements AutoCloseable {
         Secret cookies = Secret.random(node.host().random());
         Handoff[] handoffs = new Handoff[node.settings().lanes()];
         for (int index = 0; index < handoffs.length; index++) {
-            handoffs[index] = new Handoff(node.host().memory(), node.settings(), resources.network());
+            handoffs[index] = new Handoff(node.host().memory(), node.settings(), resources.network(), node.nowNs());
             Lane lane = new Lane(node, index, handoffs[index], coreNetwork, ledger, cookies);
             resources.add(lane::close);
             workers.add(lane);

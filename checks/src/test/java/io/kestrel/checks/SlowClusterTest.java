@@ -1,0 +1,198 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Outcome;
+import io.kestrel.client.PlainClient;
+import io.kestrel.client.PlainClient.Caller;
+import io.kestrel.transport.Grant;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Who waits, and where, while a cluster takes far less than it is offered. All times are virtual. */
+class SlowClusterTest {
+    private static final byte[] ORDER = new byte[100];
+    private static final byte[] BULK = new byte[1000];
+
+    private final Rig rig = new Rig();
+    private final PlainClient client =
+            new PlainClient(rig.outside.start("plain"), rig.cluster, rig.key(Grant.Role.PUBLISH, 1, 9), 2 * SECOND);
+    private final Caller runaway = open(1);
+
+    @Test
+    void runawayGatewayDoesNotMakeTheOthersOfItsClientTimeOut() {
+        Caller modest = open(2);
+        slowDisks(150 * MS);
+        repeat(10 * SECOND, 10 * MS, () -> flood(runaway));
+        runaway.outcomes.clear();
+
+        repeat(10 * SECOND, 10 * MS, () -> {
+            flood(runaway);
+            if (!modest.isHeld()) {
+                modest.publish(ORDER);
+            }
+        });
+        rig.world.runFor(2 * SECOND);
+
+        assertThat(modest.count(Outcome.Sequenced.class)).isEqualTo(modest.outcomes.size());
+        assertThat(runaway.count(Outcome.Sequenced.class)).isEqualTo(runaway.outcomes.size());
+    }
+
+    @Test
+    void suddenSlowdownDoesNotLeaveTheOthersBehindAWholeOutbox() {
+        Caller modest = open(2);
+        repeat(200 * MS, MS, () -> flood(runaway));
+
+        slowDisks(40 * MS);
+        repeat(3 * SECOND, 10 * MS, () -> {
+            flood(runaway);
+            if (!modest.isHeld()) {
+                modest.publish(ORDER);
+            }
+        });
+        rig.world.runFor(2 * SECOND);
+
+        assertThat(modest.count(Outcome.Sequenced.class)).isEqualTo(modest.outcomes.size());
+    }
+
+    @Test
+    void gatewayWithManyThreadsGetsOneShareAndItsMessagesGoWhileThereIsStillTime() {
+        Caller modest = open(2);
+        List<Caller> crowd = Stream.generate(runaway::anotherThread).limit(2000).toList();
+        Runnable everyone = () -> {
+            crowd.forEach(SlowClusterTest::flood);
+            flood(modest);
+        };
+        slowDisks(40 * MS);
+        repeat(12 * SECOND, 10 * MS, everyone);
+        crowd.forEach(thread -> thread.outcomes.clear());
+        modest.outcomes.clear();
+
+        repeat(10 * SECOND, 10 * MS, everyone);
+
+        long sequenced = count(crowd, Outcome.Sequenced.class);
+        assertThat(count(crowd, Outcome.Unknown.class)).isLessThan(sequenced / 10);
+        assertThat(modest.count(Outcome.Sequenced.class)).isEqualTo(modest.outcomes.size() - unanswered(modest));
+    }
+
+    @Test
+    void numberedMessagesAreNotRefusedWhileAFullOutboxDrains() {
+        slowDisks(150 * MS);
+        long first = runaway.lastSequenced() + 1;
+
+        repeat(20 * SECOND, 10 * MS, () -> {
+            while (!runaway.isHeld()) {
+                runaway.publish(first + runaway.outcomes.size(), BULK);
+            }
+        });
+
+        assertThat(runaway.count(Outcome.Unknown.class)).isPositive();
+        assertThat(runaway.count(Outcome.Refused.class)).isZero();
+    }
+
+    @Test
+    void numberThatSkipsAheadDoesNotWaitForRoomToBeToldSo() {
+        Caller modest = open(2);
+        IntStream.range(0, Rig.NODES).forEach(id -> rig.programs[id].pause());
+        repeat(10 * MS, MS, () -> flood(runaway));
+
+        modest.publish(modest.lastSequenced() + 2, ORDER);
+        rig.world.runFor(MS);
+
+        assertThat(runaway.isHeld()).isTrue();
+        assertThat(modest.count(Outcome.Refused.class)).isOne();
+    }
+
+    @Test
+    void callerIsNotHeldThroughAnOutageNorInItsFirstBurst() {
+        rig.world.runFor(10 * SECOND);
+        IntStream.range(0, Rig.NODES).forEach(id -> rig.programs[id].pause());
+
+        repeat(1500 * MS, 500 * MS, () -> {
+            IntStream.range(0, 200).forEach(_ -> runaway.publish(BULK));
+            assertThat(runaway.isHeld()).isFalse();
+        });
+        IntStream.range(0, Rig.NODES).forEach(id -> rig.programs[id].resume());
+        rig.world.runFor(SECOND);
+
+        assertThat(runaway.count(Outcome.Sequenced.class)).isEqualTo(600);
+    }
+
+    @Test
+    void distanceIsNotTakenForAQueue() {
+        Rig far = new Rig();
+        far.moveAway(far.outside, 100 * MS);
+        Caller caller = new PlainClient(
+                        far.outside.start("plain"), far.cluster, far.key(Grant.Role.PUBLISH, 1), 500 * MS)
+                .gateway(1);
+        far.world.runFor(2 * SECOND);
+
+        for (int i = 0; i < 1000; i++) {
+            caller.publish(BULK);
+            assertThat(caller.isHeld()).isFalse();
+            far.world.runFor(5 * MS);
+        }
+    }
+
+    @Test
+    void runawaysOnOtherConnectionsWaitInTheirSessionsAndNotInFrontOfEveryone() {
+        Caller modest = open(2);
+        List<Sender> others = IntStream.range(10, 13)
+                .mapToObj(id -> new Sender(rig, rig.outside, id).awaitOpen())
+                .toList();
+        Runnable flood = () -> others.forEach(other -> {
+            while (other.offer()) {}
+        });
+        slowDisks(40 * MS);
+        repeat(2 * SECOND, MS, flood);
+        long before = others.stream().mapToLong(other -> other.positions.size()).sum();
+
+        repeat(10 * SECOND, MS, () -> {
+            flood.run();
+            if (unanswered(modest) == 0) {
+                modest.publish(ORDER);
+            }
+        });
+
+        long passed = others.stream().mapToLong(other -> other.positions.size()).sum() - before;
+        long bytesAhead = passed * Sender.PAYLOAD_BYTES / modest.count(Outcome.Sequenced.class);
+        assertThat(bytesAhead).isLessThan(2L * rig.cluster.settings().sessionWindowBytes());
+    }
+
+    private Caller open(int id) {
+        Caller caller = client.gateway(id);
+        caller.publish(ORDER);
+        rig.await("it is served", () -> caller.count(Outcome.Sequenced.class) > 0);
+        caller.outcomes.clear();
+        return caller;
+    }
+
+    private void slowDisks(long extraNs) {
+        rig.drives.forEach(drive -> drive.slowBy(extraNs));
+    }
+
+    private void repeat(long durationNs, long gapNs, Runnable action) {
+        for (long leftNs = durationNs; leftNs > 0; leftNs -= gapNs) {
+            action.run();
+            rig.world.runFor(gapNs);
+        }
+    }
+
+    private static void flood(Caller caller) {
+        while (!caller.isHeld()) {
+            caller.publish(BULK);
+        }
+    }
+
+    private static long unanswered(Caller caller) {
+        return caller.outcomes.size() - caller.count(Outcome.class);
+    }
+
+    private static long count(List<Caller> callers, Class<? extends Outcome> kind) {
+        return callers.stream().mapToLong(caller -> caller.count(kind)).sum();
+    }
+}

@@ -1,0 +1,64 @@
+package io.kestrel.client;
+
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Key;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A {@link Kestrel}'s publishing half in the simulated world, where a caller cannot block, but can see that it is held. */
+public final class PlainClient {
+    /** One thread's calls to a gateway. */
+    public final class Caller {
+        public final List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+
+        private final Dispatch dispatch;
+        private CompletableFuture<Void> hold;
+
+        private Caller(Dispatch dispatch) {
+            this.dispatch = dispatch;
+        }
+
+        public Caller anotherThread() {
+            return new Caller(dispatch);
+        }
+
+        public boolean isHeld() {
+            return hold != null && !hold.isDone();
+        }
+
+        public long lastSequenced() {
+            return dispatch.lastSequenced();
+        }
+
+        public void publish(byte[] bytes) {
+            publish(Outcome.NO_SEQ, bytes);
+        }
+
+        public void publish(long seq, byte[] bytes) {
+            Parcel parcel = dispatcher.post(dispatch, seq, bytes);
+            hold = parcel.hold;
+            outcomes.add(parcel.outcome);
+        }
+
+        public long count(Class<? extends Outcome> kind) {
+            return outcomes.stream()
+                    .filter(outcome -> kind.isInstance(outcome.getNow(null)))
+                    .count();
+        }
+    }
+
+    private final Dispatcher dispatcher;
+
+    public PlainClient(Program program, Cluster cluster, Key key, long timeoutNs) {
+        Kestrel.Options options = new Kestrel.Options(Via.UDP, Duration.ofNanos(timeoutNs));
+        dispatcher = new Dispatcher(program.host(), cluster, key, options, new HashSet<>());
+        program.run(dispatcher);
+    }
+
+    public Caller gateway(int client) {
+        return new Caller(dispatcher.open(client, false));
+    }
+}
