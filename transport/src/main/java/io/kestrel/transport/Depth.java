@@ -3,11 +3,13 @@ package io.kestrel.transport;
 /**
  * Bounds a queue in time: once something has waited in it for a whole span, it may hold only what leaves it in one.
  * Those who want more then wait outside, where they can take turns. A queue that stands still is not judged until it
- * moves again, and one that is quick may double each time that it turns over.
+ * moves again, and it regains its depth gradually, as one burst says little of what will follow.
  */
 public final class Depth {
     private static final long MIN_BYTES = 8 << 10;
     private static final long UNBOUNDED = 1L << 30;
+    /** A queue that turns over this often within a span need not wait for its end to grow. */
+    private static final int QUICK_TURNOVERS = 8;
 
     private long limitBytes = UNBOUNDED;
     private long head;
@@ -26,14 +28,17 @@ public final class Depth {
         long movedBytes = head - roundHead;
         long elapsedNs = nowNs - roundStartNs;
         if (elapsedNs <= spanNs) {
-            limitBytes = Math.max(limitBytes, movedBytes);
+            limitBytes = Math.max(limitBytes, movedBytes / QUICK_TURNOVERS);
             return;
         }
         isLate |= head < roundTail;
         if (isLate && movedBytes == 0) {
             return;
         }
-        limitBytes = Math.max(isLate ? MIN_BYTES : limitBytes, (long) (movedBytes * ((double) spanNs / elapsedNs)));
+        long spanBytes = (long) (movedBytes * ((double) spanNs / elapsedNs));
+        limitBytes = isLate
+                ? Math.clamp(spanBytes, MIN_BYTES, limitBytes)
+                : Math.clamp(spanBytes, limitBytes, 2 * limitBytes);
         isLate = false;
         roundStartNs = nowNs;
         roundHead = head;
