@@ -28,8 +28,7 @@ The caller used to wait on a semaphore *before* its message was queued; now it q
 one with a later deadline. And `close` hung for good if a callback published while the room was full.
 
 **That is not enough.** The next check put a runaway thread beside modest gateways on one `Kestrel`, with a store of 1 MB/s. Each got its turns, but every message waited behind the runaway's megabyte, and
-none was acknowledged in time for 21 to 56 s. The outbox needs a bound in time: no more than the cluster has lately answered in a fraction of the timeout. We have not built that. It must not hold a caller
-through a fail-over, nor make an idle client's first burst crawl, and it cannot hold a callback that publishes.
+none was acknowledged in time for 21 to 56 s. The outbox needs a bound in time: no more than the cluster has lately answered in a fraction of the timeout. That has [since been built](queues-bounded-in-time.md).
 
 **Found by looking at `top`:** a pushed-back offer marked the connection as due, so its owner never slept. Many processes ran at a full core each; we took them for the held-back `pub`s, and so for much of the load in our own runs.
 
