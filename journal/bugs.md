@@ -10,7 +10,8 @@ soon after. The process tests and the benchmark found none of them.
 | A follower with epochs 6 and 9 met a leader with 6 and 8, and cut its log at the end of the leader's 8: in the middle of one of its own batches | simulator, 1 seed in 40,000; 15 in 3,000 once leaders were silenced in a row | 970f156 |
 | An epoch's marker could spill past a checkpoint that did not know the epoch, so two diverged logs could be taken to match | a property of `Ledger` | 9b9fb14 |
 | Until its next sweep, a node went on sending to a revoked key; one that had been down or paused sent it up to 48,855 messages from after the revocation | independent check | [revoked-readers.md](revoked-readers.md) |
-| A node that began a fresh copy forgot the revoked keys, but could still serve the cold tier | an independent reading; no test holds it | e3c8d47 |
+| A node that began a fresh copy forgot the revoked keys, but could still serve the cold tier | an independent reading | e3c8d47 |
+| A `Gateway`'s message that was unknown, and then turned down for lack of room, lost its number and its place to later calls | independent check | [queues-bounded-in-time.md](queues-bounded-in-time.md#an-unknown-message-keeps-its-place) |
 | A listener that threw, or polled, in the middle of a run of answers gave later messages the wrong positions | reading | a9ef252 |
 | A retry could be called *refused* while an earlier copy might still arrive | reading | a905912 |
 | A position near 2⁶³ in a reader's demand overflowed a check, and uncommitted bytes were sent | reading | 6699997 |
@@ -96,6 +97,9 @@ soon after. The process tests and the benchmark found none of them.
 
 Seeds drift as the code changes, so 709 and 5991 are held by `followerThatIsCutOffFromTheLeaderAloneDoesNotKeepTheOtherFromUploading`
 and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with its fix taken out.
+| On a slow cluster, a runaway gateway made the others time out for up to 58 s, on its own `Kestrel` and on its lane; and a twin that lagged held up its `Kestrel`'s gateways | independent check | [queues-bounded-in-time.md](queues-bounded-in-time.md) |
+| Readers of a follower whose link was full fell many seconds behind, and stayed there | independent check | [a-crowded-follower.md](a-crowded-follower.md) |
+| `verify --cluster` waited 3 s on each node for every segment that expired while it ran | independent check | [verifying-what-expires.md](verifying-what-expires.md) |
 
 ## In the simulator and the harness
 
@@ -105,7 +109,9 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 | The world goes on inside a disk call, and other workers' calls nest in it. At 26 deep one call lasted 16 s, so 2 s of load became 21 s, more than the replay budget could serve within the limit; and a wait of 5.7 s passed a limit of 5 s | seed 8446 | `World.interleave`: the same stalls within a run, but they add no time from 50 ms after its end |
 | Standing was sampled once a millisecond. A node that gained it, reported, and was overtaken by recycling within that time was judged by its emptied disk, though it had caught up | seeds 35375 and 98870 | `Member.hasPaid`: what it owes is checked when it first serves. No run changes |
 | Three readers of one node were owed more than its `replay_per_second` allows in the 5 s that they were given | seed 14528 | `Homecoming`: more time, only while that node sends all that it may. Independent readers rejected three laxer forms; the last named the one change with which it would accept, and that was made. The wait for a bare majority's replay may have the same flaw |
-| The test that a short copy is hurried relied on chance: its slow disks slowed the stream too, so one start in four gained unaided, and it passed even if hurrying did nothing | a change to the client moved it onto such a start | Two tests: one in which the copy cannot gain, and the old case from 30 starts. An independent reader planted 27 faults, rejected our form as less strict, and gave the one that we took. Our draft of the first had a gap of 16 segments, and 2 starts of 15 never ended; we went to 8 on a wrong guess, and that reader was not told. In both, the slow source had itself fallen behind, and the test blocks every other feed; with those open, the copy was level in 0.34 s. So that test still needs its copy to end before its source falls behind |
+| The test that a short copy is hurried relied on chance: its slow disks slowed the stream too, so one start in four gained unaided, and it passed even if hurrying did nothing | a change to the client moved it onto such a start | Two tests: one in which the copy cannot gain, and the old case from 30 starts. An independent reader planted 27 faults, rejected our form as less strict, and gave the one that we took. We then [guessed wrong twice](returning-at-peak.md) about why the first sometimes never ended. A second reader confirmed the true cause, rejected our next form because it passed a hurry that began six segments late, and gave the two cases that are in |
+| The test that the stream goes on at a slow store's pace passed at an eighth of it | an independent reader | It now has a floor. On other seeds than its own it fails 4 times in 41, as a slow call outlasts its last wait; we did not lengthen that |
+| A test listed the cold tier while an upload was renamed, and threw | the build | 68db45d |
 | Test clusters took ports from 17,000 to 32,000 even on a host whose kernel hands those out, so a node could find one of its own taken | `chaos` on such hosts, seeds 97001, 97200 and 97300 | `Ports.outside` |
 
 ## Open
@@ -114,12 +120,9 @@ None that is known loses data or gives a wrong answer.
 
 | bug | to repeat | what is known |
 |---|---|---|
-| On a slow cluster, a runaway gateway makes the others of its `Kestrel` time out, for up to 56 s at a stretch, which falls short of promise 7 | [the audit](audit.md#the-check-of-8dfa85b), finding 2 | Their messages get in, but behind 1 MiB of the runaway's. The outbox is bounded in bytes, and should be in time: [a-full-connection.md](a-full-connection.md) |
-| Readers of a follower whose link is full fall many seconds behind, get less than the link could spare, and stay on that node; one gained nothing for 8 s after the load eased | the same, finding 1 | Not traced. The `Allowance` may take the node's own uploads for a queue of its making. A reader never leaves a source for being slow |
-| A `Gateway`'s message that is unknown for lack of room is not resent, so later calls can pass it or take its number | the same, finding 3 | Every answer is true, and the documents now say so; the check's rule still fails |
-| With a store far slower than the load, many messages time out as unknown, the store may be half idle, and a change of uploader costs a silence of up to 12 s | the same, finding 4 | Uploads move in step: [slow-store.md](slow-store.md) |
+| With a store far slower than the load, many messages time out as unknown, the store may be half idle, and a change of uploader costs a silence of up to 12 s | [the check of 8dfa85b](audit.md#the-check-of-8dfa85b), finding 4 | Uploads move in step: [slow-store.md](slow-store.md) |
 | On an overloaded host, 155 of a `Gateway`'s outcomes came up to 0.32 s late, and rubbish datagrams once coincided with an election | the check of e3c8d47 | Not traced, and not fixed. Both rules held in the next check, but that host was quieter |
-| `verify --cluster` once took 100 s on a stream that was expiring; and when a hung store came back, the lead changed hands four times in 0.25 s | the checks of 8dfa85b and e3c8d47 | Not traced |
+| When a hung store came back, the lead changed hands four times in 0.25 s | the check of e3c8d47 | Not traced |
 | At peak with all nodes on one disk, a restarted node copies at less than twice the live rate, so a majority that needs it waits longer than it should | [the check of 021a7e0](audit.md#the-check-of-021a7e0), finding 1 | It is level in 6 to 9 s. The limit is the disk, and then the copier's core thread: [returning-at-peak.md](returning-at-peak.md) |
 | A wiped node's copy at peak holds publishers back, may begin twice, and leaves its seals gigabytes behind | the same, finding 2 | A long copy is not hurried, and may not end on a saturated disk until the load eases |
 | A node that has just been restarted under load can pass its `disk_budget`: 91 segments against 80 | the same, "also seen" | Only a leader refuses for lack of room, and a node recycles nothing until it has sealed it and checked the store |

@@ -41,12 +41,16 @@ the check starts a new `pub` every few seconds, which sends its backlog before i
 With depth returning at once, `RejoinScenarioTest` also failed: 14 copies of 30 were hurried, where it asks for 15. It has 21 now, as it has with no bound in the lane. Its slow disks move about 6% less with the bound than without; that is with
 segments of a few kilobytes, where the lane's refill is a large part of each commit.
 
-**The price.** Several gateways of one `Kestrel` now have at most 256 KiB unanswered, not 1 MiB. That holds their callers sooner in a fail-over, and caps them at 50 MB/s if commits take 5 ms. A lone gateway keeps it all.
+**The price.** Gateways of one `Kestrel` that publish side by side now have at most 256 KiB unanswered, not 1 MiB. That holds their callers sooner in a fail-over, and lowers their top rate when commits are slow: an independent reader
+measured 26 MB/s against 99 in the simulator, with commits of some 10 ms. At first an idle second gateway was enough to cost that; now both must have published within a timeout. Widening the bound by the shortest round trip gave only 29, and
+was dropped. Widening it by the recent one would let a runaway's own queue justify itself. A gateway that needs more should have a `Kestrel` of its own.
+
+That reader also found that `close` could deadlock once twins had a second thread, and wrote `GatewayMayhemTest`, which checks every outcome against the stream under random faults.
 
 ## An unknown message keeps its place
 
 The same check found two messages behind later ones. Each had been reported as unknown and was then turned down for lack of room, so the gateway gave its number to a later call. We had first changed the documents to say so.
 
-Keeping such a message in the outbox until there is room would stop the whole connection, and hide the refusal that users must see. So its gateway keeps it (`Resends`), tries the first one ten times a second, and refuses new messages meanwhile.
+Keeping such a message in the outbox until there is room would stop the whole connection, and hide the refusal that users must see. So its gateway keeps it (`Resends`), tries the first one ten times a second, and refuses new messages meanwhile. (At first it failed retries of old ones too.)
 A refusal is also no longer reported until all behind it are answered: if one of those stays unknown, the hole before it must be filled by the same message, so both are unknown. `UnknownOutcomeTest` has the three ways in.
 A `Connection` is as before, since its caller keeps the messages and the numbers.

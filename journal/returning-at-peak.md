@@ -70,7 +70,7 @@ follower would then slow the venue.
 
 **Two wrong guesses about its test.** With a gap of 16 segments, the simulated copy from a slow disk sometimes never ended, and we halved the gap. Then we blamed the test's block on the other feeds, which kept the source from
 catching up too. Blocked for the copier alone, 22 starts of 300 still failed. In the one that we traced, the copy had all that its source had within 0.15 s, but the source's disk *wrote* more slowly than the stream grew, so it fell ever further behind.
-Now only its reads are slow, and the gap is 16 again. Over 20 seeds with 15 starts each, all 300 end, and none does if hurrying does nothing.
+Now only its reads are slow, and the gap is 16 again. Over 20 seeds with 15 starts each, all 300 end, and none does if hurrying does nothing. An independent reader found that this passed a hurry that began six segments late, so the test now bounds that, and the slow writer is kept as a second case.
 
 **Work that falls behind memory stays behind.** The uploader read the whole stream from the disk, 250 MB/s, for as long as the load lasted; it now takes the oldest segment and then those
 still in memory, and was back in memory within 3 s. For the sealer we tried reads of 8 MiB, which raised it from 150 to 380 MB/s on a steady disk. In a fall they made things worse than before (the 20 s above): all three

@@ -73,4 +73,4 @@ planted faults and rejected three forms. A second 5 s (c18e8ba) passed replay at
 The last reader's own change caught that, and is in a65a0af. The seed does not guard the fix itself; `ReplayBudgetTest` does.
 
 **What to learn from it.** Round robin is fair only if a turn that gets nothing is not counted as one. Our tests of fairness had one greedy client against modest ones, or room for all in each round. The first versions of two new tests also
-passed without their fixes, until we took the fixes out to see. We made their loads harder (60 gateways for 12; a store that takes up to 8 s for 2), which nobody else has judged.
+passed without their fixes, until we took the fixes out to see. We made their loads harder (60 gateways for 12; a store that takes up to 8 s for 2). An independent reader later accepted the first, and gave the second a floor on the pace.

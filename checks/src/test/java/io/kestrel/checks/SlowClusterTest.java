@@ -60,6 +60,18 @@ class SlowClusterTest {
     }
 
     @Test
+    void gatewayThatIsIdleCostsTheOtherNoneOfTheOutbox() {
+        open(2);
+        runaway.publish(ORDER);
+        rig.world.runFor(3 * SECOND);
+        IntStream.range(0, Rig.NODES).forEach(id -> rig.programs[id].pause());
+
+        repeat(20 * MS, MS, () -> flood(runaway));
+
+        assertThat(runaway.outcomes).hasSizeGreaterThan(900);
+    }
+
+    @Test
     void gatewayWithManyThreadsGetsOneShareAndItsMessagesGoWhileThereIsStillTime() {
         Caller modest = open(2);
         List<Caller> crowd = Stream.generate(runaway::anotherThread).limit(2000).toList();

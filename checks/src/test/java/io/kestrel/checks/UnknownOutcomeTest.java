@@ -71,6 +71,7 @@ class UnknownOutcomeTest {
     private void assertGetInBeforeLaterOnes(long firstSeq, String names) {
         rig.world.runFor(2 * SECOND);
         assertThat(publish(Outcome.NO_SEQ, 'y')).isEqualTo(new Outcome.Refused(Outcome.NO_SEQ, Failure.FULL.reason()));
+        assertThat(publish(firstSeq - 1, '-')).isInstanceOf(Outcome.Sequenced.class);
 
         rig.drives.forEach(drive -> drive.makeRoom());
         rig.await("they are in, unasked", () -> gateway.lastSequenced() == firstSeq + names.length() - 1);

@@ -61,4 +61,8 @@ public final class PlainClient {
     public Caller gateway(int client) {
         return new Caller(dispatcher.open(client, false));
     }
+
+    public Caller twin(int client) {
+        return new Caller(dispatcher.open(client, true));
+    }
 }

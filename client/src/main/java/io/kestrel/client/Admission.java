@@ -16,7 +16,8 @@ final class Admission {
     private final long timeoutNs;
     private final Depth depth;
 
-    private int gateways;
+    private Dispatch lastSender;
+    private long sharedUntilNs = Long.MIN_VALUE;
     private long nowNs;
     private long spanNs;
     private long roundTripNs;
@@ -31,10 +32,6 @@ final class Admission {
         this.sentNs = nowNs;
     }
 
-    void onOpened() {
-        gateways++;
-    }
-
     void update(long atNs) {
         nowNs = atNs;
         spanNs = Math.min(timeoutNs / 2, timeoutNs / SPANS_PER_TIMEOUT + 2 * roundTripNs);
@@ -46,14 +43,19 @@ final class Admission {
         roundTripNs = Math.min(roundTripNs, nowNs - parcel.calledNs);
     }
 
-    void onSent() {
+    void onSent(Dispatch sender) {
+        if (lastSender != null && lastSender.client != sender.client) {
+            sharedUntilNs = nowNs + timeoutNs;
+        }
+        lastSender = sender;
         sentNs = nowNs;
         headWhenSent = outbox.head();
     }
 
     long roomBytes() {
         long roomBytes = depth.roomBytes(outbox.tail());
-        return gateways > 1 ? Math.min(roomBytes, SHARED_BYTES - (outbox.tail() - outbox.head())) : roomBytes;
+        boolean isShared = nowNs < sharedUntilNs;
+        return isShared ? Math.min(roomBytes, SHARED_BYTES - (outbox.tail() - outbox.head())) : roomBytes;
     }
 
     /** A long outbox that is draining does not keep everything out, or a cluster that is only slow would see refusals. */

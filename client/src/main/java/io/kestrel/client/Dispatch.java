@@ -72,13 +72,13 @@ final class Dispatch implements Publisher.Listener {
         return resends.isEmpty() && !publisher.awaitsAnswer();
     }
 
-    /** Whether nothing but the connection's room keeps it from taking a parcel. */
-    boolean isReady() {
-        return publisher != null && publisher.isReady() && !resends.isNext(publisher);
+    /** Whether nothing but the connection's room keeps it from taking that parcel. */
+    boolean isReadyFor(Parcel parcel) {
+        return publisher != null && publisher.isReady() && (!resends.isNext(publisher) || isRetry(parcel));
     }
 
-    boolean lacksRoom(long nowNs) {
-        return resends.isPaused(nowNs);
+    boolean lacksRoomFor(Parcel parcel, long nowNs) {
+        return resends.isPaused(nowNs) && !isRetry(parcel);
     }
 
     /** Whether later parcels can get in without that one. */
@@ -145,6 +145,10 @@ final class Dispatch implements Publisher.Listener {
             case FENCED, CLOSED -> parcel.settle(new Outcome.Unknown(seq, failure.reason()));
         }
         reportRefusals();
+    }
+
+    private boolean isRetry(Parcel parcel) {
+        return parcel.seq != Outcome.NO_SEQ && publisher.isInStream(parcel.seq);
     }
 
     private Publisher.Offer send(Parcel parcel) {

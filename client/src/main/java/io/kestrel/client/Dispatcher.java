@@ -159,7 +159,7 @@ final class Dispatcher implements Worker {
         }
         int work = connection.poll();
         if (!opening.isEmpty()) {
-            opening.removeIf(this::pollOpening);
+            opening.removeIf(dispatch -> dispatch.pollOpening(connection));
             rejection = connection.rejection().orElse(null);
         }
         long nowNs = clock.nanoTime();
@@ -187,14 +187,6 @@ final class Dispatcher implements Worker {
         long nowNs = clock.nanoTime();
         long patienceNs = Math.min(connection.patienceNs(), overdue.isEmpty() ? Long.MAX_VALUE : Resends.PAUSE_NS);
         return Math.clamp(Math.min(timeLeftNs(prompt, nowNs), timeLeftNs(delayed, nowNs)), 0, patienceNs);
-    }
-
-    private boolean pollOpening(Dispatch dispatch) {
-        boolean isAnswered = dispatch.pollOpening(connection);
-        if (isAnswered) {
-            admission.onOpened();
-        }
-        return isAnswered;
     }
 
     private void announce() {
@@ -255,7 +247,7 @@ final class Dispatcher implements Worker {
             if (dispatch.pollOverdue(nowNs)) {
                 each.remove();
             }
-            while (dispatch.lacksRoom(nowNs) && !dispatch.backlog.isEmpty()) {
+            while (!dispatch.backlog.isEmpty() && dispatch.lacksRoomFor(dispatch.backlog.element(), nowNs)) {
                 turnAway(dispatch.backlog.element(), Failure.FULL.reason());
             }
         }
@@ -266,14 +258,14 @@ final class Dispatcher implements Worker {
         for (; count < OFFERS_PER_CYCLE && !arriving.isEmpty(); count++) {
             Parcel parcel = arriving.element();
             Dispatch dispatch = parcel.dispatch;
-            boolean isFirst = dispatch.backlog.isEmpty() && dispatch.isReady();
+            boolean isFirst = dispatch.backlog.isEmpty() && dispatch.isReadyFor(parcel);
             if (isFirst && (dispatch.rejects(parcel) || ((parcel.hold == null || jammed) && fits(parcel)))) {
                 prompt.add(arriving.remove());
                 offer(parcel);
             } else {
                 delayed.add(arriving.remove());
                 turns.add(parcel);
-                if (dispatch.lacksRoom(nowNs)) {
+                if (dispatch.lacksRoomFor(parcel, nowNs)) {
                     turnAway(parcel, Failure.FULL.reason());
                 } else if (jammed) {
                     turnAway(parcel, diagnose(NOT_SENT));
@@ -315,7 +307,7 @@ final class Dispatcher implements Worker {
         parcel.dispatch.offer(parcel);
         if (parcel.isSent) {
             jammed = false;
-            admission.onSent();
+            admission.onSent(parcel.dispatch);
         }
         release(parcel);
     }

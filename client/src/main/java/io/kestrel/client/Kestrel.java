@@ -139,9 +139,15 @@ public final class Kestrel implements AutoCloseable {
             closed = true;
         }
         subscriptions.forEach(Subscription::close);
-        for (Running running : byTwinship.values()) {
-            running.thread.close();
-            running.dispatcher.end(Failure.CLOSED.reason());
+        // The futures are now completed on this thread, so it must not be held either.
+        owners.add(Thread.currentThread());
+        try {
+            for (Running running : byTwinship.values()) {
+                running.thread.close();
+                running.dispatcher.end(Failure.CLOSED.reason());
+            }
+        } finally {
+            owners.remove(Thread.currentThread());
         }
     }
 

@@ -36,7 +36,7 @@ final class Turns {
 
     /** Null if no gateway that is ready has any. */
     Parcel next() {
-        while (!ready.isEmpty() && !ready.peek().isReady()) {
+        while (!ready.isEmpty() && !ready.peek().isReadyFor(ready.peek().backlog.element())) {
             unready.add(ready.remove());
         }
         return ready.isEmpty() ? null : ready.peek().backlog.element();

@@ -65,6 +65,23 @@ class KestrelTest {
         assertThat(followUp.join()).isInstanceOf(Outcome.Refused.class);
     }
 
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void closingEndsThoughCallbacksOfGatewaysAndTwinsPublishToEachOther(@TempDir Path folder) {
+        Kestrel kestrel = Kestrel.connect(nobody(folder), key, new Kestrel.Options(Via.UDP, Duration.ofSeconds(1)));
+        Gateway gateway = kestrel.gateway(0);
+        Gateway twin = kestrel.twin(1);
+        List<CompletableFuture<Outcome>> followUps = new ArrayList<>();
+        followUps.add(twin.publishAsync(1, new byte[1]).thenCompose(_ -> gateway.publishAsync(new byte[1])));
+        for (int i = 0; i < 200; i++) {
+            followUps.add(gateway.publishAsync(new byte[1]).thenCompose(_ -> twin.publishAsync(2, new byte[2000])));
+        }
+
+        kestrel.close();
+
+        assertThat(followUps).allMatch(CompletableFuture::isDone);
+    }
+
     private Cluster nobody(Path folder) {
         Path file = folder.resolve(ClusterFile.NAME);
         List<String> nobody = List.of("127.0.0.3:16000", "127.0.0.3:16020", "127.0.0.3:16040");

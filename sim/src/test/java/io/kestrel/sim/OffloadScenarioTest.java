@@ -108,8 +108,10 @@ class OffloadScenarioTest {
         Member leader = stage.leader();
         stage.faults.troubleStore(List.of(stage.followers().getFirst().machine), 0, 8 * SECOND, 60 * SECOND);
 
+        // The store takes about half a segment in a spell.
         for (int spell = 0; spell < 15; spell++) {
-            assertThat(stage.committedDuring(2 * SECOND)).isPositive();
+            assertThat(stage.committedDuring(2 * SECOND))
+                    .isGreaterThan(stage.venue.plan.settings().segmentBytes() / 4);
         }
 
         assertThat(stage.leader()).isSameAs(leader);

@@ -61,16 +61,50 @@ class RejoinScenarioTest {
         Member behind = leaveBehind(5, 16, delayMs);
         Member source = stage.followers().getLast();
         stage.faults.slowReads(source, 60 * MS, 1000 * SECOND);
-        stage.venue.members.stream()
-                .filter(member -> member != source && member != behind)
-                .map(member -> stage.venue.cluster.feedAddress(member.id))
-                .forEach(feed -> stage.faults.block(List.of(behind.machine), feed, 1000 * SECOND));
 
-        behind.start();
+        startAndAwaitHaste(behind, source);
 
-        stage.await("it is hurried", () -> source.count(Counter.CATCH_UPS_HURRIED) > 0);
         stage.await("it is level", () -> behind.state().durable() >= stage.venue.chronicle.end());
         stage.finish();
+    }
+
+    /** This source may fall behind the stream for good, so the copy can be level only once it may go elsewhere. */
+    @ParameterizedTest
+    @MethodSource("delaysMs")
+    void shortCopyFromADiskThatWritesSlowlyTooGetsAllThatItHasAndTheRestElsewhere(int delayMs) {
+        Member behind = leaveBehind(5, 8, delayMs);
+        Member source = stage.followers().getLast();
+        stage.faults.slowDisk(source, 60 * MS, 1000 * SECOND);
+
+        startAndAwaitHaste(behind, source);
+
+        stage.await(
+                "it has all that its source has",
+                () -> behind.state().durable() >= source.state().commit());
+        otherFeeds(behind, source).forEach(feed -> stage.venue.fabric.setBlocked(behind.machine, feed, false));
+        stage.await("it is level", () -> behind.state().durable() >= stage.venue.chronicle.end());
+        stage.finish();
+    }
+
+    /** It can reach no feed but the source's. */
+    private void startAndAwaitHaste(Member behind, Member source) {
+        otherFeeds(behind, source).forEach(feed -> stage.faults.block(List.of(behind.machine), feed, 1000 * SECOND));
+        behind.start();
+        stage.await("it is catching up", () -> behind.count(Counter.CATCH_UPS) > 0 && behind.state() != null);
+        long start = behind.state().durable();
+
+        stage.await("it is hurried", () -> source.count(Counter.CATCH_UPS_HURRIED) > 0);
+
+        assertThat(behind.state().durable() - start)
+                .as("what it copied before it was hurried")
+                .isLessThan(5L * stage.venue.plan.settings().segmentBytes());
+    }
+
+    private List<Long> otherFeeds(Member behind, Member source) {
+        return stage.venue.members.stream()
+                .filter(member -> member != source && member != behind)
+                .map(member -> stage.venue.cluster.feedAddress(member.id))
+                .toList();
     }
 
     /** These disks slow the stream too, so about one copy in four gains enough unaided. */
