@@ -94,12 +94,12 @@ soon after. The process tests and the benchmark found none of them.
 | With a slow store, all nodes came to upload the same segments, and nothing was sequenced for a minute | our runs of that check | [slow-store.md](slow-store.md) |
 | A subscriber tried a damaged batch in shared memory over and over | reading the code | `LocalStream.distrust` |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
-
-Seeds drift as the code changes, so 709 and 5991 are held by `followerThatIsCutOffFromTheLeaderAloneDoesNotKeepTheOtherFromUploading`
-and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with its fix taken out.
 | On a slow cluster, a runaway gateway made the others time out for up to 58 s, on its own `Kestrel` and on its lane; and a twin that lagged held up its `Kestrel`'s gateways | independent check | [queues-bounded-in-time.md](queues-bounded-in-time.md) |
 | Readers of a follower whose link was full fell many seconds behind, and stayed there | independent check | [a-crowded-follower.md](a-crowded-follower.md) |
 | `verify --cluster` waited 3 s on each node for every segment that expired while it ran | independent check | [verifying-what-expires.md](verifying-what-expires.md) |
+
+Seeds drift as the code changes, so 709 and 5991 are held by `followerThatIsCutOffFromTheLeaderAloneDoesNotKeepTheOtherFromUploading`
+and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with its fix taken out.
 
 ## In the simulator and the harness
 
