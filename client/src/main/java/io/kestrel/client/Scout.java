@@ -13,21 +13,28 @@ final class Scout {
     static final long SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(100);
     static final long GAP_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long LACKING_IS_FINAL_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long SETTLING_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long NEVER = Long.MAX_VALUE;
 
     /** In order of preference. */
     final Source[] sources;
 
+    final Lag lag;
+
     private final Fitness ideal;
+    private final boolean avoidsCrowds;
 
     private Source active;
     private long needed = -1;
     private long spreadNs;
     private long nowNs;
     private long lackingSinceNs = NEVER;
+    private long settledNs = Long.MIN_VALUE;
 
-    Scout(Source[] sources, boolean wantsRelay) {
+    Scout(Source[] sources, boolean wantsRelay, boolean avoidsCrowds, Lag lag) {
         this.sources = sources;
+        this.lag = lag;
+        this.avoidsCrowds = avoidsCrowds;
         this.ideal = wantsRelay ? Fitness.RELAY : Fitness.FOLLOWER;
         this.active = sources[0];
     }
@@ -46,6 +53,13 @@ final class Scout {
 
     void restart() {
         lackingSinceNs = NEVER;
+        lag.restart();
+    }
+
+    /** The active source has just told its commit position. */
+    void onCommit() {
+        lag.onCommit(active.commit, needed, nowNs);
+        active.crowdedUntilNs = avoidsCrowds && lag.isStranded() ? NEVER : Long.MIN_VALUE;
     }
 
     Source find(long session) {
@@ -63,18 +77,25 @@ final class Scout {
 
     /** Makes the fittest source the active one. */
     void choose() {
+        if (avoidsCrowds && fitness().compareTo(Fitness.FOLLOWER) < 0) {
+            settledNs = nowNs + SETTLING_NS;
+        }
         Source best = active;
         for (Source source : sources) {
-            best = isRecent(source) && fitness(source).compareTo(fitness(best)) > 0 ? source : best;
+            int order = isRecent(source) ? fitness(source).compareTo(fitness(best)) : -1;
+            best = order > 0 || (order == 0 && mayReplace(source, best)) ? source : best;
         }
         // Otherwise all would stay with whichever relay answered first, and a restarted one would get no readers back.
         boolean firstIsIdeal = ideal == Fitness.RELAY && isRecent(sources[0]) && fitness(sources[0]) == ideal;
-        active = firstIsIdeal ? sources[0] : best;
+        moveTo(firstIsIdeal ? sources[0] : best);
         lackingSinceNs = oldestIfExpired() >= 0 ? Math.min(lackingSinceNs, nowNs) : NEVER;
     }
 
     /** How often to ask a source that is not the active one, or a negative if not at all. */
     long gapNs(Source other, long urgentGapNs, boolean justStarted) {
+        if (mayReplace(other, active)) {
+            return urgentGapNs;
+        }
         Fitness fitness = fitness();
         if (fitness.compareTo(ideal) < 0 && !(justStarted && fitness == Fitness.SILENT)) {
             return fitness.compareTo(Fitness.USEFUL) < 0 ? urgentGapNs : GAP_NS;
@@ -96,6 +117,26 @@ final class Scout {
                 .filter(why ->
                         why != Rejection.BAD_KEY || Arrays.stream(sources).allMatch(it -> it.session == null))
                 .findFirst();
+    }
+
+    private void moveTo(Source next) {
+        if (next != active) {
+            active.crowdedUntilNs = nowNs + lag.onMoved();
+            active = next;
+        }
+    }
+
+    /** All that look for a follower hear the same one first, so for a moment each still goes by its own order. */
+    private boolean mayReplace(Source other, Source found) {
+        return nowNs < settledNs && fitness(found) == Fitness.FOLLOWER && indexOf(other) < indexOf(found);
+    }
+
+    private int indexOf(Source source) {
+        int index = 0;
+        while (sources[index] != source) {
+            index++;
+        }
+        return index;
     }
 
     /** A node that has not got that far, or cannot read it, has no say: it may be waiting for the very same bytes. */

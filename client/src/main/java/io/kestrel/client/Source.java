@@ -20,6 +20,8 @@ final class Source {
         /** It has lost touch with the leader, but has more. */
         USEFUL,
         LEADER,
+        /** It has lately left this reader behind. */
+        CROWDED_FOLLOWER,
         FOLLOWER,
         /** Better than a node, whose link the publishers depend on, and which the whole tree would not fit on. */
         TRAILING_RELAY,
@@ -39,6 +41,8 @@ final class Source {
     /** The position that it last failed to read. */
     long stuckAt = -1;
 
+    long crowdedUntilNs = Long.MIN_VALUE;
+
     /** Since when an answer has been owed; {@link Long#MAX_VALUE} if none is. */
     private long askedSinceNs = Long.MAX_VALUE;
 
@@ -52,7 +56,8 @@ final class Source {
 
     /** Shakes hands if need be. Returns true if it can be asked and has not been for that long; the caller then must. */
     boolean beginAsking(long gapNs, long nowNs) {
-        if (session == null || isSilentFor(2 * Scout.SILENCE_NS, nowNs)) {
+        boolean isForgotten = nowNs - askedNs > Feeds.SESSION_TIMEOUT_NS;
+        if (session == null || isForgotten || isSilentFor(2 * Scout.SILENCE_NS, nowNs)) {
             handshake.start(nowNs);
             handshake.poll(false, nowNs);
         }
@@ -130,6 +135,7 @@ final class Source {
             }
             return commit > Math.max(needed, 0) ? Fitness.USEFUL : Fitness.STALE;
         }
-        return has(Feeds.RELAY) ? Fitness.RELAY : has(Feeds.LEADING) ? Fitness.LEADER : Fitness.FOLLOWER;
+        Fitness asFollower = nowNs < crowdedUntilNs ? Fitness.CROWDED_FOLLOWER : Fitness.FOLLOWER;
+        return has(Feeds.RELAY) ? Fitness.RELAY : has(Feeds.LEADING) ? Fitness.LEADER : asFollower;
     }
 }

@@ -4,6 +4,7 @@ import io.kestrel.log.From;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Feeds;
+import io.kestrel.transport.Grant;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Inflow;
@@ -80,7 +81,7 @@ public final class Upstream implements AutoCloseable {
         Source[] sources = addresses.stream()
                 .map(to -> new Source(to, new Handshake(host.random().nextLong(), key, key.read(), to, wire, socket)))
                 .toArray(Source[]::new);
-        this.scout = new Scout(sources, wantsRelay);
+        this.scout = new Scout(sources, wantsRelay, key.grant().role() != Grant.Role.NODE, new Lag(random));
         this.borrower = borrower;
         this.demands = new Demands(wire, socket, inflow, borrower);
     }
@@ -161,6 +162,9 @@ public final class Upstream implements AutoCloseable {
         limit = newLimit;
         long before = inflow.received();
         int datagrams = socket.receive(receiver);
+        if (datagrams == 0) {
+            scout.lag.onIdle(limit - before, atNs);
+        }
         if (isWanted() && (datagrams > 0 || moved || atNs >= dueNs)) {
             if (atNs >= reviewDueNs) {
                 review();
@@ -323,6 +327,7 @@ public final class Upstream implements AutoCloseable {
             if (source.has(Feeds.STUCK)) {
                 source.onStuck(needed(), nowNs);
             }
+            judge().onCommit();
             spreadNs = TimeUnit.MICROSECONDS.toNanos(offer.spreadUs());
             inflow.delayNaks(spreadNs > 0 ? random.nextLong(spreadNs) : 0);
             inflow.onSent(Math.min(offer.sent(), limit), nowNs);

@@ -9,6 +9,9 @@ import java.util.concurrent.TimeUnit;
  * <p>It is a rate and not a window, so a reader that stalls or dies holds none of it. And it goes by the quickest answer
  * of each round: a queue on this node's link delays every reader, while a slow reader delays only itself.
  *
+ * <p>Live readers and uploads make a queue too, and do not yield to it. So up to their {@link Share}, those that trail may
+ * add as much to the queue as one live reader can.
+ *
  * <p>All of a node's feeds share one.
  */
 final class Allowance {
@@ -23,6 +26,10 @@ final class Allowance {
     /** A delay in which so little is sent has another cause, such as a reader's scheduler, and no cut would help. */
     private static final int TOLERATED_QUEUE_BYTES = 64 << 10;
 
+    /** One subscriber's window. */
+    private static final int SHARE_QUEUE_BYTES = 1 << 20;
+
+    private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int ANSWERS_FOR_A_CUT = 4;
 
     /** The shortest round trip is forgotten after one or two of these, as those that are left may be further away. */
@@ -41,6 +48,7 @@ final class Allowance {
     private static final long NONE = Long.MAX_VALUE;
 
     private double bytesPerNs = FIRST_BYTES_PER_NS;
+    private double shareBytesPerNs;
     private double refusedBytesPerNs;
     private boolean hasGrown;
     private long cutNs = Long.MIN_VALUE;
@@ -63,6 +71,13 @@ final class Allowance {
         this.dueNs = nowNs;
         this.roundStartNs = nowNs;
         this.eraEndNs = nowNs + ERA_NS;
+    }
+
+    synchronized void setShare(double newBytesPerNs, long nowNs) {
+        shareBytesPerNs = newBytesPerNs;
+        if (nowNs - dueNs >= IDLE_NS) {
+            bytesPerNs = Math.max(FIRST_BYTES_PER_NS, shareBytesPerNs);
+        }
     }
 
     /** How much the next reader may be sent, which is nothing until the last turn has been paid for. */
@@ -118,7 +133,8 @@ final class Allowance {
     }
 
     private void judgeRound(long queueNs, long nowNs) {
-        double toleratedNs = Math.max((double) TOLERATED_QUEUE_NS, TOLERATED_QUEUE_BYTES / bytesPerNs);
+        int toleratedBytes = bytesPerNs < shareBytesPerNs ? SHARE_QUEUE_BYTES : TOLERATED_QUEUE_BYTES;
+        double toleratedNs = Math.max((double) TOLERATED_QUEUE_NS, toleratedBytes / bytesPerNs);
         if (queueNs <= toleratedNs) {
             if (roundBytes > bytesPerNs * (nowNs - roundStartNs) / 2) {
                 grow(1 - queueNs / toleratedNs);
@@ -127,7 +143,10 @@ final class Allowance {
             return;
         } else if (queueNs > lastQueueNs - toleratedNs / 4) {
             // A queue that is already draining needs no further cut.
-            cut(queueNs > 4 * toleratedNs ? SEVERE_CUT : MILD_CUT, nowNs);
+            double factor = queueNs > 4 * toleratedNs ? SEVERE_CUT : MILD_CUT;
+            cut(
+                    bytesPerNs < shareBytesPerNs ? factor : Math.max(factor, MILD_CUT * shareBytesPerNs / bytesPerNs),
+                    nowNs);
         }
         lastQueueNs = queueNs;
         startRound(nowNs);

@@ -72,6 +72,7 @@ final class Feed implements Worker {
     private final Librarian librarian;
     private final Gate gate;
     private final Searches searches;
+    private final Share share = new Share();
 
     private final Socket.Listener receiver = this::onDatagram;
     private final DemandDecoder demand = new DemandDecoder();
@@ -275,6 +276,7 @@ final class Feed implements Worker {
         movingUntilNs = commit > sweptCommit ? nowNs + MOVING_NS : movingUntilNs;
         earlierCommit = sweptCommit;
         sweptCommit = commit;
+        switchboard.allowance.setShare(share.measure(terms.isCurrent(nowNs) && !leads(), commit, nowNs), nowNs);
         switchboard.setBusy(socket.address(), unsweptBytes > BUSY_BYTES_PER_SWEEP);
         unsweptBytes = 0;
         outlets.sweep(nowNs);

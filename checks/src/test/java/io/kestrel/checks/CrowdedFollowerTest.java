@@ -1,0 +1,195 @@
+package io.kestrel.checks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
+import io.kestrel.log.From;
+import io.kestrel.server.Relay;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Network;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Live readers of a follower whose link is busy. A message is 1 kB, and all times are virtual. */
+class CrowdedFollowerTest {
+    private static final int CROWD = 40;
+
+    private final Rig rig = new Rig(Long.MAX_VALUE, 256, 4 << 20);
+    private final Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+    private final Machine host = rig.fabric.addMachine();
+    private final int first = rig.follower();
+    private final int second = (first + 1) % Rig.NODES;
+    private final List<Long> followers = List.of(rig.cluster.feedAddress(first), rig.cluster.feedAddress(second));
+
+    private long queueNs;
+    private long pausedUntilNs;
+    private int moves;
+
+    @Test
+    void oneThatTrailsCatchesUpThoughOthersKeepAQueueOnTheLink() {
+        rig.fabric.cut(rig.hosts.get(first), host);
+        rig.tap(datagram -> {
+            boolean isOnLink = isOn(rig.hosts.get(first), datagram.from()) && isOn(host, datagram.to());
+            if (isOnLink && rig.world.nowNs() >= pausedUntilNs) {
+                rig.fabric.deliver(datagram, queueNs);
+            }
+        });
+        Subscriber tied = subscribe(followers.subList(0, 1));
+        publishFor(500, 12);
+        pausedUntilNs = rig.world.nowNs() + 300 * World.MS;
+
+        for (int i = 0; i < 6; i++) {
+            queueNs = 0;
+            publishFor(20, 12);
+            queueNs = 15 * World.MS;
+            publishFor(480, 12);
+        }
+
+        assertIsWithinATenthOfASecond(tied.position(), 12);
+    }
+
+    @Test
+    void aSubscriberLeavesAFollowerThatCannotKeepItLive() {
+        Subscriber subscriber = subscribe(followers);
+        publishFor(300, 4);
+        narrow(first, 2 << 20);
+
+        publishFor(2000, 4);
+
+        assertIsWithinATenthOfASecond(subscriber.position(), 4);
+        assertThat(readers(second)).isOne();
+    }
+
+    @Test
+    void soDoesARelayThatHasLongBeenOutOfTouchWithTheOthers() {
+        Program program = host.start("relay");
+        Relay relay =
+                new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), host.address(8000), followers);
+        relay.workers().forEach(program::run);
+        rig.world.runFor(12 * World.SECOND);
+        narrow(first, 2 << 20);
+
+        publishFor(1200, 4);
+
+        assertIsWithinATenthOfASecond(relay.commit(), 4);
+    }
+
+    @Test
+    void itWouldRatherTrailThanReadFromTheLeader() {
+        subscribe(List.of(followers.getFirst(), rig.cluster.feedAddress(rig.leader())));
+        publishFor(300, 4);
+        narrow(first, 2 << 20);
+
+        publishFor(1500, 4);
+
+        assertThat(rig.nodes[rig.leader()].counters().get(Counter.FEED_BYTES_SENT))
+                .isZero();
+    }
+
+    @Test
+    void oneThatIsItselfSlowStays() {
+        Program program = host.start("subscriber");
+        Network network = program.host().networks().get();
+        Subscriber.Options options = new Subscriber.Options(Via.UDP, followers);
+        Subscriber subscriber = new Subscriber(
+                program.host(), network, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0), From.LIVE, options);
+        Rig.run(program, network, () -> {
+            if (subscriber.poll(_ -> {}) > 0) {
+                program.tasks().forEach(task -> task.hold(queueNs));
+            }
+        });
+        publishFor(300, 4);
+        queueNs = 40 * World.MS;
+
+        publishFor(2000, 4);
+
+        assertThat(sender.positions.get(sender.positions.size() - 1600L)).isGreaterThan(subscriber.position());
+        assertThat(rig.nodes[second].counters().get(Counter.FEED_BYTES_SENT)).isZero();
+    }
+
+    @Test
+    void aCrowdThatNoFollowerCanServeMovesEverMoreRarely() {
+        Subscriber subscriber = subscribe(followers);
+        IntStream.range(1, CROWD).forEach(_ -> subscribe(followers));
+        publishFor(300, 1);
+        narrow(first, 1 << 20);
+        narrow(second, 1 << 20);
+        countMoves();
+
+        publishFor(20_000, 1);
+
+        assertThat(moves).isBetween(CROWD, 7 * CROWD);
+        assertThat(subscriber.position()).isGreaterThan(sender.positions.get(600L));
+        assertThat(sender.failures).isEmpty();
+    }
+
+    @Test
+    void thoseThatLookForAFollowerDoNotAllTakeTheFirstToAnswer() {
+        rig.hosts.forEach(node -> rig.fabric.cut(node, host));
+        List<Subscriber> crowd = new ArrayList<>();
+        IntStream.range(0, CROWD).forEach(_ -> crowd.add(subscribe(List.of())));
+        narrow(second, 1 << 20);
+        rig.world.runFor(100 * World.MS);
+        rig.hosts.forEach(node -> rig.fabric.mend(node, host));
+
+        rig.world.runFor(2 * World.SECOND);
+
+        assertThat(crowd).allMatch(Subscriber::isLocated);
+        assertThat(List.of(readers(first), readers(second))).allMatch(count -> count >= CROWD / 4);
+    }
+
+    /** A reader has moved when the stream comes to it from another host. */
+    private void countMoves() {
+        Map<Long, Integer> sources = new HashMap<>();
+        rig.tap(datagram -> {
+            if (isOn(host, datagram.to()) && datagram.bytes().length > Sender.PAYLOAD_BYTES) {
+                Integer last = sources.put(datagram.to(), Address.ip(datagram.from()));
+                moves += last != null && last != Address.ip(datagram.from()) ? 1 : 0;
+            }
+        });
+    }
+
+    private static boolean isOn(Machine machine, long address) {
+        return Address.ip(address) == Address.ip(machine.address(0));
+    }
+
+    private void narrow(int node, long bytesPerSecond) {
+        rig.fabric.throttle(rig.hosts.get(node), host, bytesPerSecond, 32 << 10);
+    }
+
+    private long readers(int node) {
+        return rig.nodes[node].counters().get(Counter.SUBSCRIBERS);
+    }
+
+    private void publishFor(int millis, int perMs) {
+        for (int i = 0; i < millis; i++) {
+            for (int k = 0; k < perMs; k++) {
+                sender.offer();
+            }
+            rig.world.runFor(World.MS);
+        }
+    }
+
+    private void assertIsWithinATenthOfASecond(long position, int perMs) {
+        assertThat(sender.positions).hasSizeGreaterThan(1000 * perMs);
+        assertThat(sender.positions.values().stream()
+                        .filter(it -> it > position)
+                        .count())
+                .as("messages behind")
+                .isLessThan(100L * perMs);
+    }
+
+    private Subscriber subscribe(List<Long> feeds) {
+        return rig.subscribe(host.start("subscriber"), From.LIVE, new Subscriber.Options(Via.UDP, feeds), _ -> {});
+    }
+}
