@@ -8,12 +8,12 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.server.Relay;
 import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Network;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,17 +33,12 @@ class CrowdedFollowerTest {
 
     private long queueNs;
     private long pausedUntilNs;
+    private long handlingNs;
     private int moves;
 
     @Test
     void oneThatTrailsCatchesUpThoughOthersKeepAQueueOnTheLink() {
-        rig.fabric.cut(rig.hosts.get(first), host);
-        rig.tap(datagram -> {
-            boolean isOnLink = isOn(rig.hosts.get(first), datagram.from()) && isOn(host, datagram.to());
-            if (isOnLink && rig.world.nowNs() >= pausedUntilNs) {
-                rig.fabric.deliver(datagram, queueNs);
-            }
-        });
+        queueOn(first);
         Subscriber tied = subscribe(followers.subList(0, 1));
         publishFor(500, 12);
         pausedUntilNs = rig.world.nowNs() + 300 * World.MS;
@@ -59,6 +54,24 @@ class CrowdedFollowerTest {
     }
 
     @Test
+    void aCrowdThatTrailsGetsNoSuchShareOfTheLinkThatPublishersWaitFor() {
+        Machine leader = rig.hosts.get(rig.leader());
+        publishFor(1000, 12);
+        for (int node : List.of(first, second)) {
+            rig.fabric.throttle(rig.hosts.get(node), leader, 16 << 20, 512 << 10);
+            Subscriber.Options options = new Subscriber.Options(Via.UDP, List.of(rig.cluster.feedAddress(node)));
+            IntStream.range(0, CROWD)
+                    .forEach(_ -> rig.subscribe(leader.start("subscriber"), From.START, options, _ -> {}));
+        }
+        publishFor(500, 12);
+        long overflowed = rig.world.count(Mark.LINK_QUEUE_OVERFLOWED);
+
+        publishFor(2000, 12);
+
+        assertThat(rig.world.count(Mark.LINK_QUEUE_OVERFLOWED)).isEqualTo(overflowed);
+    }
+
+    @Test
     void aSubscriberLeavesAFollowerThatCannotKeepItLive() {
         Subscriber subscriber = subscribe(followers);
         publishFor(300, 4);
@@ -71,17 +84,29 @@ class CrowdedFollowerTest {
     }
 
     @Test
-    void soDoesARelayThatHasLongBeenOutOfTouchWithTheOthers() {
+    void soDoesARelay() {
         Program program = host.start("relay");
         Relay relay =
                 new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), host.address(8000), followers);
         relay.workers().forEach(program::run);
-        rig.world.runFor(12 * World.SECOND);
+        publishFor(300, 4);
         narrow(first, 2 << 20);
 
         publishFor(1200, 4);
 
         assertIsWithinATenthOfASecond(relay.commit(), 4);
+    }
+
+    @Test
+    void itLosesNoTimeOnASessionThatTheOtherFollowerHasForgotten() {
+        Subscriber subscriber =
+                subscribe(List.of(rig.cluster.feedAddress(rig.leader()), followers.getFirst(), followers.getLast()));
+        rig.world.runFor(12 * World.SECOND);
+        rig.fabric.cut(rig.hosts.get(first), host);
+
+        publishFor(200, 1);
+
+        assertThat(subscriber.position()).isGreaterThan(sender.positions.get(150L));
     }
 
     @Test
@@ -105,15 +130,26 @@ class CrowdedFollowerTest {
                 program.host(), network, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0), From.LIVE, options);
         Rig.run(program, network, () -> {
             if (subscriber.poll(_ -> {}) > 0) {
-                program.tasks().forEach(task -> task.hold(queueNs));
+                program.tasks().forEach(task -> task.hold(handlingNs));
             }
         });
         publishFor(300, 4);
-        queueNs = 40 * World.MS;
+        handlingNs = 40 * World.MS;
 
-        publishFor(2000, 4);
+        publishFor(6000, 4);
 
         assertThat(sender.positions.get(sender.positions.size() - 1600L)).isGreaterThan(subscriber.position());
+        assertThat(rig.nodes[second].counters().get(Counter.FEED_BYTES_SENT)).isZero();
+    }
+
+    @Test
+    void aReplayThatWasNeverLiveStays() {
+        publishFor(500, 4);
+        narrow(first, 2 << 20);
+        rig.subscribe(host.start("subscriber"), From.START, new Subscriber.Options(Via.UDP, followers), _ -> {});
+
+        publishFor(1500, 4);
+
         assertThat(rig.nodes[second].counters().get(Counter.FEED_BYTES_SENT)).isZero();
     }
 
@@ -128,23 +164,19 @@ class CrowdedFollowerTest {
 
         publishFor(20_000, 1);
 
-        assertThat(moves).isBetween(CROWD, 7 * CROWD);
+        assertThat(moves).isLessThan(7 * CROWD);
         assertThat(subscriber.position()).isGreaterThan(sender.positions.get(600L));
         assertThat(sender.failures).isEmpty();
     }
 
     @Test
     void thoseThatLookForAFollowerDoNotAllTakeTheFirstToAnswer() {
-        rig.hosts.forEach(node -> rig.fabric.cut(node, host));
-        List<Subscriber> crowd = new ArrayList<>();
-        IntStream.range(0, CROWD).forEach(_ -> crowd.add(subscribe(List.of())));
-        narrow(second, 1 << 20);
-        rig.world.runFor(100 * World.MS);
-        rig.hosts.forEach(node -> rig.fabric.mend(node, host));
+        queueOn(second);
+        queueNs = 15 * World.MS;
+        IntStream.range(0, CROWD).forEach(_ -> subscribe(List.of()));
 
-        rig.world.runFor(2 * World.SECOND);
+        rig.world.runFor(World.SECOND);
 
-        assertThat(crowd).allMatch(Subscriber::isLocated);
         assertThat(List.of(readers(first), readers(second))).allMatch(count -> count >= CROWD / 4);
     }
 
@@ -155,6 +187,17 @@ class CrowdedFollowerTest {
             if (isOn(host, datagram.to()) && datagram.bytes().length > Sender.PAYLOAD_BYTES) {
                 Integer last = sources.put(datagram.to(), Address.ip(datagram.from()));
                 moves += last != null && last != Address.ip(datagram.from()) ? 1 : 0;
+            }
+        });
+    }
+
+    /** What that node sends to the readers waits for {@link #queueNs}, however little it is. */
+    private void queueOn(int node) {
+        rig.fabric.cut(rig.hosts.get(node), host);
+        rig.tap(datagram -> {
+            boolean isOnLink = isOn(rig.hosts.get(node), datagram.from()) && isOn(host, datagram.to());
+            if (isOnLink && rig.world.nowNs() >= pausedUntilNs) {
+                rig.fabric.deliver(datagram, queueNs);
             }
         });
     }

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * <p>It is a rate and not a window, so a reader that stalls or dies holds none of it. And it goes by the quickest answer
  * of each round: a queue on this node's link delays every reader, while a slow reader delays only itself.
  *
- * <p>Live readers and uploads make a queue too, and do not yield to it. So up to their {@link Share}, those that trail may
+ * <p>Live readers and uploads make a queue too, and do not yield to it. So up to their {@link Share}, a few that trail may
  * add as much to the queue as one live reader can.
  *
  * <p>All of a node's feeds share one.
@@ -28,6 +28,9 @@ final class Allowance {
 
     /** One subscriber's window. */
     private static final int SHARE_QUEUE_BYTES = 1 << 20;
+
+    /** More could not catch up on the share, so it would cost the publishers and help nobody. */
+    private static final int FEW_STRAGGLERS = 4;
 
     private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int ANSWERS_FOR_A_CUT = 4;
@@ -49,6 +52,7 @@ final class Allowance {
 
     private double bytesPerNs = FIRST_BYTES_PER_NS;
     private double shareBytesPerNs;
+    private long crowdUntilNs = Long.MIN_VALUE;
     private double refusedBytesPerNs;
     private boolean hasGrown;
     private long cutNs = Long.MIN_VALUE;
@@ -73,8 +77,10 @@ final class Allowance {
         this.eraEndNs = nowNs + ERA_NS;
     }
 
-    synchronized void setShare(double newBytesPerNs, long nowNs) {
-        shareBytesPerNs = newBytesPerNs;
+    /** Each feed calls this in turn, with the number of its own readers that trail. */
+    synchronized void setShare(double newBytesPerNs, int stragglers, long nowNs) {
+        crowdUntilNs = stragglers > FEW_STRAGGLERS ? nowNs + IDLE_NS : crowdUntilNs;
+        shareBytesPerNs = nowNs < crowdUntilNs ? 0 : newBytesPerNs;
         if (nowNs - dueNs >= IDLE_NS) {
             bytesPerNs = Math.max(FIRST_BYTES_PER_NS, shareBytesPerNs);
         }

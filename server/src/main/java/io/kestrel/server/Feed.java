@@ -276,9 +276,10 @@ final class Feed implements Worker {
         movingUntilNs = commit > sweptCommit ? nowNs + MOVING_NS : movingUntilNs;
         earlierCommit = sweptCommit;
         sweptCommit = commit;
-        switchboard.allowance.setShare(share.measure(terms.isCurrent(nowNs) && !leads(), commit, nowNs), nowNs);
         switchboard.setBusy(socket.address(), unsweptBytes > BUSY_BYTES_PER_SWEEP);
         unsweptBytes = 0;
         outlets.sweep(nowNs);
+        double shareBytesPerNs = share.measure(terms.isCurrent(nowNs) && !leads(), commit, nowNs);
+        switchboard.allowance.setShare(shareBytesPerNs, outlets.countStragglers(), nowNs);
     }
 }

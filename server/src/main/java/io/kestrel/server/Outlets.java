@@ -99,6 +99,14 @@ final class Outlets implements Gate.Sessions {
         return false;
     }
 
+    int countStragglers() {
+        int count = 0;
+        for (int i = 0; i < inTurn.size(); i++) {
+            count += inTurn.get(i).isFlowing() && inTurn.get(i).straggles() ? 1 : 0;
+        }
+        return count;
+    }
+
     /** Counts the readers, and ends the sessions that are silent or whose keys have been revoked. */
     void sweep(long nowNs) {
         int behind = 0;

@@ -62,6 +62,16 @@ class AllowanceTest {
         assertThat(allowance.turnBytes(nowNs + SECOND)).isBetween(before / 3, before - 1);
     }
 
+    @Test
+    void aFewGetMostOfTheirShareFromTheStartThoughOthersKeepAQueue() {
+        nowNs = SECOND;
+        allowance.setShare(0.05, 1, nowNs);
+        assertThat(allowance.turnBytes(nowNs)).isGreaterThan(20_000);
+
+        run(5, _ -> nowNs % SECOND < 20 * MS ? MS : 15 * MS);
+        assertThat(sentBytes).isGreaterThan(5 * 45_000_000);
+    }
+
     private void run(int seconds, LongUnaryOperator roundTripNsOfTurn) {
         sentBytes = 0;
         mostQueuedBytes = 0;
