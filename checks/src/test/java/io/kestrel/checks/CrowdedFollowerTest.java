@@ -110,6 +110,18 @@ class CrowdedFollowerTest {
     }
 
     @Test
+    void itDoesNotGoStraightBackToAFollowerThatFellSilent() {
+        queueOn(first);
+        subscribe(followers);
+        publishFor(500, 1);
+        pausedUntilNs = rig.world.nowNs() + 160 * World.MS;
+
+        publishFor(1000, 1);
+
+        assertThat(readers(second)).isOne();
+    }
+
+    @Test
     void itWouldRatherTrailThanReadFromTheLeader() {
         subscribe(List.of(followers.getFirst(), rig.cluster.feedAddress(rig.leader())));
         publishFor(300, 4);

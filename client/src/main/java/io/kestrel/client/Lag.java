@@ -14,6 +14,7 @@ final class Lag {
     /** So long must it be level to be impatient again: a crowd that no node can serve is level now and then. */
     private static final long SETTLED_NS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final int PATIENCES_AVOIDED = 4;
     private static final long NONE = -1;
 
     private final RandomGenerator random;
@@ -71,7 +72,7 @@ final class Lag {
         }
         patienceNs = Math.min(MAX_PATIENCE_NS, 2 * patienceNs);
         stretch = random.nextDouble(1, 2);
-        return 4 * patienceNs;
+        return PATIENCES_AVOIDED * patienceNs;
     }
 
     private boolean isTrialOver(long commit, long received, long nowNs) {

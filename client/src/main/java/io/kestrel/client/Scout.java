@@ -25,6 +25,7 @@ final class Scout {
     private final boolean avoidsCrowds;
 
     private Source active;
+    private boolean activeHasServed;
     private long needed = -1;
     private long spreadNs;
     private long nowNs;
@@ -80,6 +81,7 @@ final class Scout {
         if (avoidsCrowds && fitness().compareTo(Fitness.FOLLOWER) < 0) {
             settledNs = nowNs + SETTLING_NS;
         }
+        activeHasServed |= avoidsCrowds && fitness() == Fitness.FOLLOWER;
         Source best = active;
         for (Source source : sources) {
             int order = isRecent(source) ? fitness(source).compareTo(fitness(best)) : -1;
@@ -121,7 +123,9 @@ final class Scout {
 
     private void moveTo(Source next) {
         if (next != active) {
-            active.crowdedUntilNs = nowNs + lag.onMoved();
+            // One that is overloaded falls silent now and then, and must not win the reader back while it settles.
+            active.crowdedUntilNs = nowNs + Math.max(lag.onMoved(), activeHasServed ? GAP_NS : 0);
+            activeHasServed = false;
             active = next;
         }
     }

@@ -49,8 +49,9 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /**
-     * @param feeds where to read, such as {@link Cluster#feedAddress}, in order of preference; if empty, anywhere in the cluster. Relays have no
-     *     archive, so if only relays are named, the nodes stand in for them whenever they cannot serve.
+     * @param feeds where to read, such as {@link Cluster#feedAddress}, in order of preference; if empty, anywhere in
+     *     the cluster. Relays have no archive, so if only relays are named, the nodes stand in for them whenever they
+     *     cannot serve.
      */
     public record Options(Via via, List<Long> feeds) {
         public static final Options DEFAULTS = new Options(Via.AUTO, List.of());

@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
  * <p>It is a rate and not a window, so a reader that stalls or dies holds none of it. And it goes by the quickest answer
  * of each round: a queue on this node's link delays every reader, while a slow reader delays only itself.
  *
- * <p>Live readers and uploads make a queue too, and do not yield to it. So up to their {@link Share}, a few that trail may
- * add as much to the queue as one live reader can.
+ * <p>Live readers and uploads make a queue too, and do not yield to it. So up to their {@link Share}, a few that trail
+ * may add as much to the queue as one live reader can.
  *
  * <p>All of a node's feeds share one.
  */
@@ -77,7 +77,7 @@ final class Allowance {
         this.eraEndNs = nowNs + ERA_NS;
     }
 
-    /** Each feed calls this in turn, with the number of its own readers that trail. */
+    /** Each feed calls this in turn, with how many of its own readers trail. An idle allowance starts afresh. */
     synchronized void setShare(double newBytesPerNs, int stragglers, long nowNs) {
         crowdUntilNs = stragglers > FEW_STRAGGLERS ? nowNs + IDLE_NS : crowdUntilNs;
         shareBytesPerNs = nowNs < crowdUntilNs ? 0 : newBytesPerNs;
@@ -139,7 +139,8 @@ final class Allowance {
     }
 
     private void judgeRound(long queueNs, long nowNs) {
-        int toleratedBytes = bytesPerNs < shareBytesPerNs ? SHARE_QUEUE_BYTES : TOLERATED_QUEUE_BYTES;
+        boolean isWithinShare = bytesPerNs < shareBytesPerNs;
+        int toleratedBytes = isWithinShare ? SHARE_QUEUE_BYTES : TOLERATED_QUEUE_BYTES;
         double toleratedNs = Math.max((double) TOLERATED_QUEUE_NS, toleratedBytes / bytesPerNs);
         if (queueNs <= toleratedNs) {
             if (roundBytes > bytesPerNs * (nowNs - roundStartNs) / 2) {
@@ -149,10 +150,8 @@ final class Allowance {
             return;
         } else if (queueNs > lastQueueNs - toleratedNs / 4) {
             // A queue that is already draining needs no further cut.
-            double factor = queueNs > 4 * toleratedNs ? SEVERE_CUT : MILD_CUT;
-            cut(
-                    bytesPerNs < shareBytesPerNs ? factor : Math.max(factor, MILD_CUT * shareBytesPerNs / bytesPerNs),
-                    nowNs);
+            double least = isWithinShare ? 0 : MILD_CUT * shareBytesPerNs / bytesPerNs;
+            cut(Math.max(least, queueNs > 4 * toleratedNs ? SEVERE_CUT : MILD_CUT), nowNs);
         }
         lastQueueNs = queueNs;
         startRound(nowNs);
