@@ -49,7 +49,8 @@ or a sixteenth is lost.
 
 **What is left.** The publishers' p99 is still two to four times its usual value on such a link. Relays are not paced, as
 hundreds wait for each. A crowd that wants more than the link can spare falls further behind for as long as the load lasts.
-One prompt reader hides the queue of a link that only the others share.
+One prompt reader hides the queue of a link that only the others share. And it yielded to queues that others made:
+[a-crowded-follower.md](a-crowded-follower.md).
 
 **Readers on bad links of their own** were at first taken for a full queue at the node. An independent check showed that two
 of them starve a healthy reader: in the simulated world it had 12,276 of 30,000 messages after 60 s, and beside eight 3,210,
