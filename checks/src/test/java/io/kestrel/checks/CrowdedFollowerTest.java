@@ -55,12 +55,21 @@ class CrowdedFollowerTest {
 
     @Test
     void aCrowdThatTrailsGetsNoSuchShareOfTheLinkThatPublishersWaitFor() {
+        assertReplaysDoNotOverflowTheFollowersLinks(CROWD, 1000);
+    }
+
+    @Test
+    void norDoesOneThatIsFarBehind() {
+        assertReplaysDoNotOverflowTheFollowersLinks(1, 3000);
+    }
+
+    private void assertReplaysDoNotOverflowTheFollowersLinks(int each, int behindMs) {
         Machine leader = rig.hosts.get(rig.leader());
-        publishFor(1000, 12);
+        publishFor(behindMs, 12);
         for (int node : List.of(first, second)) {
             rig.fabric.throttle(rig.hosts.get(node), leader, 16 << 20, 512 << 10);
             Subscriber.Options options = new Subscriber.Options(Via.UDP, List.of(rig.cluster.feedAddress(node)));
-            IntStream.range(0, CROWD)
+            IntStream.range(0, each)
                     .forEach(_ -> rig.subscribe(leader.start("subscriber"), From.START, options, _ -> {}));
         }
         publishFor(500, 12);

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * <p>It is a rate and not a window, so a reader that stalls or dies holds none of it. And it goes by the quickest answer
  * of each round: a queue on this node's link delays every reader, while a slow reader delays only itself.
  *
- * <p>Live readers and uploads make a queue too, and do not yield to it. So up to their {@link Share}, a few that trail
+ * <p>Live readers and uploads make a queue too, and do not yield to it. So up to their {@link Share}, a few that are nearly live
  * may add as much to the queue as one live reader can.
  *
  * <p>All of a node's feeds share one.
@@ -32,6 +32,9 @@ final class Allowance {
     /** More could not catch up on the share, so it would cost the publishers and help nobody. */
     private static final int FEW_STRAGGLERS = 4;
 
+    /** The share keeps readers live. One that is further behind than it sends in this time must not cost the publishers. */
+    private static final long NEARLY_LIVE_NS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int ANSWERS_FOR_A_CUT = 4;
 
@@ -53,6 +56,8 @@ final class Allowance {
     private double bytesPerNs = FIRST_BYTES_PER_NS;
     private double shareBytesPerNs;
     private long crowdUntilNs = Long.MIN_VALUE;
+    private long nearUntilNs = Long.MIN_VALUE;
+    private long farUntilNs = Long.MIN_VALUE;
     private double refusedBytesPerNs;
     private boolean hasGrown;
     private long cutNs = Long.MIN_VALUE;
@@ -77,10 +82,20 @@ final class Allowance {
         this.eraEndNs = nowNs + ERA_NS;
     }
 
-    /** Each feed calls this in turn, with how many of its own readers trail. An idle allowance starts afresh. */
-    synchronized void setShare(double newBytesPerNs, int stragglers, long nowNs) {
+    /**
+     * Each feed calls this in turn, for its own readers. An idle allowance starts afresh.
+     *
+     * @param leastBehindBytes how far behind the foremost straggler is
+     */
+    synchronized void setShare(double newBytesPerNs, int stragglers, long leastBehindBytes, long nowNs) {
         crowdUntilNs = stragglers > FEW_STRAGGLERS ? nowNs + IDLE_NS : crowdUntilNs;
-        shareBytesPerNs = nowNs < crowdUntilNs ? 0 : newBytesPerNs;
+        if (stragglers > 0 && leastBehindBytes < newBytesPerNs * NEARLY_LIVE_NS) {
+            nearUntilNs = nowNs + IDLE_NS;
+        } else if (stragglers > 0) {
+            farUntilNs = nowNs + IDLE_NS;
+        }
+        boolean allAreFar = nowNs < farUntilNs && nowNs >= nearUntilNs;
+        shareBytesPerNs = nowNs < crowdUntilNs || allAreFar ? 0 : newBytesPerNs;
         if (nowNs - dueNs >= IDLE_NS) {
             bytesPerNs = Math.max(FIRST_BYTES_PER_NS, shareBytesPerNs);
         }

@@ -279,7 +279,6 @@ final class Feed implements Worker {
         switchboard.setBusy(socket.address(), unsweptBytes > BUSY_BYTES_PER_SWEEP);
         unsweptBytes = 0;
         outlets.sweep(nowNs);
-        double shareBytesPerNs = share.measure(terms.isCurrent(nowNs) && !leads(), commit, nowNs);
-        switchboard.allowance.setShare(shareBytesPerNs, outlets.countStragglers(), nowNs);
+        outlets.claimShare(share.measure(terms.isCurrent(nowNs) && !leads(), commit, nowNs), commit, nowNs);
     }
 }

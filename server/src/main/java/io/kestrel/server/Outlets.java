@@ -99,12 +99,17 @@ final class Outlets implements Gate.Sessions {
         return false;
     }
 
-    int countStragglers() {
-        int count = 0;
+    void claimShare(double bytesPerNs, long commit, long nowNs) {
+        int stragglers = 0;
+        long foremost = 0;
         for (int i = 0; i < inTurn.size(); i++) {
-            count += inTurn.get(i).isFlowing() && inTurn.get(i).straggles() ? 1 : 0;
+            Outlet outlet = inTurn.get(i);
+            if (outlet.isFlowing() && outlet.straggles()) {
+                stragglers++;
+                foremost = Math.max(foremost, outlet.sent());
+            }
         }
-        return count;
+        feed.switchboard.allowance.setShare(bytesPerNs, stragglers, commit - foremost, nowNs);
     }
 
     /** Counts the readers, and ends the sessions that are silent or whose keys have been revoked. */

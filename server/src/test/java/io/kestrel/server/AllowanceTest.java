@@ -65,7 +65,7 @@ class AllowanceTest {
     @Test
     void aFewGetMostOfTheirShareFromTheStartThoughOthersKeepAQueue() {
         nowNs = SECOND;
-        allowance.setShare(0.05, 1, nowNs);
+        allowance.setShare(0.05, 1, 0, nowNs);
         assertThat(allowance.turnBytes(nowNs)).isGreaterThan(20_000);
 
         run(5, _ -> nowNs % SECOND < 20 * MS ? MS : 15 * MS);
