@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Settings;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.ClusterAudit;
+import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
@@ -14,7 +15,7 @@ import io.kestrel.transport.Socket;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
-/** {@code verify --cluster} on a stream whose start expires meanwhile. All times are virtual. */
+/** {@code verify --cluster} on a stream whose start expires meanwhile, or that stalls. All times are virtual. */
 class ExpiringAuditTest {
     private static final long SEGMENT = Rig.SEGMENT_BYTES;
 
@@ -32,7 +33,26 @@ class ExpiringAuditTest {
         }
 
         assertThat(result.head().position()).isGreaterThan(result.start() + 15 * SEGMENT);
-        assertThat(rig.world.nowNs() - startNs).isLessThan(3 * World.SECOND);
+        assertThat(rig.world.nowNs() - startNs).isLessThan(1500 * World.MS);
+    }
+
+    @Test
+    void nodeThatIsPausedWhileItIsReadIsNotCalledDamaged() {
+        sender.publish(100);
+        Program node = rig.programs[rig.follower()];
+        boolean[] wasPaused = {false};
+        rig.tap(datagram -> {
+            if (!wasPaused[0] && datagram.to() == rig.cluster.feedAddress(rig.follower())) {
+                wasPaused[0] = true;
+                node.pause();
+                rig.world.after(3500 * World.MS, node::resume);
+            }
+        });
+
+        try (ClusterAudit audit = new ClusterAudit(blockingHost(), rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0))) {
+            assertThat(audit.verify(null, 0, null, (_, _, _) -> {}).end()).isGreaterThan(3 * SEGMENT);
+        }
+        assertThat(wasPaused[0]).isTrue();
     }
 
     private void publishUntilAllHaveLetGoOf(long segment) {

@@ -92,6 +92,26 @@ class SlowClusterTest {
     }
 
     @Test
+    void threadWithSmallMessagesGetsAsManyBytesAsOneWithLarge() {
+        Caller small = open(2);
+        Runnable both = () -> {
+            flood(runaway);
+            while (!small.isHeld()) {
+                small.publish(ORDER);
+            }
+        };
+        slowDisks(150 * MS);
+        repeat(5 * SECOND, MS / 5, both);
+        runaway.outcomes.clear();
+        small.outcomes.clear();
+
+        repeat(10 * SECOND, MS / 5, both);
+
+        assertThat(small.count(Outcome.Sequenced.class) * ORDER.length)
+                .isGreaterThan(runaway.count(Outcome.Sequenced.class) * BULK.length / 2);
+    }
+
+    @Test
     void numberedMessagesAreNotRefusedWhileAFullOutboxDrains() {
         slowDisks(150 * MS);
         long first = runaway.lastSequenced() + 1;

@@ -63,6 +63,11 @@ final class Admission {
         return roomBytes() > 0 || (nowNs - sentNs >= timeoutNs / 2 && outbox.head() > headWhenSent);
     }
 
+    /** Whether the cluster takes so little that a moment's wait for a caller costs nothing. */
+    boolean isSlow() {
+        return depth.roomBytes(outbox.head()) < SHARED_BYTES;
+    }
+
     boolean hasSentSince(Parcel parcel) {
         return sentNs > parcel.calledNs;
     }

@@ -16,10 +16,11 @@ final class Dispatch implements Publisher.Listener {
     /** Why the gateway can never open, or null once it has. */
     final CompletableFuture<String> opening = new CompletableFuture<>();
 
-    /** These two are the {@link Turns}'. */
+    /** These three are the {@link Turns}'. */
     final Queue<Parcel> backlog = new ArrayDeque<>();
 
     long turn;
+    long expectedUntilNs;
 
     private final boolean twin;
     private final Set<Dispatch> overdue;

@@ -168,7 +168,7 @@ final class Dispatcher implements Worker {
         if (!overdue.isEmpty()) {
             pollOverdue(nowNs);
         }
-        work += takeArrivals(nowNs) + takeTurns() + expire(delayed, nowNs);
+        work += takeArrivals(nowNs) + takeTurns(nowNs) + expire(delayed, nowNs);
         roomBytes = jammed ? ROOM_BYTES : Math.clamp(admission.roomBytes(), 0, Math.min(ROOM_BYTES, freeBytes()));
         if (freedBytes > 0) {
             waitingBytes.addAndGet(-freedBytes);
@@ -185,7 +185,8 @@ final class Dispatcher implements Worker {
     @Override
     public long patienceNs() {
         long nowNs = clock.nanoTime();
-        long patienceNs = Math.min(connection.patienceNs(), overdue.isEmpty() ? Long.MAX_VALUE : Resends.PAUSE_NS);
+        long ownNs = turns.keepsATurn() ? Turns.GRACE_NS : overdue.isEmpty() ? Long.MAX_VALUE : Resends.PAUSE_NS;
+        long patienceNs = Math.min(connection.patienceNs(), ownNs);
         return Math.clamp(Math.min(timeLeftNs(prompt, nowNs), timeLeftNs(delayed, nowNs)), 0, patienceNs);
     }
 
@@ -275,9 +276,9 @@ final class Dispatcher implements Worker {
         return count;
     }
 
-    private int takeTurns() {
+    private int takeTurns(long nowNs) {
         int count = 0;
-        turns.beginRound();
+        turns.beginRound(nowNs);
         for (Parcel parcel = turns.next(); parcel != null; parcel = turns.next(), count++) {
             Dispatch dispatch = parcel.dispatch;
             if (!dispatch.rejects(parcel) && !fits(parcel)) {
@@ -289,6 +290,9 @@ final class Dispatcher implements Worker {
             } else {
                 offer(parcel);
                 turns.remove(parcel);
+                if (parcel.isSent && admission.isSlow()) {
+                    turns.expect(dispatch, nowNs);
+                }
             }
         }
         return count;

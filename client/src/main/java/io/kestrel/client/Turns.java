@@ -5,14 +5,20 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The parcels that could not be sent at once. Each gateway's stay in order, and gateways share the connection by bytes:
  * the one that has sent least goes next. One that had nothing waiting starts level with whichever went last.
  */
 final class Turns {
+    static final long GRACE_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private final Queue<Dispatch> ready = new PriorityQueue<>(Comparator.comparingLong(dispatch -> dispatch.turn));
     private final List<Dispatch> unready = new ArrayList<>();
+    /** A caller that was held has only one message here, so its gateway would lose its turn while it fetched the next. */
+    private final List<Dispatch> expected = new ArrayList<>();
+
     private long lastTurn;
     private int parcels;
 
@@ -29,17 +35,32 @@ final class Turns {
     }
 
     /** Takes back the gateways that were passed over. */
-    void beginRound() {
+    void beginRound(long nowNs) {
+        expected.removeIf(dispatch -> dispatch.expectedUntilNs <= nowNs || !dispatch.backlog.isEmpty());
         unready.forEach(this::enter);
         unready.clear();
     }
 
-    /** Null if no gateway that is ready has any. */
+    /** Keeps that gateway's turn for a moment, if it has nothing waiting. */
+    void expect(Dispatch dispatch, long nowNs) {
+        if (dispatch.backlog.isEmpty()) {
+            dispatch.expectedUntilNs = nowNs + GRACE_NS;
+            expected.add(dispatch);
+        }
+    }
+
+    boolean keepsATurn() {
+        return parcels > 0 && !expected.isEmpty();
+    }
+
+    /** Null if no gateway that is ready has any, or if the turn is kept for another. */
     Parcel next() {
         while (!ready.isEmpty() && !ready.peek().isReadyFor(ready.peek().backlog.element())) {
             unready.add(ready.remove());
         }
-        return ready.isEmpty() ? null : ready.peek().backlog.element();
+        Dispatch first = ready.peek();
+        boolean isDue = first != null && expected.stream().allMatch(other -> other.turn >= first.turn);
+        return isDue ? first.backlog.element() : null;
     }
 
     /** Only a parcel that was sent has used its gateway's turn. */

@@ -86,8 +86,12 @@ public final class ClusterAudit implements AutoCloseable {
 
     /** Whether that node has let go of the stride since the audit began, and need not be waited for. */
     boolean isExcused(int node, long stride) {
-        long segment = cluster.settings().geometry().segmentStart(stride);
+        long segment = segmentOf(stride);
         return segment < Math.min(coldEnd, accounts(segment).get(node).oldest());
+    }
+
+    long segmentOf(long stride) {
+        return cluster.settings().geometry().segmentStart(stride);
     }
 
     List<Account> freshAccounts(long segment) {

@@ -11,7 +11,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A running node's segments, read through its feed as any subscriber would. */
 final class NodeCopy implements Copy {
-    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
+    private static final long PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(1500);
     private static final long NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final ClusterAudit cluster;
@@ -61,19 +61,13 @@ final class NodeCopy implements Copy {
         if (cluster.isExcused(atStart.node(), stride)) {
             return 0;
         }
-        long nowNs = host.clock().nanoTime();
         long wanted = Math.min(stride + into.capacity(), atStart.commit());
         if (stride != next) {
-            upstream.follow(ring, stride, nowNs);
+            upstream.follow(ring, stride, host.clock().nanoTime());
         }
-        long deadlineNs = nowNs + PATIENCE_NS;
-        while (upstream.received() < wanted && nowNs < deadlineNs) {
-            if (upstream.poll(wanted, nowNs) > 0) {
-                deadlineNs = nowNs + PATIENCE_NS;
-            } else {
-                network.await(NAP_NS);
-            }
-            nowNs = host.clock().nanoTime();
+        // It, or this process, may only have been paused. So it is given a second wait once it has answered.
+        if (!receive(wanted) && !hasLetGo(cluster.segmentOf(stride))) {
+            receive(wanted);
         }
         next = upstream.received();
         ring.get(stride, into, 0, (int) (next - stride));
@@ -91,5 +85,19 @@ final class NodeCopy implements Copy {
     @Override
     public boolean hasLetGo(long segment) {
         return cluster.freshAccounts(segment).get(atStart.node()).oldest() > segment;
+    }
+
+    private boolean receive(long wanted) {
+        long nowNs = host.clock().nanoTime();
+        long deadlineNs = nowNs + PATIENCE_NS;
+        while (upstream.received() < wanted && nowNs < deadlineNs) {
+            if (upstream.poll(wanted, nowNs) > 0) {
+                deadlineNs = nowNs + PATIENCE_NS;
+            } else {
+                network.await(NAP_NS);
+            }
+            nowNs = host.clock().nanoTime();
+        }
+        return upstream.received() >= wanted;
     }
 }
