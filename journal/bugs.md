@@ -13,6 +13,7 @@ soon after. The process tests and the benchmark found none of them.
 | A node that began a fresh copy forgot the revoked keys, but could still serve the cold tier | an independent reading | e3c8d47 |
 | A `Gateway`'s message that was unknown, and then turned down for lack of room, lost its number and its place to later calls | independent check | [queues-bounded-in-time.md](queues-bounded-in-time.md#an-unknown-message-keeps-its-place) |
 | `verify --cluster` reported damage if it or a node was paused for 3 s in the middle of a read | independent check | [verifying-what-expires.md](verifying-what-expires.md) |
+| `verify --cluster` did not report damage in the last segment if the node mended it while it was read | an independent reading; no test holds it | `Audit.digest` |
 | A listener that threw, or polled, in the middle of a run of answers gave later messages the wrong positions | reading | a9ef252 |
 | A retry could be called *refused* while an earlier copy might still arrive | reading | a905912 |
 | A position near 2⁶³ in a reader's demand overflowed a check, and uncommitted bytes were sent | reading | 6699997 |

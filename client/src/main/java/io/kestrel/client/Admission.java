@@ -12,6 +12,8 @@ final class Admission {
     /** A cluster can slow down at any moment, and whatever has been sent by then must drain before anyone is served. */
     private static final int SHARED_BYTES = 256 << 10;
 
+    private static final int BUSY_BYTES = 4 << 10;
+
     private final Outbox outbox;
     private final long timeoutNs;
     private final Depth depth;
@@ -63,9 +65,9 @@ final class Admission {
         return roomBytes() > 0 || (nowNs - sentNs >= timeoutNs / 2 && outbox.head() > headWhenSent);
     }
 
-    /** Whether the cluster takes so little that a moment's wait for a caller costs nothing. */
+    /** Whether the cluster takes so little, and has so much before it, that a moment's wait for a caller costs nothing. */
     boolean isSlow() {
-        return depth.roomBytes(outbox.head()) < SHARED_BYTES;
+        return depth.roomBytes(outbox.head()) < SHARED_BYTES && outbox.tail() - outbox.head() > BUSY_BYTES;
     }
 
     boolean hasSentSince(Parcel parcel) {

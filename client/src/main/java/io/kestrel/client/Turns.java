@@ -59,8 +59,12 @@ final class Turns {
             unready.add(ready.remove());
         }
         Dispatch first = ready.peek();
-        boolean isDue = first != null && expected.stream().allMatch(other -> other.turn >= first.turn);
-        return isDue ? first.backlog.element() : null;
+        for (int i = 0; first != null && i < expected.size(); i++) {
+            if (expected.get(i).turn < first.turn) {
+                return null;
+            }
+        }
+        return first == null ? null : first.backlog.element();
     }
 
     /** Only a parcel that was sent has used its gateway's turn. */

@@ -174,6 +174,7 @@ public final class Audit {
         hasher.reset();
         for (long at = segment; at < segment + geometry.segmentBytes(); at += stride.capacity()) {
             if (at >= ends.get(copy) || !readsWhole(copy, chain, at)) {
+                copy.requireUnmended(segment);
                 return null;
             }
             hasher.add(stride, stride.capacity());

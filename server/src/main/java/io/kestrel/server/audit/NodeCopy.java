@@ -66,8 +66,11 @@ final class NodeCopy implements Copy {
             upstream.follow(ring, stride, host.clock().nanoTime());
         }
         // It, or this process, may only have been paused. So it is given a second wait once it has answered.
-        if (!receive(wanted) && !hasLetGo(cluster.segmentOf(stride))) {
-            receive(wanted);
+        if (!receive(wanted)) {
+            cluster.freshAccounts(cluster.segmentOf(stride));
+            if (!cluster.isExcused(atStart.node(), stride)) {
+                receive(wanted);
+            }
         }
         next = upstream.received();
         ring.get(stride, into, 0, (int) (next - stride));
