@@ -54,6 +54,21 @@ class CrowdedFollowerTest {
     }
 
     @Test
+    void replayDoesNotYieldToSuchAQueueWhileNobodyPublishes() {
+        queueOn(first);
+        publishFor(3000, 12);
+        rig.world.runFor(3 * World.SECOND);
+        Subscriber.Options options = new Subscriber.Options(Via.UDP, followers.subList(0, 1));
+        Subscriber replay = rig.subscribe(host.start("subscriber"), From.START, options, _ -> {});
+        rig.world.runFor(30 * World.MS);
+        queueNs = 15 * World.MS;
+
+        rig.world.runFor(2 * World.SECOND);
+
+        assertIsWithinATenthOfASecond(replay.position(), 12);
+    }
+
+    @Test
     void aCrowdThatTrailsGetsNoSuchShareOfTheLinkThatPublishersWaitFor() {
         assertReplaysDoNotOverflowTheFollowersLinks(CROWD, 1000);
     }

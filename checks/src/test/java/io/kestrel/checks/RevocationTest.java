@@ -72,6 +72,37 @@ class RevocationTest {
         assertThat(read).containsExactly(1L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatWasAwayDuringARevocationServesThatKeyNothingOnItsReturn(boolean wasPaused) {
+        Key leaked = rig.key(Grant.Role.SUBSCRIBE, 0);
+        Sender sender = publishOnce(false).publish(20);
+        rig.world.runFor(World.SECOND);
+        int away = rig.follower();
+        if (wasPaused) {
+            rig.programs[away].pause();
+        } else {
+            rig.programs[away].kill();
+        }
+        sender.publish(200);
+        rig.await("it has returned", operator.revoke(leaked.grant().keyId())::isDone);
+        List<Long> read = new ArrayList<>();
+        Subscriber.Options options = new Subscriber.Options(Via.UDP, List.of(rig.cluster.feedAddress(away)));
+        Subscriber reader = Rig.subscribe(
+                rig.outside.start("subscriber"), rig.cluster, leaked, From.START, options, it -> read.add(it.seq()));
+        rig.drives.get(away).slowBy(20 * World.MS);
+        rig.world.runFor(2 * World.SECOND);
+
+        if (wasPaused) {
+            rig.programs[away].resume();
+        } else {
+            rig.start(away);
+        }
+        rig.await("it has been turned away", () -> reader.rejection().orElse(null) == Rejection.REVOKED);
+
+        assertThat(read).isEmpty();
+    }
+
     private Sender publishOnce(boolean sharesMemory) {
         return new Sender(rig, sharesMemory ? rig.hosts.get(rig.leader()) : rig.outside, LEAKED)
                 .awaitOpen()

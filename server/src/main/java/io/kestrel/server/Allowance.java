@@ -58,6 +58,7 @@ final class Allowance {
     private long crowdUntilNs = Long.MIN_VALUE;
     private long nearUntilNs = Long.MIN_VALUE;
     private long farUntilNs = Long.MIN_VALUE;
+    private long stillUntilNs = Long.MIN_VALUE;
     private double refusedBytesPerNs;
     private boolean hasGrown;
     private long cutNs = Long.MIN_VALUE;
@@ -99,6 +100,11 @@ final class Allowance {
         if (nowNs - dueNs >= IDLE_NS) {
             bytesPerNs = Math.max(FIRST_BYTES_PER_NS, shareBytesPerNs);
         }
+    }
+
+    /** Until then there are no publishers to yield to, so a delay that others make need not hold anyone back. */
+    synchronized void onStill(long untilNs) {
+        stillUntilNs = untilNs;
     }
 
     /** How much the next reader may be sent, which is nothing until the last turn has been paid for. */
@@ -155,7 +161,7 @@ final class Allowance {
 
     private void judgeRound(long queueNs, long nowNs) {
         boolean isWithinShare = bytesPerNs < shareBytesPerNs;
-        int toleratedBytes = isWithinShare ? SHARE_QUEUE_BYTES : TOLERATED_QUEUE_BYTES;
+        int toleratedBytes = isWithinShare || nowNs < stillUntilNs ? SHARE_QUEUE_BYTES : TOLERATED_QUEUE_BYTES;
         double toleratedNs = Math.max((double) TOLERATED_QUEUE_NS, toleratedBytes / bytesPerNs);
         if (queueNs <= toleratedNs) {
             if (roundBytes > bytesPerNs * (nowNs - roundStartNs) / 2) {

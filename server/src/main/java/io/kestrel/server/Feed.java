@@ -63,6 +63,7 @@ final class Feed implements Worker {
     final Budget repairs;
     final Switchboard switchboard;
     final Outlets outlets;
+    final Absence absence;
     final SupplyEncoder supply = new SupplyEncoder();
     final LoanEncoder loan = new LoanEncoder();
 
@@ -116,6 +117,7 @@ final class Feed implements Worker {
         this.repairs = new Budget(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.switchboard = station.switchboard;
         this.stragglers = new Stragglers(switchboard.allowance);
+        this.absence = new Absence(SharedStream.leaseNs(settings));
         this.searches = new Searches(this, librarian);
         this.outlets = new Outlets(this, station.ledger);
         Key key = station.key;
@@ -153,6 +155,7 @@ final class Feed implements Worker {
     @Override
     public int doWork() {
         nowNs = clock.nanoTime();
+        absence.onCycle(terms.isCurrent(nowNs), nowNs);
         int receives = 1;
         while (socket.receive(receiver) > 0 && receives < RECEIVES_PER_CYCLE) {
             receives++;
@@ -280,5 +283,8 @@ final class Feed implements Worker {
         unsweptBytes = 0;
         outlets.sweep(nowNs);
         outlets.claimShare(share.measure(terms.isCurrent(nowNs) && !leads(), commit, nowNs), commit, nowNs);
+        if (share.isStill(nowNs)) {
+            switchboard.allowance.onStill(nowNs + 2 * SWEEP_NS);
+        }
     }
 }

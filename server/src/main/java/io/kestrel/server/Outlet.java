@@ -35,6 +35,7 @@ final class Outlet implements Outflow.Source {
     private final StrideCache.Ticket cold;
     private final StrideCache.Ticket lent;
     private final Stragglers.Ticket straggler;
+    private final boolean isPeer;
     private final boolean yields;
 
     private boolean flowing;
@@ -48,7 +49,7 @@ final class Outlet implements Outflow.Source {
         this.session = session;
         this.feed = feed;
         this.heardNs = nowNs;
-        boolean isPeer = session.grant().role() == Grant.Role.NODE;
+        this.isPeer = session.grant().role() == Grant.Role.NODE;
         this.warm = feed.replays
                 .warm(session.grant())
                 .ticket(isPeer ? new Haste(feed.reader.geometry(), feed.counters) : null);
@@ -156,6 +157,9 @@ final class Outlet implements Outflow.Source {
 
     @Override
     public int send(long position, int maxBytes) {
+        if (!isPeer && !feed.absence.isOver()) {
+            return 0;
+        }
         Wire wire = beginSupply(position, false);
         int bytes = Math.min(maxBytes, wire.room());
         // In this order: the ledger knows of a revocation before anything after it is published.

@@ -1,0 +1,40 @@
+package io.kestrel.server;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A feed that has just started, or woken from a long pause, may have missed a key's revocation. So it sends clients nothing
+ * until it is in touch again. It does not wait long: without a majority, what was committed must still be readable.
+ */
+final class Absence {
+    private static final long LONG_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_WAIT_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private final long leaseNs;
+
+    private boolean hasRun;
+    private boolean isOver;
+    private long lastNs;
+    private long returnedNs;
+    private long doubtNs;
+
+    Absence(long leaseNs) {
+        this.leaseNs = leaseNs;
+    }
+
+    boolean isOver() {
+        return isOver;
+    }
+
+    void onCycle(boolean isCurrent, long nowNs) {
+        if (!hasRun || nowNs - lastNs > LONG_PAUSE_NS) {
+            // What was sent to it during a pause is read first, and makes it seem current.
+            doubtNs = hasRun ? 2 * leaseNs : 0;
+            returnedNs = nowNs;
+            hasRun = true;
+            isOver = false;
+        }
+        lastNs = nowNs;
+        isOver |= nowNs - returnedNs >= (isCurrent ? Math.min(doubtNs, MAX_WAIT_NS) : MAX_WAIT_NS);
+    }
+}
