@@ -47,6 +47,9 @@ final class Feed implements Worker {
     private static final long BUSY_BYTES_PER_SWEEP = 20 << 20;
 
     private static final long MOVING_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** A stream that has not been moving for so long has no publishers to yield to. */
+    private static final long STILL_NS = TimeUnit.MILLISECONDS.toNanos(1500);
+
     private static final long BUDGET_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** Where the feed stands in the cluster. */
@@ -283,7 +286,7 @@ final class Feed implements Worker {
         unsweptBytes = 0;
         outlets.sweep(nowNs);
         outlets.claimShare(share.measure(terms.isCurrent(nowNs) && !leads(), commit, nowNs), commit, nowNs);
-        if (share.isStill(nowNs)) {
+        if (terms.isCurrent(nowNs) && nowNs > movingUntilNs + STILL_NS) {
             switchboard.allowance.onStill(nowNs + 2 * SWEEP_NS);
         }
     }

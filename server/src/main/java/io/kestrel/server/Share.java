@@ -10,12 +10,10 @@ final class Share {
     private static final double OF_THE_STREAM = 1.5;
     private static final long RISE_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long FALL_NS = TimeUnit.SECONDS.toNanos(8);
-    private static final long STILL_NS = TimeUnit.SECONDS.toNanos(2);
 
     private boolean wasDue;
     private long lastCommit;
     private long lastNs;
-    private long movedNs;
     private double streamBytesPerNs;
 
     /** Returns bytes a nanosecond. Nothing is due from a leader, nor from a node that is itself catching up. */
@@ -25,15 +23,9 @@ final class Share {
             double excess = (commit - lastCommit) / spanNs - streamBytesPerNs;
             streamBytesPerNs += excess * Math.min(1, spanNs / (excess > 0 ? RISE_NS : FALL_NS));
         }
-        movedNs = isDue && wasDue && commit == lastCommit ? movedNs : nowNs;
         wasDue = isDue;
         lastCommit = commit;
         lastNs = nowNs;
         return isDue ? OF_THE_STREAM * streamBytesPerNs : 0;
-    }
-
-    /** Whether nobody has published for a while, though they could. */
-    boolean isStill(long nowNs) {
-        return nowNs - movedNs >= STILL_NS;
     }
 }
