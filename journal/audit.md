@@ -3,6 +3,39 @@
 The newest check is first, and is of the present code: only comments, tests and documents have changed since. **It is not passed:** [bugs.md](bugs.md#open) has what is open.
 The recorders and checkers are not in the repository.
 
+## The check of 2d894bc
+
+An independent check (2027-01-05), from the documents and public interfaces alone. It repeated all 31 runs of 8dfa85b, with two eased rules restored, and added four. Each was run once.
+**No sequenced message was lost, moved, doubled or altered in 35 runs. Thirty-two held every rule. Three rules broke, in three runs: findings 1 to 3.** The three that broke on 8dfa85b held.
+Three records were doctored in 109 ways, and each broke the rule that it should.
+
+### Findings
+
+1. **Two replays did not reach the end in the 180 s allowed.** After the first run on separate machines, with 5 nodes and no publisher left, eight readers replayed up to 2.6 GB at once. Six took 56 to 85 s.
+   One tied to node 2 had 13.4M of 18.4M messages, and one from a number had reached 14.3M. What they had was right, `verify` passed, and node 2 logged nothing. Their progress was not kept, so slow cannot be told from stuck.
+   In the other three runs the slowest took 94 to 132 s. Two kept their progress: no replay paused over 0.2 s, but on 3 nodes all six ran at 1 to 6 MB/s for their first 30 s, and one later at 136.
+   *Judgement: cause unknown.* No promise gives a replay's speed, but promise 4 excuses a slow one only by a queue on its link, and none was shown.
+2. **One election among the stalls of every node.** It came 0.6 s after the first stall, of 50 ms, and 0.5 s before the next. The other 99 cost none. The load average was about 60 on 32 cores.
+   *Judgement: cause unknown.* It is within promise 5's limit if the host held the leader up, but the leader, which logged that stall, logged nothing then.
+3. **A revoked key read 1,000 earlier messages, in two cases of seven:** from a node that was down during the revocation, and from one that was paused. It read nothing later in any.
+   *Judgement: within the limit of promise 8.* The rule is stricter than the documents.
+4. **With a slow store, losing the uploader leaves a `Connection` with no acknowledgment for up to 16 s.** This broke no rule, which allows 20. No steady ID had one for 14.9 s on 3 nodes and 15.9 s on 5, where the uploader was killed,
+   and for 12.1 s on separate machines, where it was handed the lead. Each time the next upload came 9 to 11 s after the last. The stream went on at 0.3 to 0.7 MB/s in the first two, but 40,000 to 52,000 offers timed out in each.
+   The run whose uploader stayed a follower had 0.14 s. The last check's local runs did not happen to kill the uploader, so this need not be new.
+
+Its table of promises was like the one above, but for these findings. The local runs shared one machine, at load averages of up to 62.
+
+### The rules, and the trials before
+
+No rule was eased. Two were restored: with a slow store *every* ID is served in each 20 s, and service is back within 10 s of a restart. The rules for the four new runs and for unknown messages were fixed before any run that counts.
+One run needed the earlier easing by which a gateway that is still opening may fence a newer one.
+
+Five trials on an earlier build do not count. They found two bugs, which were fixed in the code and not seen again: `verify` called a batch damaged after it had been paused on an expiring stream,
+and gateways took turns by messages and threads, so that their bytes differed 91-fold. A third broke the rule for crowded followers, which that build did not yet promise.
+
+**These runs were not all new to the code.** Its developer ran copies of the slow-store `Gateway` run, the turns run and the expiring `verify` many times on earlier commits ([queues](queues-bounded-in-time.md)),
+and runaways on separate machines ([a crowded follower](a-crowded-follower.md)).
+
 ## The check of 8dfa85b
 
 An independent check of the round's final code (2027-01-05), from the documents and public interfaces alone. It repeated both checks of e3c8d47 with their rules, workloads and timing unchanged, each run once.
