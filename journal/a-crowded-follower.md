@@ -73,7 +73,7 @@ A session that the other follower had long forgotten cost a move 200 ms, in a fa
 `CrowdedFollowerTest`, `ShareTest` and `AllowanceTest` hold all this.
 
 **Yielding to nobody.** In [the next check](audit.md), two closing replays on one node got about 10 MB/s each, and had not ended after 180 s, though publishing had. No curve was kept, so we only suspect the same cause: 3 ms of delay holds the allowance
-to 21 MB/s. Once the stream has been still for 2 s, stragglers may now have 1 MiB in the queue at any rate.
+to 21 MB/s. Once the stream has been still for 2 s, stragglers may now have 1 MiB in the queue at any rate. **That was not the whole cause:** in the check after, every replay ended within 85 s, but those of one follower still got 3 to 11 MB/s for 40 to 50 s.
 
 **What is left.** A reader tied to a node whose link is full still falls far behind. One that was never live, or was lapped in
 shared memory, does not move until it has been live over UDP. Readers that name the same nodes in the same order all start on one.

@@ -3,6 +3,99 @@
 The newest check is first, and is of the present code: only comments, tests and documents have changed since. **It is not passed:** [bugs.md](bugs.md#open) has what is open.
 The recorders and checkers are not in the repository.
 
+## The check of a87bf1b
+
+An independent check of the round's final code (2027-01-05), from the documents and public interfaces alone. It repeated all 35 runs of 2d894bc with their rules, workloads and timing unchanged, each run once.
+**No sequenced message was lost, moved, doubled or altered in 35 runs. Thirty-four held every rule. One rule broke, in one run: finding 1.** The three that broke on 2d894bc held.
+Three records were doctored in 109 ways, and each broke the rule that it should.
+
+### Findings
+
+1. **Gateways' turns by bytes were uneven.** With a store of 1 MB/s, four runaways on one `Kestrel` must get payload within a factor of 2 over 40 s. The factor was 2.17.
+   The one with messages of 20,000 bytes got 3.74 MB, and the others 1.72 to 2.29. Most of the excess came in 7 s, when it got 1.74 MB and they 0.18 to 0.45, though every caller was waiting its turn throughout. The other 33 s were within 1.42.
+   There was no election, and none of their messages failed. The load average was 43 at its start and 31 at its end, on 32 cores.
+   *Judgement: nobody starved, so the design's promise 7 holds. But [its text](../docs/promises.md) says "take turns by bytes" with no limit, and for those 7 s that was untrue, tenfold.* The cause is unknown.
+2. **One peak run of four fell far behind: `bench`'s p99 was 17 s,** against 43 to 309 ms in the others. This broke no rule. From 9 to 41 s most seconds had under 2M, and the worst 0.68M. It made that up by the end, and no silence passed 0.21 s.
+   It began as the killed leader caught up. The one disk was then always busy, mostly at 3 to 70 ms a write; the same run again had 0.1 to 0.7. Two nodes logged that a peer's copy went first. The wiped node took 20 s to be level, not 6.
+   *Judgement: within promise 5's limit, and what the README says of a disk that slows.* Whether the host or the nodes' own copying slowed it is unknown.
+3. **With a slow store, handing the lead to the uploader still leaves a `Connection` with no acknowledgment for up to 14 s.** This broke no rule, which allows 20. On separate machines no steady ID had one for 13.7 s on 3 nodes and 12.7 s on 5.
+   The next upload came 9 s after the last, and 54,000 and 35,000 offers timed out. The local runs, which did not lose their uploader this time, had 1.1 and 0.08 s.
+4. **Replays from one follower can still be slow for most of a minute.** This broke no rule: on separate machines all 28 closing replays ended within 85 s of the 180 allowed, and each advanced in every second.
+   But in both runs on 5 nodes, with no publisher, the two or three readers of one follower got 3 to 11 MB/s each for 40 to 50 s, and then 60 to 90. That node sent 10 to 36 MB/s, and later over 140.
+   Its processor was mostly idle, but for some 15 s in one run, when its host took up to 42%. *Judgement: slow, not stuck; cause unknown.* No promise gives a replay's speed.
+
+*Apart* means on separate machines.
+
+| promise | evidence | result |
+|---|---|---|
+| 1. Sequenced is never lost or moved; an epoch has one leader | every acknowledgment against the final stream; apart, power losses of the leader and of all, one with slow disks; every node wiped; the leader's machine destroyed | held |
+| 2. The same bytes at the same positions, from where a reader asks | 5 to 22 readers a run, by a running hash; through relays, and from every node across the cold tier; all reached the end | held; finding 4 |
+| 2. Time never goes back | the leader's clock 30 s back and 3 s ahead; a follower's an hour ahead. Stamps were at most 1.32 s early | held |
+| 2, 6. Damage is not served, is repaired on a node, and `verify` names it | older segments changed, cut and removed; cold objects changed, cut, swapped and deleted; a changed index; a wrong head | held |
+| 2, 3. An expired position is an error; at most once across retention | with and without a cold tier, after all rebooted, and under a wiped leader | held |
+| `verify` passes over what expires | 18 on expiring streams, eight of them paused for 3 s; none took over 4.3 s more | held |
+| 3. At most once, in order; conflicts; fences | twins; apart, 5,524 retries, 2,787 conflicts and 1,155 take-overs; answers lost for 8 s | held |
+| 4. A slow subscriber is told, and resumes | stalls of 3, 6 and 40 s; publishers' latency was not compared | held; **partly checked** |
+| 4. A live reader or relay leaves a crowded follower | a follower's feed held to half the stream, three times: they trailed by at most 0.47 s, and a reader tied to it by 14 s | held |
+| 5. One prompt answer; refused is absent; nothing without a majority | the slowest took 5.06 s of 5; apart, 0.53M refused, and 7 spells on each size with no majority | held |
+| 5. A majority serves every ID | silences of at most 0.21 s at peak; apart, 0.21 s, but 0.65 s for a leader that could speak and not hear; partial partitions. Apart, three fail-overs ended before the measured window | held |
+| 5. A majority serves subscribers | through every failure and partition, and under a runaway in all four runs. On 5 nodes it sent 0.63M and 0.54M a second | held |
+| 5. Flapping, stalls and rubbish cost no election | a follower paused 20 times and killed 4 times, twice; 100 stalls of every node, at load averages of 49 to 65; 120,000 random and mutated datagrams. The election on 2d894bc remains unexplained | held |
+| 5. A full archive refuses, and holds exactly what was acknowledged | 337,333 messages in 64 MiB, and 0.55M refused, across a fail-over | held |
+| 6. An old, empty or damaged disk does not vote, and catches up | none elected with a stale node; a wiped node had standing within 4.7 s at peak (12.1 in finding 2) and 4.5 s apart, and a new machine within 10.1 s | held |
+| 6. A node whose process alone died is back at once; one host dead and one rebooted waits | served within 3.7 s of any start or restart; `status` named whom it awaited; `--trust-disk` refused an empty disk, vouched once, and lost nothing | held |
+| 7. A runaway or dying publisher harms no other; memory is bounded | apart, a runaway cost the others at most 73 ms; 24 were killed as they sent; a node had at most 1.3 GB of anonymous memory | held |
+| 7. IDs that share a `Connection` each get in | with a slow store, none waited over 1.5 s to be accepted, and their shares were within 13% | held |
+| 8. Only a key gets in; a revoked one is out | a foreign key, a widened range, a raised role, a key revoked in use; in seven cases of a node or relay that was away, it read nothing, earlier or later | held |
+| The store may be down, or hang | down 8 s: no refusal; down 40 s or hung 90 s: 156 to 158 MiB of 160 were taken, then publishes were refused; the rate was back in 3 s | held |
+| A slow store holds publishers to its pace | 2 MB/s against 6: no refusal; 0.71 to 1.16 segments sequenced for each stored; silences of 0.08, 1.1, 12.7 and 13.7 s | held; **finding 3** |
+| An upload is read back; seals can be checked by hand | the store changed, dropped, cut and lost objects, and all replayed; `zstd` and SHA-256 of 280 segments gave `verify`'s head | held |
+| SoupBinTCP; 1 byte to 64 KiB; `dev`, `demo` and the README | three sessions through a killed leader, a killed relay and no majority; 677 sizes; every command as written, on loopback | held |
+| `Gateway`: one outcome, within the timeout; refused is absent; `close` ends every call | 88.9M calls, none over 40 ms late; up to 10,703 open calls ended in 0.02 s | held |
+| `Gateway`: the order of calls is kept; an unknown message keeps its number and gets in | some 700 threads; no room, and a leader killed then. Of 180,232 unknown under a number that it gave, none lost it; all got in but 488, from the last 10 s of service before `close` | held |
+| `Gateway`: a runaway starves nobody; memory is bounded | beside 1.3 to 1.6M msg/s, no ID waited over 0.29 s; with a store of 1 MB/s, none of 31 over 8.5 s; at most 357 MB of anonymous memory | held |
+| `Gateway`: turns go by bytes | four runaways of 200 to 20,000 bytes, on one thread or eight, got 1.7 to 3.7 MB each in 40 s; six light gateways had no failure then, but waited up to 2.0 s | **broken: finding 1** |
+| A `Kestrel` keeps its twins apart from its gateways | a twin waited 12 s for a store that was down; no gateway waited over 0.16 s | held |
+| 2M msg/s | the median second had 2.0M in three runs and 1.95M in one; `bench`'s p99 was 43, 252 and 309 ms, and 17 s | held in three of four, **on one machine; finding 2** |
+
+| run | rate | messages | broken |
+|---|--:|--:|---|
+| peak for 50 s, and a second of 45 s behind it | 2M | 98,042,136; 88,050,244 | none; finding 2 |
+| the same pair again | 2M | 98,039,883; 88,027,099 | none |
+| apart, 528 s of power losses, partitions, wipes and store faults, on 3 and 5 nodes | 31k | 22,022,251; 19,353,874 | none; findings 3 and 4 |
+| apart, 403 s of a destroyed machine, clocks, lost answers and damage, on 3 and 5 nodes | 31k | 21,200,088; 16,872,222 | none; finding 4 |
+| the store down and slow, on 3 and 5 nodes | 31k | 5,372,486; 5,462,326 | none |
+| damaged and wiped disks | 31k | 2,900,412 | none |
+| two light runs, which were doctored | 31k | 1,261,263; 1,138,058 | none |
+| flapping, killed publishers, and all killed; the same on 8 cores with 16 busy loops | 21k | 1,822,720; 2,097,339 | none |
+| every node stalled; one dead and one rebooted; rubbish datagrams | 21k | 1,212,258; 779,692; 514,848 | none |
+| a full archive | 30k | 776,150 | none |
+| a store that hangs; that lies; that loses objects | 60k, 21k, 60k | 4,107,221; 1,529,312; 3,043,037 | none |
+| expiry after 20 s, without and with a cold tier | 15k | 1,227,851; 1,271,101 | none |
+| SoupBinTCP and sizes; a key revoked while a node or relay was away; the README | | 452,906; 2,107,000; not counted | none |
+| `Gateway` under faults and runaways, on 3 and 5 nodes | up to 1.6M | 29,966,984; 34,742,045 | none |
+| the same on 3 with no runaway, which was doctored | 23k | 1,631,092 | none |
+| `Gateway` with the store slow, and then down | | 11,056,345 | none |
+| `Gateway`'s turns, a lagging twin, and a leader killed with no room | | 2,753,727 | **finding 1** |
+| crowded followers | 31k | 3,241,260 | none |
+| `verify` with expiry after 10 s, without and with a cold tier | 9k | not counted | none |
+
+`verify` passed, and no process stopped by itself. The peak runs had a machine of 32 cores to themselves; the first began seconds after other work ended. The other local runs shared it, six or so at a time and beside one build held to two cores, at load averages of up to 67.
+Apart, nodes had 4 cores of varying speed, and their links were tunnels that use those cores. Below peak, segments had 2 MiB. The store was a folder or a stand-in for S3.
+
+### The rules
+
+No rule was changed, and there were no trials. Only recording was added: apart, each reader's progress, and each machine's link and processor counters. No run needed the earlier easing by which a gateway that is still opening may fence a newer one.
+
+**These runs were not all new to the code.** Its developer ran copies of the slow-store `Gateway` run, the turns run and the expiring `verify` many times on earlier commits ([queues](queues-bounded-in-time.md)),
+runaways on separate machines ([a crowded follower](a-crowded-follower.md)), and the revoked key's run once on the commit before this one. The changes since 2d894bc were made in answer to that check's findings.
+
+**Not checked:** figures for latency, fail-over, copying and capacity; 4M msg/s and bursts; 2,000 subscribers; 5 nodes at peak, or peak on separate machines; 30 days; a failed sync or a full device; a real S3 service, or a store slower than 1 MB/s;
+an object lost after its last check, but for `verify` naming it; power loss on a relay's or the store's host; a majority's clocks wrong; a publisher known to die inside an append; an interrupted caller of `Gateway`; `Gateway` on separate machines;
+the size of its outbox; every follower crowded at once, or that a reader which moves avoids the leader; what replays on a quiet stream cost the next publisher; a revoked key on a relay, or a paused node, that stays out of touch for over 2 s;
+SoupBinTCP's time-outs, limit on sessions and expired numbers; the build and the release archive.
+The power loss keeps direct writes and tears none, so it may not reveal a missing sync. On one machine a reboot was a kill and a removed witness.
+
 ## The check of 2d894bc
 
 An independent check (2027-01-05), from the documents and public interfaces alone. It repeated all 31 runs of 8dfa85b, with two eased rules restored, and added four. Each was run once.

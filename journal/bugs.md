@@ -14,6 +14,7 @@ soon after. The process tests and the benchmark found none of them.
 | A `Gateway`'s message that was unknown, and then turned down for lack of room, lost its number and its place to later calls | independent check | [queues-bounded-in-time.md](queues-bounded-in-time.md#an-unknown-message-keeps-its-place) |
 | `verify --cluster` reported damage if it or a node was paused for 3 s in the middle of a read | independent check | [verifying-what-expires.md](verifying-what-expires.md) |
 | `verify --cluster` did not report damage in the last segment if the node mended it while it was read | an independent reading; no test holds it | `Audit.digest` |
+| A node that had just returned let a revoked key read earlier messages | independent check | [revoked-readers.md](revoked-readers.md); narrowed, not closed |
 | A listener that threw, or polled, in the middle of a run of answers gave later messages the wrong positions | reading | a9ef252 |
 | A retry could be called *refused* while an earlier copy might still arrive | reading | a905912 |
 | A position near 2⁶³ in a reader's demand overflowed a check, and uncommitted bytes were sent | reading | 6699997 |
@@ -122,13 +123,17 @@ None that is known loses data or gives a wrong answer.
 
 | bug | to repeat | what is known |
 |---|---|---|
-| With a store far slower than the load, many messages time out as unknown, the store may be half idle, and a change of uploader costs a silence of up to 12 s | [the check of 8dfa85b](audit.md#the-check-of-8dfa85b), finding 4 | Uploads move in step: [slow-store.md](slow-store.md) |
+| On a slow cluster, one runaway gateway of a `Kestrel` got 2.17 times another's bytes in 40 s, where the check allows 2, and ten times for 7 s | [the check of a87bf1b](audit.md#the-check-of-a87bf1b), finding 1 | Not traced. `Admission.isSlow` keeps a held caller's turn only while the depth is under 256 KiB, and that stream's 390 KB/s gives just about that. It should go by how long the outbox takes to drain |
+| With nobody publishing, the replays of one follower sometimes get 3 to 11 MB/s each for most of a minute, on separate machines | the same, finding 4 | Not traced. Letting them queue 1 MiB did not cure it: [a-crowded-follower.md](a-crowded-follower.md) |
+| One run at peak with failures had a p99 of 17 s, on a disk that was saturated from a catch-up onward | the same, finding 2 | Not traced: the host, or the nodes' own copying |
+| Where a majority's links are full, readers that are live or nearly so slow the publishers, which falls short of promise 4 | [a-crowded-follower.md](a-crowded-follower.md) | Live readers are not paced, and those just behind now have the share of one |
+| With a store far slower than the load, many messages time out as unknown, the store may be half idle, and a change of uploader costs a silence of up to 16 s | the last three [checks](audit.md) | Uploads move in step: [slow-store.md](slow-store.md). And a `Connection`'s outbox is not [bounded in time](queues-bounded-in-time.md), as a `Kestrel`'s is |
 | On an overloaded host, 155 of a `Gateway`'s outcomes came up to 0.32 s late, and rubbish datagrams once coincided with an election | the check of e3c8d47 | Not traced, and not fixed. Both rules held in the next check, but that host was quieter |
 | When a hung store came back, the lead changed hands four times in 0.25 s | the check of e3c8d47 | Not traced |
 | At peak with all nodes on one disk, a restarted node copies at less than twice the live rate, so a majority that needs it waits longer than it should | [the check of 021a7e0](audit.md#the-check-of-021a7e0), finding 1 | It is level in 6 to 9 s. The limit is the disk, and then the copier's core thread: [returning-at-peak.md](returning-at-peak.md) |
 | A wiped node's copy at peak holds publishers back, may begin twice, and leaves its seals gigabytes behind | the same, finding 2 | A long copy is not hurried, and may not end on a saturated disk until the load eases |
 | A node that has just been restarted under load can pass its `disk_budget`: 91 segments against 80 | the same, "also seen" | Only a leader refuses for lack of room, and a node recycles nothing until it has sealed it and checked the store |
-| On an overloaded host a live leader is sometimes voted out | 18 busy loops on 8 cores: 1 run of 48 | It follows a stall of the leader that outlasts the timeout: [election-timeout.md](election-timeout.md) |
+| On an overloaded host a live leader is sometimes voted out | 18 busy loops on 8 cores: 1 run of 48; perhaps [the check of 2d894bc](audit.md#the-check-of-2d894bc), finding 2 | It follows a stall of the leader that outlasts the timeout: [election-timeout.md](election-timeout.md) |
 | A node's feed threads race for its replay budget, so their readers' shares may be uneven | not seen; found by reading | Turns are kept within one feed only: [slow-store.md](slow-store.md) |
 | A leader that is deposed as it wakes does not log that it was held up | pause it for longer than a timeout | The warning is the `Leader`'s, which is gone by then |
 

@@ -13,8 +13,9 @@ Each cell is one run of that check, unchanged, beside two to five other clusters
 | the same with 256 KiB | 16, **24** | The worst ID numbered its own messages, and spent 23 s being told, one at a time, that they skipped ahead |
 | a number that skips ahead is told so without waiting for room (09ac559) | 6, 9, 12, 17 | |
 | depth returns gradually | 6, 7, 13 | |
+| a held caller's turn is kept | 9, 10, 10, 12, 13, 13, 14 | Always an ID with 64 KiB messages, whose turns are now rarer |
 
-The runs differ most in how full the disks were when the store slowed. With no room left, the stream is 150 to 400 KB/s for the first 10 to 17 s, and 64 KiB cannot be answered in 0.5 s. So the margin is thin, and the last row's may be luck.
+The runs differ most in how full the disks were when the store slowed. With no room left, the stream is 150 to 400 KB/s for the first 10 to 17 s, and 64 KiB cannot be answered in 0.5 s. So the margin is thin, and the last two rows met no such case.
 
 **Choice.** One rule, in `Depth`, for both queues: once something has waited for a whole span, the queue may hold only what leaves it in one. The span is 50 ms in a lane. In a client it is an eighth of the timeout and two
 round trips, since distance is no queue. Silence changes nothing, so no caller is held for a fail-over, and a new client starts with no bound.
@@ -23,7 +24,7 @@ round trips, since distance is no queue. Silence changes nothing, so no caller i
 |---|---|
 | The lane's queue is bounded too | Another connection's runaway puts up to 512 KiB in front of everyone on that lane. We had taken this for a fault of the client alone |
 | Turns go by bytes | Three gateways with large messages take most of each round |
-| A held caller's turn is kept for 1 ms, while the cluster is slow | A thread has only one message waiting, and loses its turn while it fetches the next. An independent trial found shares 91 times apart, for messages of 200 and 20,000 bytes; now they are within 1.6 |
+| A held caller's turn is kept for 1 ms, while the cluster is slow | A thread has only one message waiting, and loses its turn while it fetches the next. An independent trial found shares 91 times apart, for messages of 200 and 20,000 bytes; then they were within 1.6 and 1.4, and **2.17** in the last check, which is [open](bugs.md#open) |
 | A message whose turn comes too late for an answer is refused, if others wait and nothing depends on its number | Each turn goes to a gateway's oldest message, which then times out. One with many threads would never be acknowledged |
 | A draining outbox lets one message in each half timeout | The bound itself would get `pub --seq` refused, which [a slow store](slow-store.md) must not do |
 

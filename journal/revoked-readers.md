@@ -14,4 +14,4 @@ serves what came before it, as it did once in those 14 cases. A reader then foun
 
 **Earlier messages.** The check of 2d894bc saw a revoked key read 1,000 earlier messages in two of those seven cases. That was a limit which we had written down, but the promise is that only the holder of a key gets in. Asking the leader
 about every session would close it, and would end reading without a majority. So a feed that has started, or was paused for over a second, now waits until it is current, or for 2 s (`Absence`). After a pause it also waits two leases, because the
-heartbeats that queued up make it seem current. A node that stays out of touch for longer still serves what it has. `RevocationTest` has both returns.
+heartbeats that queued up make it seem current. A node that stays out of touch for longer still serves what it has. `RevocationTest` has both returns, though only one of them fails without the wait. All seven cases held in the next check.
