@@ -15,7 +15,7 @@ Each cell is one run of that check, unchanged, beside two to five other clusters
 | depth returns gradually | 6, 7, 13 | |
 | a held caller's turn is kept | 9, 10, 10, 12, 13, 13, 14 | Always an ID with 64 KiB messages, whose turns are now rarer |
 
-The runs differ most in how full the disks were when the store slowed. With no room left, the stream is 150 to 400 KB/s for the first 10 to 17 s, and 64 KiB cannot be answered in 0.5 s. So the margin is thin, and the last two rows met no such case.
+The runs differ most in how full the disks were when the store slowed. With no room left, the stream is 150 to 400 KB/s for the first 10 to 17 s, and 64 KiB cannot be answered in 0.5 s. So the margin is thin, and the last two rows seem to have met no such case.
 
 **Choice.** One rule, in `Depth`, for both queues: once something has waited for a whole span, the queue may hold only what leaves it in one. The span is 50 ms in a lane. In a client it is an eighth of the timeout and two
 round trips, since distance is no queue. Silence changes nothing, so no caller is held for a fail-over, and a new client starts with no bound.
