@@ -97,7 +97,7 @@ soon after. The process tests and the benchmark found none of them.
 | With a slow store, all nodes came to upload the same segments, and nothing was sequenced for a minute | our runs of that check | [slow-store.md](slow-store.md) |
 | A subscriber tried a damaged batch in shared memory over and over | reading the code | `LocalStream.distrust` |
 | A role or result out of range threw in a client | Jazzer | 577b7c2 |
-| On a slow cluster, a runaway gateway made the others time out for up to 58 s, on its own `Kestrel` and on its lane; and a twin that lagged held up its `Kestrel`'s gateways | independent check | [queues-bounded-in-time.md](queues-bounded-in-time.md) |
+| On a slow cluster, a runaway gateway made the others time out for up to 56 s, on its own `Kestrel` and on its lane; and a twin that lagged held up its `Kestrel`'s gateways | independent check | [queues-bounded-in-time.md](queues-bounded-in-time.md) |
 | Readers of a follower whose link was full fell many seconds behind, and stayed there | independent check | [a-crowded-follower.md](a-crowded-follower.md) |
 | `verify --cluster` waited 3 s on each node for every segment that expired while it ran | independent check | [verifying-what-expires.md](verifying-what-expires.md) |
 
@@ -127,6 +127,7 @@ None that is known loses data or gives a wrong answer.
 | With nobody publishing, the replays of one follower sometimes get 3 to 11 MB/s each for most of a minute, on separate machines | the same, finding 4 | Not traced. Letting them queue 1 MiB did not cure it: [a-crowded-follower.md](a-crowded-follower.md) |
 | One run at peak with failures had a p99 of 17 s, on a disk that was saturated from a catch-up onward | the same, finding 2 | Not traced: the host, or the nodes' own copying |
 | Where a majority's links are full, readers that are live or nearly so slow the publishers, which falls short of promise 4 | [a-crowded-follower.md](a-crowded-follower.md) | Live readers are not paced, and those just behind now have the share of one |
+| A replay that starts 2 s behind gets the share as it nears the end, and overflows a link that publishers wait for | `CrowdedFollowerTest.norDoesOneThatIsFarBehind` with 2000 for its 3000 | That test failed as first written, and its author moved it to 3 s with no independent check. Mend the share, and put the 2 s back |
 | With a store far slower than the load, many messages time out as unknown, the store may be half idle, and a change of uploader costs a silence of up to 16 s | the last three [checks](audit.md) | Uploads move in step: [slow-store.md](slow-store.md). And a `Connection`'s outbox is not [bounded in time](queues-bounded-in-time.md), as a `Kestrel`'s is |
 | On an overloaded host, 155 of a `Gateway`'s outcomes came up to 0.32 s late, and rubbish datagrams once coincided with an election | the check of e3c8d47 | Not traced, and not fixed. Both rules held in the next check, but that host was quieter |
 | When a hung store came back, the lead changed hands four times in 0.25 s | the check of e3c8d47 | Not traced |

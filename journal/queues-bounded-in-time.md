@@ -3,11 +3,11 @@
 **Problem.** [A full connection](a-full-connection.md) gave each gateway its turn, but at the end of a queue of 1 MiB. An independent check slowed the store to 1 MB/s under three `Kestrel`s with timeouts of 0.5, 2 and 5 s. Each had
 ten gateways, a twin and a runaway thread. Its rule is that every ID is acknowledged at least every 20 s, and 18 of 31 were not: their messages got in, but always late. A size that is 10 ms of a healthy cluster is 10 s of a slow one.
 
-Each cell is one run of that check, unchanged, beside two to five other clusters. Each row adds to the one above.
+Each cell is one run of that check, unchanged, beside other clusters and builds. Each row adds to the one above.
 
 | design | the longest silence of any ID, s | what the record then showed |
 |---|---|---|
-| none (8dfa85b) | 58 | |
+| none (8dfa85b; e3c8d47) | 25; 56 | From the independent checks |
 | `Depth` on the outbox and on each lane's `Handoff`; gateways take turns by bytes | 17, **30** | What had been sent before the slowdown took 10 to 16 s to drain. And one connection stood still for 2 s at a time |
 | twins on a connection of their own; gateways share at most 512 KiB | 19, **20.2** | |
 | the same with 256 KiB | 16, **24** | The worst ID numbered its own messages, and spent 23 s being told, one at a time, that they skipped ahead |
@@ -20,7 +20,7 @@ The runs differ most in how full the disks were when the store slowed. With no r
 **Choice.** One rule, in `Depth`, for both queues: once something has waited for a whole span, the queue may hold only what leaves it in one. The span is 50 ms in a lane. In a client it is an eighth of the timeout and two
 round trips, since distance is no queue. Silence changes nothing, so no caller is held for a fail-over, and a new client starts with no bound.
 
-| also needed | or else |
+| also needed | or else, by reasoning unless figures are given |
 |---|---|
 | The lane's queue is bounded too | Another connection's runaway puts up to 512 KiB in front of everyone on that lane. We had taken this for a fault of the client alone |
 | Turns go by bytes | Three gateways with large messages take most of each round |
@@ -37,10 +37,10 @@ round trips, since distance is no queue. Silence changes nothing, so no caller i
 | a short span always | Every hiccup of a disk would hold callers |
 
 **Wrong guesses.** We took the standstills of 2 s for the lane's fault. They were a twin that lagged into the cold tier, where each look-up took its whole timeout: a limit that we had documented, and left to the user.
-And with a store of 0.4 MB/s, four `pub`s still had 28,000 messages time out, against 56,000 before. We blamed bursts that restored the depth at once, and made it return gradually; that left 20,000 and 27,000. The real cause is that
-the check starts a new `pub` every few seconds, which sends its backlog before it has learnt anything. At 1.2 MB/s none timed out, where 44,000 had.
+And with a store of 0.4 MB/s, four `pub`s still had 28,000 messages time out, against 56,000 before. We blamed bursts that restored the depth at once, and made it return gradually; that left 20,000 and 27,000. The likelier cause, from a log of the depth, is that
+the check starts a new `pub` every few seconds, which sends its backlog before it has learnt anything. At 1.2 MB/s none timed out, but none had in the last run before either, so that shows no gain.
 
-With depth returning at once, `RejoinScenarioTest` also failed: 14 copies of 30 were hurried, where it asks for 15. It has 21 now, as it has with no bound in the lane. Its slow disks move about 6% less with the bound than without; that is with
+With depth returning at once, `RejoinScenarioTest` also failed: 14 copies of 30 were hurried, where it asks for 15. It had 21 once depth returned gradually, as it has with no bound in the lane. Its slow disks move about 6% less with the bound than without; that is with
 segments of a few kilobytes, where the lane's refill is a large part of each commit.
 
 **The price.** Gateways of one `Kestrel` that publish side by side now have at most 256 KiB unanswered, not 1 MiB. That holds their callers sooner in a fail-over, and lowers their top rate when commits are slow: an independent reader
