@@ -1,19 +1,22 @@
 package io.kestrel.client;
 
 import io.kestrel.transport.Address;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /**
  * What the cluster file says: who the members are, and their settings.
  *
  * @param nodes each node's first {@link Address}, by node id
  * @param relays addresses of the relays that subscribers should prefer
+ * @param members each node's {@code HOST:PORT} as the file has it, which is the same wherever the file is read
  */
-public record Cluster(long id, List<Long> nodes, List<Long> relays, Settings settings) {
+public record Cluster(long id, List<Long> nodes, List<Long> relays, Settings settings, List<String> members) {
     /** How many ports a node may use, from its own upward: peers (and metrics, over TCP), the feed, lanes, further feeds, the notary, replicators. */
     public static final int PORTS = 20;
 
@@ -25,6 +28,19 @@ public record Cluster(long id, List<Long> nodes, List<Long> relays, Settings set
     public Cluster {
         nodes = List.copyOf(nodes);
         relays = List.copyOf(relays);
+        members = List.copyOf(members);
+    }
+
+    /** For nodes that are named by their addresses. */
+    public Cluster(long id, List<Long> nodes, List<Long> relays, Settings settings) {
+        this(id, nodes, relays, settings, nodes.stream().map(Address::toString).toList());
+    }
+
+    /** A checksum of the list of members. Nodes work together only if theirs are equal. */
+    public long membersChecksum() {
+        CRC32C crc = new CRC32C();
+        crc.update(String.join(",", members).getBytes(StandardCharsets.UTF_8));
+        return (long) members.size() << Integer.SIZE | crc.getValue();
     }
 
     public int size() {

@@ -28,7 +28,9 @@ public final class ClusterFile {
                     nodes.stream().map(Address::toString).toList(),
                     relays.stream().map(Address::toString).toList());
             Settings settings = SettingsTable.parse(settings(table.path("settings")), defaults());
-            return new Cluster(Toml.identifier(table, "id"), nodes, relays, settings);
+            List<String> members =
+                    table.path("nodes").valueStream().map(JsonNode::asText).toList();
+            return new Cluster(Toml.identifier(table, "id"), nodes, relays, settings, members);
         });
     }
 
