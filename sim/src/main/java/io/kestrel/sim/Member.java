@@ -55,6 +55,9 @@ final class Member {
 
     private boolean mustRestartToHeal;
 
+    /** In this life it had a witness whose name was taken from it, so a missing name does not mean that it recovers. */
+    private boolean witnessWasUnlinked;
+
     Member(Venue venue, int id) {
         this.venue = venue;
         this.world = venue.world;
@@ -90,6 +93,7 @@ final class Member {
         hasStanding = false;
         hasPaid = false;
         mustRestartToHeal = false;
+        witnessWasUnlinked = false;
         owedEnd = hasWitness() ? 0 : venue.chronicle.end();
         program = machine.start(toString());
         program.mayDieOf(this::isDiskFailure);
@@ -125,6 +129,17 @@ final class Member {
         world.note("%s loses power", this);
         machine.losePower();
         drive.folder().losePower();
+    }
+
+    /** Removes the witness's name, as a clean-up of shared memory does. A running node keeps its mapping. */
+    void unlinkWitness() {
+        if (hasWitness()) {
+            world.note("%s has its witness unlinked", this);
+            witnessWasUnlinked = true;
+            Program cleaner = machine.start("cleaner");
+            cleaner.host().memory().remove(Cluster.witnessName(id));
+            cleaner.kill();
+        }
     }
 
     /** Starts an orderly stop, and returns its second half. */
@@ -269,7 +284,7 @@ final class Member {
             throw new Violation("%s sent %s before it had caught up to %d", this, what, owedEnd);
         }
         hasPaid = !mustRestartToHeal;
-        if (!hasWitness()) {
+        if (!hasWitness() && !witnessWasUnlinked) {
             throw new Violation("%s sent %s while recovering", this, what);
         }
     }
