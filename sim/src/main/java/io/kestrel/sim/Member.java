@@ -11,7 +11,6 @@ import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
-import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
 import java.util.EnumMap;
 import java.util.Map;
@@ -29,6 +28,7 @@ final class Member {
     final Machine machine;
     final Drive drive;
     final Holder holder;
+    final Standing standing;
 
     /** What its own cluster file says, if that is not what the others' do. */
     Cluster ownCluster;
@@ -42,21 +42,10 @@ final class Member {
     private NodeState state;
     private long observedNs;
 
-    /** What it must hold before it may leave recovery, if it started without a witness. */
-    private long owedEnd;
-
-    /** It was seen to hold that when it first served. Like any other node, it may be overtaken by recycling afterwards. */
-    private boolean hasPaid;
-
-    private boolean hasStanding;
-
     /** Its disk has healed once it has all of the stream up to here. */
     private long damagedEnd;
 
     private boolean mustRestartToHeal;
-
-    /** In this life it had a witness whose name was taken from it, so a missing name does not mean that it recovers. */
-    private boolean witnessWasUnlinked;
 
     Member(Venue venue, int id) {
         this.venue = venue;
@@ -65,6 +54,7 @@ final class Member {
         this.machine = venue.fabric.addMachine();
         this.drive = new Drive(world, venue.plan.diskLatencyNs(), venue.plan.interleaving());
         this.holder = new Holder(drive);
+        this.standing = new Standing(venue, this);
     }
 
     long address() {
@@ -88,13 +78,9 @@ final class Member {
             willBeDamaged(venue.chronicle.end(), false);
         }
         retireCounters();
-        holder.setCounts(false);
+        standing.onStarting();
         state = null;
-        hasStanding = false;
-        hasPaid = false;
         mustRestartToHeal = false;
-        witnessWasUnlinked = false;
-        owedEnd = hasWitness() ? 0 : venue.chronicle.end();
         program = machine.start(toString());
         program.mayDieOf(this::isDiskFailure);
         Disk disk = drive.mount(program);
@@ -107,6 +93,7 @@ final class Member {
                 disk,
                 store,
                 false))) {
+            standing.onStarted();
             node.workers().forEach(program::run);
             program.tasks().stream()
                     .filter(task -> task.name().equals("core"))
@@ -117,7 +104,7 @@ final class Member {
     void kill() {
         if (isRunning()) {
             world.note("%s is killed", this);
-            if (!hasStanding) {
+            if (!hasStanding()) {
                 world.mark(Mark.KILLED_WHILE_RECOVERING);
             }
             program.kill();
@@ -135,7 +122,7 @@ final class Member {
     void unlinkWitness() {
         if (hasWitness()) {
             world.note("%s has its witness unlinked", this);
-            witnessWasUnlinked = true;
+            standing.onWitnessUnlinked();
             Program cleaner = machine.start("cleaner");
             cleaner.host().memory().remove(Cluster.witnessName(id));
             cleaner.kill();
@@ -161,15 +148,16 @@ final class Member {
     void willBeDamaged(long before, boolean needsRestart) {
         holder.willBeDamaged();
         damagedEnd = Math.max(damagedEnd, before);
-        mustRestartToHeal |= needsRestart;
-        hasStanding &= !needsRestart;
-        hasPaid &= !needsRestart;
+        if (needsRestart) {
+            mustRestartToHeal = true;
+            standing.forfeit();
+        }
     }
 
     /** Notices when a damaged node is back in good standing with its files repaired. */
     void checkHealing() {
         boolean mayHaveHealed = holder.isFaulty() && !mustRestartToHeal && venue.chronicle.end() >= damagedEnd;
-        if (mayHaveHealed && isRunning() && hasStanding && firstLacking(damagedEnd) < 0) {
+        if (mayHaveHealed && isRunning() && hasStanding() && firstLacking(damagedEnd) < 0) {
             world.note("%s has healed", this);
             world.mark(Mark.STORAGE_HEALED);
             holder.hasHealed();
@@ -188,7 +176,7 @@ final class Member {
 
     /** Whether its latest life reached good standing. */
     boolean hasStanding() {
-        return hasStanding;
+        return standing.isReached();
     }
 
     boolean hasWitness() {
@@ -255,17 +243,13 @@ final class Member {
         observedNs = world.nowNs();
         state = node.state();
         venue.chronicle.claim(state.commit(), this);
+        venue.chronicle.requireOn(holder, state.oldest(), Math.min(state.commit(), state.durable()), this);
         if (state.role() == NodeState.Role.LEADER) {
             venue.onLeading(this, state.epoch());
         }
         if (state.role() == NodeState.Role.RECOVERING) {
-            hasStanding = false;
-        } else if (!hasStanding && !mustRestartToHeal) {
-            if (!hasPaid && !venue.chronicle.reaches(holder, owedEnd)) {
-                throw new Violation("%s left recovery without the stream up to %d", this, owedEnd);
-            }
-            hasStanding = true;
-            holder.setCounts(true);
+            standing.onDisclaimed();
+        } else if (standing.onClaimed()) {
             venue.announce(Moment.GAINED_STANDING, this);
         }
     }
@@ -274,18 +258,6 @@ final class Member {
         if (count(counter) > seenCounts[counter.ordinal()]) {
             seenCounts[counter.ordinal()] = count(counter);
             venue.announce(moment, this);
-        }
-    }
-
-    /** It has just sent part of the stream or an answer, or has claimed good standing to a peer. */
-    void onServed(String what) {
-        holder.setCounts(true);
-        if (!hasStanding && !hasPaid && owedEnd > 0 && !venue.chronicle.reaches(holder, owedEnd)) {
-            throw new Violation("%s sent %s before it had caught up to %d", this, what, owedEnd);
-        }
-        hasPaid = !mustRestartToHeal;
-        if (!hasWitness() && !witnessWasUnlinked) {
-            throw new Violation("%s sent %s while recovering", this, what);
         }
     }
 

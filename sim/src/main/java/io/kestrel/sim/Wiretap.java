@@ -55,7 +55,7 @@ final class Wiretap {
         view.wrap(datagram.bytes());
         int type = header.wrap(view, 0).templateId();
         switch (type) {
-            case SupplyDecoder.TEMPLATE_ID, LoanDecoder.TEMPLATE_ID -> sender.onServed("part of the stream");
+            case SupplyDecoder.TEMPLATE_ID, LoanDecoder.TEMPLATE_ID -> sender.standing.onServed("part of the stream");
             case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(sender);
             case ReportDecoder.TEMPLATE_ID -> onReport(sender);
             case VoteDecoder.TEMPLATE_ID -> onVote(sender, venue.memberAt(datagram.to()));
@@ -84,7 +84,7 @@ final class Wiretap {
 
     private void onReport(Member sender) {
         if (report.wrapAndApplyHeader(view, 0, header).standing() != 0) {
-            sender.onServed("a report that counts");
+            sender.standing.onServed("a report that counts");
         } else {
             venue.announce(Moment.REPORTED_WHILE_RECOVERING, sender);
         }
@@ -96,7 +96,7 @@ final class Wiretap {
             return;
         }
         if (vote.standing() != 0) {
-            sender.onServed("a vote that counts");
+            sender.standing.onServed("a vote that counts");
         }
         venue.elections.onVote(sender.id, vote.standing() != 0, vote.askedEpoch(), candidate.id);
         venue.announce(Moment.VOTED, sender);

@@ -1,6 +1,7 @@
 package io.kestrel.sim;
 
 import static io.kestrel.sim.world.World.MS;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Failure;
@@ -32,6 +33,21 @@ class CheckerTest {
         venue.members.subList(0, 2).forEach(member -> member.drive.folder().lose(Holder.segmentName(0)));
 
         assertThatThrownBy(() -> stage.world.runFor(10 * MS)).hasMessageContaining("no longer on a majority");
+    }
+
+    @Test
+    void aWipedNodeIsNotCreditedWithWhatItsOldDiskHeld() {
+        Member wiped = stage.followers().getFirst();
+        stage.world.runFor(10 * MS);
+        long end = Math.min(wiped.state().commit(), wiped.state().durable());
+        assertThat(venue.chronicle.reaches(wiped.holder, end)).isTrue();
+        stage.damage.wipe(wiped, false);
+        wiped.start();
+
+        assertThat(venue.chronicle.reaches(wiped.holder, end)).isFalse();
+        assertThatThrownBy(() -> venue.chronicle.requireOn(wiped.holder, 0, end, wiped))
+                .hasMessageContaining("has other bytes there");
+        assertThatThrownBy(wiped.standing::onClaimed).hasMessageContaining("left recovery without the stream");
     }
 
     @Test

@@ -100,16 +100,32 @@ public final class Chronicle {
         return -1;
     }
 
-    /** Whether the disk has, or had until it was damaged, the batch that ends there. */
+    /**
+     * Whether the node's log, as its present process has it, reaches that batch's end. What an earlier disk held does
+     * not count. The batch itself may be missing only from a log that goes on past it.
+     */
     public boolean reaches(Holder holder, long end) {
         if (end <= keptFrom()) {
             return true;
         }
-        StoredBatch batch = batches.get(firstBatchFrom(end) - 1);
-        return holder.holdsOrWasRobbedOf(batch)
-                || (batches.subList(firstBatchFrom(end), batches.size()).stream()
-                                .anyMatch(holder::holdsOrWasRobbedOf)
-                        && vault.holds(batch));
+        int next = firstBatchFrom(end);
+        StoredBatch batch = batches.get(next - 1);
+        return holder.holdsInThisLife(batch)
+                || (batches.subList(next, batches.size()).stream().anyMatch(holder::holdsInThisLife)
+                        && (vault.holds(batch) || holder.holdsOrWasRobbedOf(batch)));
+    }
+
+    /**
+     * A node says that it has synced the committed stream up to {@code end}, so its own bytes there must be the true
+     * ones. A segment's start shows nothing, as a log may begin there.
+     */
+    public void requireOn(Holder holder, long oldest, long end, Object who) {
+        if (end > oldest && end % segmentBytes != 0) {
+            StoredBatch batch = batches.get(firstBatchFrom(end) - 1);
+            if (batch.end() != end || !holder.holdsInThisLife(batch)) {
+                throw new Violation("%s calls its log committed up to %d, but has other bytes there", who, end);
+            }
+        }
     }
 
     void onEntry(Consumer<Entry> newListener) {

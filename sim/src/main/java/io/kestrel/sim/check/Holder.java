@@ -11,6 +11,9 @@ public final class Holder {
     private final Drive drive;
     private final List<Folder> beforeDamage = new ArrayList<>();
 
+    /** How many of those copies were made before the present process started. */
+    private int earlierCopies;
+
     private boolean counts;
 
     public Holder(Drive drive) {
@@ -35,8 +38,14 @@ public final class Holder {
         counts = nowCounts;
     }
 
+    public void onRestart() {
+        counts = false;
+        earlierCopies = beforeDamage.size();
+    }
+
     public void hasHealed() {
         beforeDamage.clear();
+        earlierCopies = 0;
     }
 
     public boolean isFaulty() {
@@ -54,6 +63,13 @@ public final class Holder {
     /** What a damaged node copies while it recovers may come from a deposed leader, and decides nothing. */
     boolean vouchesFor(StoredBatch batch) {
         return (counts || !isFaulty()) && batch.isIn(drive.folder());
+    }
+
+    /** Whether the present process has it. Only damage done under that process excuses a disk that lacks it. */
+    boolean holdsInThisLife(StoredBatch batch) {
+        return batch.isIn(drive.folder())
+                || beforeDamage.subList(earlierCopies, beforeDamage.size()).stream()
+                        .anyMatch(batch::isIn);
     }
 
     boolean holdsOrWasRobbedOf(StoredBatch batch) {
