@@ -1,9 +1,14 @@
 package io.kestrel.sim;
 
+import io.kestrel.archive.Segments;
 import io.kestrel.client.NodeState;
 import io.kestrel.sim.check.Holder;
 import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.World;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
 
 /** Lasting harm to what a disk holds. The promises cover it only on a minority, so it keeps count. */
 final class Damage {
@@ -42,6 +47,34 @@ final class Damage {
             stop(member, reboot, "is restored from an old copy");
             member.drive.replace(backups[member.id].copy());
         }
+    }
+
+    /**
+     * One file that has changed since the backup is put back, as from a backup that was taken file by file. Returns the
+     * first position that this changes, if the file is a segment.
+     */
+    OptionalLong restoreOneFile(Member member, boolean reboot) {
+        Folder backup = backups[member.id];
+        Folder folder = member.drive.folder();
+        if (backup == null) {
+            return OptionalLong.empty();
+        }
+        stop(member, reboot, "gets an older copy of a file");
+        List<String> changed = backup.names().stream()
+                .filter(name -> folder.names().contains(name) && folder.syncedBytes(name) != null)
+                .filter(name -> !Arrays.equals(backup.syncedBytes(name), folder.syncedBytes(name)))
+                .toList();
+        if (changed.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        String file = world.oneOf(changed);
+        int offset = Arrays.mismatch(backup.syncedBytes(file), folder.syncedBytes(file));
+        world.note("it is %s, which differs from offset %d", file, offset);
+        world.mark(Mark.OLDER_FILE_RESTORED);
+        member.holder.mayHoldStaleBatches();
+        folder.restore(file, backup);
+        long segment = Segments.positionOf(file);
+        return segment < 0 ? OptionalLong.empty() : OptionalLong.of(segment + offset);
     }
 
     /** A file that is not a segment gets a flipped bit, is cut short or is lost. */
@@ -90,12 +123,17 @@ final class Damage {
         NodeState state = member.state();
         long from = state == null ? 0 : state.oldest();
         long to = Math.max(from + 1, state == null ? venue.chronicle.end() : state.durable());
+        return anyPosition(from, to);
+    }
+
+    long anyPosition(long from, long to) {
         return world.chance(0.5)
                 ? to - world.spread(1, to - from)
                 : world.random().nextLong(from, to);
     }
 
-    private void stop(Member member, boolean reboot, String what) {
+    /** Stops the node, whose disk is about to be changed. */
+    void stop(Member member, boolean reboot, String what) {
         if (reboot) {
             member.losePower();
         } else {

@@ -12,9 +12,14 @@ enum Fault {
     HOLD_WORKER,
     STEP_DOWN,
     CLOCK_JUMP,
+    /** The leader's wall clock runs up to 40 days ahead for a while. Only a minority's clocks ever do. */
+    CLOCK_LEAP,
+    UNLINK_WITNESS,
     ISOLATE,
     /** Several leaders in a row lose their voice just after they win, which leaves layers of uncommitted tails. */
     CHURN,
+    /** A candidate is stopped with some of its votes in hand, and goes on once the others have elected a leader. */
+    FREEZE_CANDIDATE,
     SPLIT,
     ONE_WAY,
     CUT_ONE_LINK,
@@ -28,11 +33,20 @@ enum Fault {
     TROUBLED_STORE,
     WIPE,
     RESTORE,
+    /** The node moves to a new host, or back to one that still has its old disk and the witness for that. */
+    SWAP_HOST,
+    /** One file is replaced by an older copy of itself. */
+    OLDER_FILE,
+    LOST_WRITES,
+    MISDIRECTED_WRITES,
     FLIP_BIT,
+    FLIP_MEMORY_BIT,
     CUT_SEGMENT,
     SPOIL_FILE,
-    /** One of the five before, timed so that it takes the last spare copy of the newest messages. */
+    /** One of those from {@link #WIPE} on, timed so that it takes the last spare copy of the newest messages. */
     AMBUSH,
+    /** Likewise one of those, after which the node is killed again at several steps of its recovery. */
+    RELAPSE,
     KILL_RELAY,
     RESTART_GATEWAY,
     PAUSE_GATEWAY,
@@ -43,7 +57,7 @@ enum Fault {
     STALL_READER;
 
     /** Those that leave a node faulty, which only a minority may be at a time. */
-    boolean damagesStorage() {
+    boolean leavesNodeFaulty() {
         return compareTo(WIPE) >= 0 && compareTo(SPOIL_FILE) <= 0;
     }
 }

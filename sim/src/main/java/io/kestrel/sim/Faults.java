@@ -17,6 +17,7 @@ final class Faults {
     private final Venue venue;
     private final World world;
     private final List<Runnable> undos = new ArrayList<>();
+    private int heals;
 
     Faults(Venue venue) {
         this.venue = venue;
@@ -27,6 +28,7 @@ final class Faults {
         while (!undos.isEmpty()) {
             undos.removeFirst().run();
         }
+        heals++;
     }
 
     void undoAfter(long durationNs, Runnable undo) {
@@ -34,6 +36,16 @@ final class Faults {
         world.after(durationNs, () -> {
             if (undos.remove(undo)) {
                 undo.run();
+            }
+        });
+    }
+
+    /** The second half of a fault, which {@link #heal} calls off. */
+    void later(long delayNs, Runnable action) {
+        int healsBefore = heals;
+        world.after(delayNs, () -> {
+            if (heals == healsBefore) {
+                action.run();
             }
         });
     }
@@ -135,6 +147,15 @@ final class Faults {
         for (Datagram datagram : venue.wiretap.tape(member)) {
             world.mark(Mark.DATAGRAM_FROM_EARLIER_LIFE);
             venue.fabric.deliver(datagram, world.random().nextLong(durationNs));
+        }
+    }
+
+    /** Its requests for votes, and its answers, reach that peer once more within that time. */
+    void echoBallots(Member member, Member peer, long durationNs) {
+        for (Datagram datagram : venue.wiretap.ballots(member)) {
+            if (datagram.to() == peer.address()) {
+                venue.fabric.deliver(datagram, world.random().nextLong(durationNs));
+            }
         }
     }
 

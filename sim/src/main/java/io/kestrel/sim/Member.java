@@ -12,14 +12,18 @@ import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** One node with its host and its disk, through all its lives. Whatever it says of itself is checked. */
 final class Member {
     private static final int PORT = 7000;
     private static final Map<Counter, Moment> MOMENTS = new EnumMap<>(Map.of(
             Counter.TRUNCATIONS, Moment.TRUNCATED,
+            Counter.RESETS, Moment.DROPPED_LOG,
             Counter.CATCH_UPS, Moment.BEGAN_CATCH_UP,
             Counter.SEGMENTS_RECYCLED, Moment.RECYCLED,
             Counter.REPAIRED_STRIDES, Moment.REPAIRED));
@@ -45,7 +49,11 @@ final class Member {
     /** Its disk has healed once it has all of the stream up to here. */
     private long damagedEnd;
 
-    private boolean mustRestartToHeal;
+    /** It stays faulty while any of these holds, or until its next process starts. */
+    private final List<BooleanSupplier> defects = new ArrayList<>();
+
+    /** Null unless somebody has asked for it since the present process started. */
+    private MemoryDamage memory;
 
     Member(Venue venue, int id) {
         this.venue = venue;
@@ -80,7 +88,8 @@ final class Member {
         retireCounters();
         standing.onStarting();
         state = null;
-        mustRestartToHeal = false;
+        defects.clear();
+        memory = null;
         program = machine.start(toString());
         program.mayDieOf(this::isDiskFailure);
         Disk disk = drive.mount(program);
@@ -95,10 +104,21 @@ final class Member {
                 false))) {
             standing.onStarted();
             node.workers().forEach(program::run);
-            program.tasks().stream()
-                    .filter(task -> task.name().equals("core"))
-                    .forEach(core -> core.afterEachCycle(this::observe));
+            afterEachCoreCycle(this::observe);
         }
+    }
+
+    /** For as long as the present process lives. */
+    void afterEachCoreCycle(Runnable action) {
+        program.tasks().stream()
+                .filter(task -> task.name().equals("core"))
+                .forEach(core -> core.afterEachCycle(action));
+    }
+
+    /** Only while it is running. */
+    MemoryDamage memory() {
+        memory = memory == null ? new MemoryDamage(venue, this) : memory;
+        return memory;
     }
 
     void kill() {
@@ -122,6 +142,7 @@ final class Member {
     void unlinkWitness() {
         if (hasWitness()) {
             world.note("%s has its witness unlinked", this);
+            world.mark(Mark.WITNESS_UNLINKED);
             standing.onWitnessUnlinked();
             Program cleaner = machine.start("cleaner");
             cleaner.host().memory().remove(Cluster.witnessName(id));
@@ -149,14 +170,20 @@ final class Member {
         holder.willBeDamaged();
         damagedEnd = Math.max(damagedEnd, before);
         if (needsRestart) {
-            mustRestartToHeal = true;
+            isFaultyWhile(() -> true);
             standing.forfeit();
         }
     }
 
+    /** For damage that its segments do not show. The next process starts without it. */
+    void isFaultyWhile(BooleanSupplier defect) {
+        defects.add(defect);
+    }
+
     /** Notices when a damaged node is back in good standing with its files repaired. */
     void checkHealing() {
-        boolean mayHaveHealed = holder.isFaulty() && !mustRestartToHeal && venue.chronicle.end() >= damagedEnd;
+        defects.removeIf(defect -> !defect.getAsBoolean());
+        boolean mayHaveHealed = holder.isFaulty() && defects.isEmpty() && venue.chronicle.end() >= damagedEnd;
         if (mayHaveHealed && isRunning() && hasStanding() && firstLacking(damagedEnd) < 0) {
             world.note("%s has healed", this);
             world.mark(Mark.STORAGE_HEALED);
@@ -194,6 +221,11 @@ final class Member {
     /** What it last said of itself; null if nothing yet in this life. */
     NodeState state() {
         return state;
+    }
+
+    /** As of its last cycle, whereas {@link #state} may be a millisecond old. */
+    long durable() {
+        return node.state().durable();
     }
 
     /** Over all its lives. */

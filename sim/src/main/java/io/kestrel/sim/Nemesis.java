@@ -7,10 +7,7 @@ import static io.kestrel.sim.world.World.US;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Weather;
 import io.kestrel.sim.world.World;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -19,15 +16,14 @@ import java.util.Map;
  */
 final class Nemesis {
     private static final long CHORE_GAP_NS = 10 * MS;
+    private static final double SWARM_SHARE = 0.5;
 
     private final Venue venue;
     private final World world;
     private final Crowd crowd;
     private final Strikes strikes;
-    private final List<Fault> kinds = new ArrayList<>();
+    private final Mix mix;
     private final Weather climate;
-    private final long meanGapNs;
-    private final double aimedShare;
     private final Map<Moment, Fault> traps = new HashMap<>();
     private boolean active = true;
 
@@ -36,20 +32,15 @@ final class Nemesis {
         this.world = venue.world;
         this.crowd = crowd;
         this.climate = world.chance(0.5) ? Weather.CALM : Weather.random(world, 0.05);
-        this.meanGapNs = world.spread(25 * MS, 250 * MS);
         this.strikes = new Strikes(venue, crowd, climate, world.spread(100 * MS, SECOND));
-        this.aimedShare = world.oneOf(List.of(0.0, 0.5, 0.9));
-        double share = world.oneOf(List.of(0.1, 0.2, 0.4, 1.0));
-        while (kinds.isEmpty()) {
-            Arrays.stream(Fault.values()).filter(kind -> world.chance(share)).forEach(kinds::add);
-        }
+        this.mix = world.chance(SWARM_SHARE) ? Mix.swarm(world) : Mix.broad(world);
     }
 
     void start() {
-        world.note("faults: %s in %s", kinds, climate);
+        world.note("faults: %s in %s", mix, climate);
         venue.fabric.setWeather(climate);
         venue.aim(this::onMoment);
-        world.after(world.random().nextLong(3 * meanGapNs), this::deal);
+        world.after(world.random().nextLong(3 * mix.meanGapNs()), this::deal);
         doChores();
     }
 
@@ -66,18 +57,20 @@ final class Nemesis {
         if (!active) {
             return;
         }
-        if (world.chance(aimedShare)) {
-            traps.put(world.oneOf(List.of(Moment.values())), world.oneOf(kinds));
+        if (world.chance(mix.aimedShare())) {
+            traps.put(world.oneOf(mix.moments()), world.oneOf(mix.kinds()));
         }
-        if (!world.chance(aimedShare / 2)) {
-            strikes.strike(world.oneOf(kinds), victim());
+        if (!world.chance(mix.aimedShare() / 2)) {
+            strikes.strike(world.oneOf(mix.kinds()), victim());
         }
-        world.after(world.random().nextLong(2 * meanGapNs), this::deal);
+        world.after(world.random().nextLong(2 * mix.meanGapNs()), this::deal);
     }
 
     private void onMoment(Moment moment, Member member) {
-        if (moment == Moment.ELECTED) {
-            strikes.onElected(member);
+        strikes.onMoment(moment, member);
+        if (moment == Moment.TRUNCATED && mix.needsBackups() && world.chance(0.5)) {
+            // Truncation writes nothing, so this copy has the tail that was dropped.
+            strikes.backUp(member);
         }
         Fault kind = traps.remove(moment);
         if (kind != null) {
@@ -96,10 +89,8 @@ final class Nemesis {
             return;
         }
         for (Member member : venue.members) {
-            if (strikes.mayRestart(member)) {
-                member.start();
-            }
-            if ((kinds.contains(Fault.RESTORE) || kinds.contains(Fault.AMBUSH)) && world.chance(0.04)) {
+            strikes.restartIfDue(member);
+            if (mix.needsBackups() && world.chance(0.04)) {
                 strikes.backUp(member);
             }
         }

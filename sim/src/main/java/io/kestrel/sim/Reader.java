@@ -54,6 +54,17 @@ final class Reader extends Actor {
         return start(venue, venue.anyHost(), world.oneOf(places), options);
     }
 
+    /** Through that node's feed alone, from the last message at or before that position. */
+    static Reader startOn(Venue venue, Member member, long position) {
+        From from = venue.chronicle.entries().reversed().stream()
+                .filter(entry -> entry.position() <= position)
+                .findFirst()
+                .map(entry -> From.position(entry.position()))
+                .orElse(From.START);
+        List<Long> feed = List.of(venue.cluster.feedAddress(member.id));
+        return start(venue, venue.anyHost(), from, new Subscriber.Options(Via.UDP, feed));
+    }
+
     Via via() {
         return subscriber.via();
     }

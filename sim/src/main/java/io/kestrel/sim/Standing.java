@@ -1,9 +1,18 @@
 package io.kestrel.sim;
 
 import io.kestrel.sim.check.Holder;
+import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Violation;
+import java.util.HashMap;
+import java.util.Map;
 
-/** Checks promise 6 for one node: a process that starts out recovering must catch up before it votes or answers. */
+/**
+ * Checks promise 6 for one node: a process that starts out recovering must catch up before it votes or answers.
+ *
+ * <p>A host is <i>superseded</i> if it returns after another has been admitted in its place. Its witness bears out its
+ * disk, so it claims good standing until a peer tells it. Meanwhile its votes count for nothing, it may not lead, and it
+ * may not report in good standing to a leader that knows. From then on it is like any other recovering node.
+ */
 final class Standing {
     private final Venue venue;
     private final Member member;
@@ -15,6 +24,7 @@ final class Standing {
     /** It was seen to hold that when it first served. Like any other node, it may be overtaken by recycling afterwards. */
     private boolean hasPaid;
 
+    private boolean startedRecovering;
     private boolean isReached;
 
     /** Its disk was damaged after its last process had been killed, so nothing that that process did counts now. */
@@ -22,6 +32,14 @@ final class Standing {
 
     /** The witness's name was taken from this process, so a missing name does not mean that it is recovering. */
     private boolean witnessWasUnlinked;
+
+    private boolean isSuperseded;
+
+    /** For each epoch whose leader knows that this host is superseded, the time on its first heartbeat to this host. */
+    private final Map<Integer, Long> toldNs = new HashMap<>();
+
+    private int recoveries;
+    private int recoveredInEpoch;
 
     Standing(Venue venue, Member member) {
         this.venue = venue;
@@ -32,6 +50,21 @@ final class Standing {
     /** Whether its latest process reached good standing. */
     boolean isReached() {
         return isReached;
+    }
+
+    /** How often the node has left recovery, on any host. */
+    int recoveries() {
+        return recoveries;
+    }
+
+    boolean isSuperseded() {
+        return isSuperseded;
+    }
+
+    /** For a node that is stopped, and has just been moved to another host. */
+    void setSuperseded(boolean superseded) {
+        isSuperseded = superseded;
+        toldNs.clear();
     }
 
     void onStarting() {
@@ -45,7 +78,12 @@ final class Standing {
 
     /** A node removes a witness that does not bear out its disk, so one that is still there has been accepted. */
     void onStarted() {
-        owedEnd = member.hasWitness() ? 0 : owedEnd;
+        isSuperseded &= member.hasWitness();
+        startedRecovering = isSuperseded || !member.hasWitness();
+        owedEnd = startedRecovering ? owedEnd : 0;
+        if (isSuperseded) {
+            venue.world.mark(Mark.SUPERSEDED_HOST_CLAIMED_STANDING);
+        }
     }
 
     void forfeit() {
@@ -61,11 +99,33 @@ final class Standing {
     /** It says that it is recovering. */
     void onDisclaimed() {
         isReached = false;
+        onReportedRecovering();
+    }
+
+    void onReportedRecovering() {
+        if (isSuperseded && !isForfeit) {
+            venue.world.mark(Mark.SUPERSEDED_HOST_WAS_TOLD);
+            isSuperseded = false;
+        }
+    }
+
+    /** A leader has just sent it a heartbeat. */
+    void onHeartbeat(int epoch, long timeNs) {
+        if (isSuperseded && epoch >= recoveredInEpoch) {
+            toldNs.putIfAbsent(epoch, timeNs);
+        }
+    }
+
+    /** It reports in good standing, and has seen that epoch's heartbeat of that time. */
+    void onFollowing(int epoch, long echoNs) {
+        if (isSuperseded && echoNs >= toldNs.getOrDefault(epoch, Long.MAX_VALUE)) {
+            throw new Violation("%s follows in good standing from a host that has been replaced", member);
+        }
     }
 
     /** It says that it is in good standing. Returns whether that is news. */
     boolean onClaimed() {
-        if (isReached || isForfeit) {
+        if (isReached || isForfeit || isSuperseded) {
             return false;
         }
         if (!hasPaid && !venue.chronicle.reaches(holder, owedEnd)) {
@@ -73,11 +133,15 @@ final class Standing {
         }
         isReached = true;
         holder.setCounts(true);
+        countRecovery();
         return true;
     }
 
     /** It has just sent part of the stream or an answer, or has claimed good standing to a peer. */
     void onServed(String what) {
+        if (isSuperseded) {
+            return;
+        }
         holder.setCounts(true);
         if (!isReached && !hasPaid && owedEnd > 0 && !venue.chronicle.reaches(holder, owedEnd)) {
             throw new Violation("%s sent %s before it had caught up to %d", member, what, owedEnd);
@@ -85,6 +149,19 @@ final class Standing {
         hasPaid = !isForfeit;
         if (!member.hasWitness() && !witnessWasUnlinked) {
             throw new Violation("%s sent %s while recovering", member, what);
+        }
+        if (witnessWasUnlinked && member.hasWitness()) {
+            venue.world.mark(Mark.WITNESS_MADE_AGAIN);
+            witnessWasUnlinked = false;
+        }
+        countRecovery();
+    }
+
+    private void countRecovery() {
+        if (startedRecovering && !isForfeit) {
+            startedRecovering = false;
+            recoveries++;
+            recoveredInEpoch = venue.elections.latestEpoch();
         }
     }
 }

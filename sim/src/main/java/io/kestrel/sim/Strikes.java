@@ -2,18 +2,21 @@ package io.kestrel.sim;
 
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
-import static io.kestrel.sim.world.World.US;
 
 import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.Task;
 import io.kestrel.sim.world.Weather;
 import io.kestrel.sim.world.World;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** What each kind of {@link Fault} does in a random run: it draws how hard and how long, and on whom else. */
@@ -24,12 +27,13 @@ final class Strikes {
     private final World world;
     private final Crowd crowd;
     private final Faults faults;
-    private final Damage damage;
+    private final Outages outages;
+    private final StorageStrikes storage;
+    private final ElectionStrikes elections;
+    private final Relapses relapses;
     private final Weather climate;
     private final long longestNs;
-    private final long[] restartDueNs;
-    private int leadersToSilence;
-    private boolean active = true;
+    private final Set<Member> haveLeapt = new HashSet<>();
 
     /**
      * @param climate what a storm gives way to
@@ -40,16 +44,15 @@ final class Strikes {
         this.world = venue.world;
         this.crowd = crowd;
         this.faults = new Faults(venue);
-        this.damage = new Damage(venue);
+        this.outages = new Outages(venue, faults, longestNs);
+        this.storage = new StorageStrikes(venue, faults, outages);
+        this.elections = new ElectionStrikes(venue, faults, outages);
+        this.relapses = new Relapses(venue, faults, outages);
         this.climate = climate;
         this.longestNs = longestNs;
-        this.restartDueNs = new long[venue.members.size()];
     }
 
     void strike(Fault kind, Member member) {
-        if (kind.damagesStorage() && !damage.isAllowedOn(member)) {
-            return;
-        }
         List<Machine> alone = List.of(member.machine);
         switch (kind) {
             case KILL -> takeDown(member, member::kill);
@@ -62,8 +65,11 @@ final class Strikes {
             case HOLD_WORKER -> anyOf(member.program().tasks(), this::hold);
             case STEP_DOWN -> stepDown();
             case CLOCK_JUMP -> jumpClock(member);
+            case CLOCK_LEAP -> leapClock(venue.leader().orElse(member));
+            case UNLINK_WITNESS -> member.unlinkWitness();
             case ISOLATE -> faults.isolate(member, duration());
-            case CHURN -> churn();
+            case CHURN -> elections.churn();
+            case FREEZE_CANDIDATE -> elections.freezeNextCandidate();
             case SPLIT -> split();
             case ONE_WAY -> oneWay(alone, coin() ? faults.allBut(alone) : List.of(otherThan(member)));
             case CUT_ONE_LINK -> faults.partition(alone, List.of(otherThan(member)), duration());
@@ -75,11 +81,17 @@ final class Strikes {
             case FULL_DISK -> faults.fillDisk(member, world.spread(1, 1 << 18) - 1, duration());
             case FAILING_DISK -> faults.failDisk(member, 0.3, coin() ? 0 : 0.05, duration());
             case TROUBLED_STORE -> troubleStore(alone);
-            case WIPE -> takeDown(member, () -> damage.wipe(member, coin()));
-            case RESTORE -> takeDown(member, () -> damage.restore(member, coin()));
-            case FLIP_BIT -> flipBit(member);
-            case CUT_SEGMENT -> takeDown(member, () -> cutSegment(member));
-            case SPOIL_FILE -> takeDown(member, () -> damage.spoil(member, coin() ? "ballot" : "start", coin()));
+            case WIPE,
+                    RESTORE,
+                    SWAP_HOST,
+                    OLDER_FILE,
+                    LOST_WRITES,
+                    MISDIRECTED_WRITES,
+                    FLIP_BIT,
+                    FLIP_MEMORY_BIT,
+                    CUT_SEGMENT,
+                    SPOIL_FILE -> storage.strike(kind, member);
+            case RELAPSE -> relapse(member);
             case AMBUSH -> ambush(member);
             case INTRUDE -> faults.undoAfter(2 * duration(), Intruder.start(venue, venue.anyHost())::kill);
             case KILL_RELAY -> anyOf(List.of(venue.relays), Program::kill);
@@ -92,22 +104,19 @@ final class Strikes {
         }
     }
 
-    /** A churn goes on from one leader to the next. */
-    void onElected(Member leader) {
-        if (leadersToSilence > 0) {
-            leadersToSilence--;
-            world.after(coin() ? 0 : world.spread(1, 2000) * US, () -> silence(leader));
-        }
+    /** Some faults go on from one moment to the next. */
+    void onMoment(Moment moment, Member member) {
+        elections.onMoment(moment, member);
+        relapses.onMoment(moment, member);
     }
 
-    /** Whether it has been down for as long as the last strike on it meant. */
-    boolean mayRestart(Member member) {
-        return world.nowNs() >= restartDueNs[member.id];
+    /** Starts it if it has been down for as long as the last strike on it meant. */
+    void restartIfDue(Member member) {
+        outages.restartIfDue(member);
     }
 
-    /** Keeps a copy of its disk for a later {@link Fault#RESTORE}. */
     void backUp(Member member) {
-        damage.backUp(member);
+        storage.backUp(member);
     }
 
     void askWhoLeads() {
@@ -116,58 +125,38 @@ final class Strikes {
 
     /** Ends all passing trouble, and calls off the second half of any strike. */
     void stop() {
-        active = false;
         faults.heal();
     }
 
-    /** What it said just before may arrive in its next life. */
     private void takeDown(Member member, Runnable how) {
-        how.run();
-        long downNs = world.spread(MS, longestNs);
-        restartDueNs[member.id] = world.nowNs() + downNs;
-        if (world.chance(0.3)) {
-            faults.echo(member, downNs + duration());
-        }
+        outages.takeDown(member, how);
     }
 
-    /** A bare majority carries on; then one of it forgets, and is left alone with those that missed it all. */
+    /**
+     * A bare majority carries on; then one of it forgets, and is left alone with those that missed it all. Frozen
+     * candidates are the first to be counted among those, and thaw just then.
+     */
     private void ambush(Member member) {
-        List<Machine> others = new ArrayList<>(venue.members.stream()
-                .filter(other -> other != member)
-                .map(other -> other.machine)
-                .toList());
+        List<Member> others = new ArrayList<>(venue.members);
+        others.remove(member);
         Collections.shuffle(others, world.random());
-        List<Machine> ignorant = others.subList(0, others.size() / 2);
-        List<Machine> knowing = others.subList(others.size() / 2, others.size());
+        others.sort(Comparator.comparing(other -> !elections.frozenCandidates().contains(other)));
+        List<Machine> hosts = others.stream().map(other -> other.machine).toList();
+        List<Machine> ignorant = hosts.subList(0, hosts.size() / 2);
+        List<Machine> knowing = hosts.subList(hosts.size() / 2, hosts.size());
         long leadNs = duration();
         faults.partition(ignorant, faults.allBut(ignorant), leadNs);
-        world.after(leadNs, () -> {
-            if (active) {
-                faults.partition(knowing, faults.allBut(knowing), longestNs);
-                strike(
-                        world.oneOf(Arrays.stream(Fault.values())
-                                .filter(Fault::damagesStorage)
-                                .toList()),
-                        member);
-                restartDueNs[member.id] = 0;
-            }
+        faults.later(leadNs, () -> {
+            faults.partition(knowing, faults.allBut(knowing), longestNs);
+            storage.strikeAnyhow(member);
+            outages.restartAtOnce(member);
+            elections.thawAll();
         });
     }
 
-    private void churn() {
-        leadersToSilence = 1 + world.random().nextInt(6);
-        venue.leader().ifPresent(this::silence);
-    }
-
-    /** Publishers still reach it, so its log grows. */
-    private void silence(Member leader) {
-        if (active) {
-            List<Machine> peers = venue.members.stream()
-                    .map(peer -> peer.machine)
-                    .filter(_ -> world.chance(0.9))
-                    .toList();
-            long timeoutNs = venue.plan.settings().electionTimeoutNs();
-            faults.partition(List.of(leader.machine), peers, world.spread(timeoutNs, 3 * timeoutNs));
+    private void relapse(Member member) {
+        if (relapses.follow(member)) {
+            storage.strikeAnyhow(member);
         }
     }
 
@@ -200,6 +189,19 @@ final class Strikes {
         member.machine.jumpWallClock(world.spread(MS, 7200 * SECOND) * world.oneOf(List.of(-1, 1)));
     }
 
+    private void leapClock(Member member) {
+        if (haveLeapt.contains(member) || haveLeapt.size() + 1 < venue.majority()) {
+            haveLeapt.add(member);
+            long byNs = world.spread(10 * SECOND, TimeUnit.DAYS.toNanos(40));
+            world.note("the clock of %s leaps %d s ahead", member, byNs / SECOND);
+            if (member.leads()) {
+                world.mark(Mark.LEADERS_CLOCK_LEAPT);
+            }
+            member.machine.jumpWallClock(byNs);
+            faults.undoAfter(duration(), () -> member.machine.jumpWallClock(-byNs));
+        }
+    }
+
     private void flap(Member member) {
         faults.flap(member, world.spread(5 * MS, 150 * MS), 2 + world.random().nextInt(5));
     }
@@ -229,17 +231,6 @@ final class Strikes {
                 duration());
     }
 
-    private void cutSegment(Member member) {
-        damage.cutSegment(member, damage.anyPosition(member), coin(), coin());
-    }
-
-    private void flipBit(Member member) {
-        damage.flipBit(member, damage.anyPosition(member));
-        if (coin()) {
-            takeDown(member, coin() ? member::kill : member::losePower);
-        }
-    }
-
     private List<Member> someMembers(int atLeast) {
         List<Member> some = new ArrayList<>(venue.members);
         Collections.shuffle(some, world.random());
@@ -258,7 +249,7 @@ final class Strikes {
     }
 
     private long duration() {
-        return world.spread(10 * MS, longestNs);
+        return outages.duration();
     }
 
     private boolean coin() {

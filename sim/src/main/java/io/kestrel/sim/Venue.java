@@ -150,6 +150,9 @@ final class Venue {
 
     void onLeading(Member member, int epoch) {
         if (elections.onLeading(member.id, epoch)) {
+            if (member.standing.isSuperseded()) {
+                throw new Violation("%s leads epoch %d from a host that has been replaced", member, epoch);
+            }
             announce(Moment.ELECTED, member);
         }
     }

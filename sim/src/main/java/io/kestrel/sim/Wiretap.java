@@ -25,6 +25,7 @@ final class Wiretap {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
     private final ReportDecoder report = new ReportDecoder();
+    private final CanvassDecoder canvass = new CanvassDecoder();
     private final VoteDecoder vote = new VoteDecoder();
     private final List<Queue<Datagram>> ballots = new ArrayList<>();
     private final List<Queue<Datagram>> chatter = new ArrayList<>();
@@ -44,6 +45,10 @@ final class Wiretap {
         return tape;
     }
 
+    List<Datagram> ballots(Member member) {
+        return List.copyOf(ballots.get(member.id));
+    }
+
     void onDatagram(Datagram datagram) {
         if (datagram.bytes().length > venue.plan.settings().datagramBytes()) {
             throw new Violation("a datagram of %d bytes does not fit the MTU", datagram.bytes().length);
@@ -56,10 +61,10 @@ final class Wiretap {
         int type = header.wrap(view, 0).templateId();
         switch (type) {
             case SupplyDecoder.TEMPLATE_ID, LoanDecoder.TEMPLATE_ID -> sender.standing.onServed("part of the stream");
-            case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(sender);
+            case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(sender, venue.memberAt(datagram.to()));
             case ReportDecoder.TEMPLATE_ID -> onReport(sender);
             case VoteDecoder.TEMPLATE_ID -> onVote(sender, venue.memberAt(datagram.to()));
-            case CanvassDecoder.TEMPLATE_ID -> venue.announce(Moment.CANVASSED, sender);
+            case CanvassDecoder.TEMPLATE_ID -> onCanvass(sender);
             case TakeOverDecoder.TEMPLATE_ID -> venue.announce(Moment.HANDED_OVER, sender);
             default -> {}
         }
@@ -73,10 +78,13 @@ final class Wiretap {
         }
     }
 
-    private void onHeartbeat(Member sender) {
+    private void onHeartbeat(Member sender, Member follower) {
         heartbeat.wrapAndApplyHeader(view, 0, header);
         venue.onLeading(sender, heartbeat.epoch());
         venue.chronicle.claim(heartbeat.commit(), sender);
+        if (follower != null) {
+            follower.standing.onHeartbeat(heartbeat.epoch(), heartbeat.timeNs());
+        }
         if (heartbeat.admitAt() != Long.MAX_VALUE) {
             venue.elections.onAdmission(sender.id, heartbeat.epoch(), heartbeat.admitAt(), heartbeat.commit());
         }
@@ -85,8 +93,17 @@ final class Wiretap {
     private void onReport(Member sender) {
         if (report.wrapAndApplyHeader(view, 0, header).standing() != 0) {
             sender.standing.onServed("a report that counts");
+            sender.standing.onFollowing(report.epoch(), report.echoNs());
         } else {
+            sender.standing.onReportedRecovering();
             venue.announce(Moment.REPORTED_WHILE_RECOVERING, sender);
+        }
+    }
+
+    private void onCanvass(Member sender) {
+        venue.announce(Moment.CANVASSED, sender);
+        if (canvass.wrapAndApplyHeader(view, 0, header).trial() == 0) {
+            venue.announce(Moment.STOOD, sender);
         }
     }
 
@@ -98,7 +115,8 @@ final class Wiretap {
         if (vote.standing() != 0) {
             sender.standing.onServed("a vote that counts");
         }
-        venue.elections.onVote(sender.id, vote.standing() != 0, vote.askedEpoch(), candidate.id);
+        boolean counts = vote.standing() != 0 && !sender.standing.isSuperseded();
+        venue.elections.onVote(sender.id, counts, vote.askedEpoch(), candidate.id);
         venue.announce(Moment.VOTED, sender);
     }
 }

@@ -57,6 +57,11 @@ public final class Elections {
         votes.keySet().removeIf(ballot -> ballot.voter == voter);
     }
 
+    /** The latest epoch that has had a leader; 0 if none has. */
+    public int latestEpoch() {
+        return leaders.keySet().stream().mapToInt(epoch -> epoch).max().orElse(0);
+    }
+
     /** How many epochs have had a leader. */
     public int count() {
         return leaders.size();

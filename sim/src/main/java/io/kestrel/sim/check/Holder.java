@@ -15,6 +15,7 @@ public final class Holder {
     private int earlierCopies;
 
     private boolean counts;
+    private boolean mayBeStale;
 
     public Holder(Drive drive) {
         this.drive = drive;
@@ -27,6 +28,11 @@ public final class Holder {
     /** To be called just before any damage is done. */
     public void willBeDamaged() {
         beforeDamage.add(drive.folder().copyBeforeDamage());
+    }
+
+    /** The damage may bring back batches that the node has truncated, and so no longer vouches for. */
+    public void mayHoldStaleBatches() {
+        mayBeStale = true;
     }
 
     /** Whether the node, in its present life, has acted as one in good standing. */
@@ -46,6 +52,7 @@ public final class Holder {
     public void hasHealed() {
         beforeDamage.clear();
         earlierCopies = 0;
+        mayBeStale = false;
     }
 
     public boolean isFaulty() {
@@ -62,7 +69,7 @@ public final class Holder {
 
     /** What a damaged node copies while it recovers may come from a deposed leader, and decides nothing. */
     boolean vouchesFor(StoredBatch batch) {
-        return (counts || !isFaulty()) && batch.isIn(drive.folder());
+        return (counts || !isFaulty()) && !mayBeStale && batch.isIn(drive.folder());
     }
 
     /** Whether the present process has it. Only damage done under that process excuses a disk that lacks it. */

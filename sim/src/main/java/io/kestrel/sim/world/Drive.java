@@ -2,9 +2,13 @@ package io.kestrel.sim.world;
 
 import io.kestrel.archive.Disk;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The device under a {@link Folder}: how slow, how full and how broken it is. It outlives processes. */
 public final class Drive {
+    public static final int SECTOR_BYTES = 512;
+
     private static final long ROOMY_BYTES = 1L << 40;
 
     final World world;
@@ -20,8 +24,18 @@ public final class Drive {
     double syncFailures;
     double otherFailures;
 
+    private final List<Watcher> watchers = new ArrayList<>();
     private int stepsUntilCrash;
     private Runnable crash;
+
+    /** A write that has just been made, and is not synced yet, with the bytes that were there before. */
+    public record Write(String file, int offset, byte[] bytes, byte[] replaced) {}
+
+    /** Sees each write, and may then damage the folder. */
+    public interface Watcher {
+        /** Returns whether it wants to see the next one too. */
+        boolean onWrite(Write write);
+    }
 
     /** The cause of every failure that a drive reports. */
     static final class Failure extends IOException {
@@ -85,6 +99,25 @@ public final class Drive {
     public void crashAfter(int steps, Runnable newCrash) {
         stepsUntilCrash = steps;
         crash = newCrash;
+    }
+
+    public void watchFirst(Watcher watcher) {
+        watchers.addFirst(watcher);
+    }
+
+    public void watchLast(Watcher watcher) {
+        watchers.addLast(watcher);
+    }
+
+    void write(Inode file, int offset, byte[] bytes) {
+        String name = watchers.isEmpty() ? null : folder.nameOf(file);
+        if (name == null) {
+            file.write(offset, bytes);
+            return;
+        }
+        Write write = new Write(name, offset, bytes.clone(), file.read(offset, bytes.length));
+        file.write(offset, bytes);
+        watchers.removeIf(watcher -> !watcher.onWrite(write));
     }
 
     void step() {

@@ -84,6 +84,18 @@ public final class Folder {
         live.get(name).flipBit(offset, bit);
     }
 
+    /** Damage: the bytes are there at once, and after a power loss too. */
+    public void overwrite(String name, int offset, byte[] bytes) {
+        live.get(name).overwrite(offset, bytes);
+    }
+
+    /** Damage: the file is replaced by the one that has its name in the other folder. */
+    public void restore(String name, Folder older) {
+        lose(name);
+        live.put(name, new Inode(older.syncedBytes(name).clone()));
+        synced.put(name, live.get(name));
+    }
+
     public void truncate(String name, int bytes) {
         Inode file = live.get(name);
         file.live = Arrays.copyOf(file.live, bytes);
@@ -98,6 +110,16 @@ public final class Folder {
 
     Inode find(String name) {
         return live.get(name);
+    }
+
+    /** Null if the file has been deleted. */
+    String nameOf(Inode file) {
+        for (Map.Entry<String, Inode> entry : live.entrySet()) {
+            if (entry.getValue() == file) {
+                return entry.getKey();
+            }
+        }
+        return null;
     }
 
     void name(Inode file, String name) {

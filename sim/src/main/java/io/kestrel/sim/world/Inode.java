@@ -6,8 +6,6 @@ import java.util.List;
 
 /** A file's bytes, both as they read now and as they are certain to read after a power loss. */
 final class Inode {
-    static final int SECTOR_BYTES = 512;
-
     byte[] live;
     byte[] synced;
 
@@ -27,6 +25,11 @@ final class Inode {
         Write write = new Write(offset, bytes);
         unsynced.add(write);
         live = apply(live, write, 0, bytes.length);
+    }
+
+    /** Zeros stand for what lies past the end. */
+    byte[] read(int offset, int length) {
+        return offset > live.length ? new byte[length] : Arrays.copyOfRange(live, offset, offset + length);
     }
 
     void sync() {
@@ -54,9 +57,9 @@ final class Inode {
         }
         double landing = world.oneOf(List.of(0.0, 0.5, 0.9, 1.0));
         for (Write write : unsynced) {
-            for (int at = 0; at < write.bytes.length; at += SECTOR_BYTES) {
+            for (int at = 0; at < write.bytes.length; at += Drive.SECTOR_BYTES) {
                 if (world.chance(landing)) {
-                    synced = apply(synced, write, at, SECTOR_BYTES);
+                    synced = apply(synced, write, at, Drive.SECTOR_BYTES);
                 } else if (landing > 0) {
                     world.mark(Mark.WRITE_TORN);
                 }
@@ -74,12 +77,27 @@ final class Inode {
         unsynced.forEach(write -> flipBit(write.bytes, offset - write.offset, bit));
     }
 
+    /** Likewise in every version. What lies past the file's end is dropped. */
+    void overwrite(int offset, byte[] bytes) {
+        overwrite(live, offset, bytes);
+        overwrite(synced, offset, bytes);
+        unsynced.forEach(write -> overwrite(write.bytes, offset - write.offset, bytes));
+    }
+
     /** Whether those bytes are here now, and will be after a power loss. */
     boolean holds(int offset, byte[] bytes) {
         int end = offset + bytes.length;
         return end <= Math.min(live.length, synced.length)
                 && Arrays.equals(synced, offset, end, bytes, 0, bytes.length)
                 && (unsynced.isEmpty() || Arrays.equals(live, offset, end, bytes, 0, bytes.length));
+    }
+
+    private static void overwrite(byte[] content, int offset, byte[] bytes) {
+        int from = Math.max(0, offset);
+        int to = Math.min(content.length, offset + bytes.length);
+        if (from < to) {
+            System.arraycopy(bytes, from - offset, content, from, to - from);
+        }
     }
 
     private static void flipBit(byte[] content, int offset, int bit) {

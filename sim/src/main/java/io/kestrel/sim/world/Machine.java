@@ -58,6 +58,15 @@ public final class Machine {
         return regions.containsKey(name);
     }
 
+    /** The regions that it has now, which a later loss of power leaves alone. */
+    public Map<String, byte[]> sharedMemory() {
+        return new TreeMap<>(regions);
+    }
+
+    public void restoreSharedMemory(Map<String, byte[]> earlier) {
+        regions.putAll(earlier);
+    }
+
     long nanoTime() {
         return world.nowNs() + clockOffsetNs;
     }

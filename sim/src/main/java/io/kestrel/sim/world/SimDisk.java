@@ -25,7 +25,7 @@ final class SimDisk implements Disk {
 
     @Override
     public int blockBytes() {
-        return Inode.SECTOR_BYTES;
+        return Drive.SECTOR_BYTES;
     }
 
     @Override
@@ -163,7 +163,7 @@ final class SimDisk implements Disk {
             begin("write");
             byte[] bytes = new byte[length];
             from.getBytes(at, bytes);
-            inode.write(Math.toIntExact(offset), bytes);
+            drive.write(inode, Math.toIntExact(offset), bytes);
             takeTime(drive.writeSlownessNs);
             step();
         }
@@ -187,7 +187,7 @@ final class SimDisk implements Disk {
         }
 
         private void requireUsable(long offsetsAndLength) {
-            if (closed || offsetsAndLength % Inode.SECTOR_BYTES != 0) {
+            if (closed || offsetsAndLength % Drive.SECTOR_BYTES != 0) {
                 throw new Violation("%s used a closed file, or made an unaligned call", program);
             }
         }

@@ -45,6 +45,12 @@ public final class Task {
         heldUntilNs = Math.max(heldUntilNs, world.nowNs() + durationNs);
     }
 
+    /** Cuts a hold short, or makes it last, so that it ends after that time. */
+    public void endHoldAfter(long delayNs) {
+        heldUntilNs = world.nowNs() + delayNs;
+        resume();
+    }
+
     /** Adds to what is done then. */
     public void afterEachCycle(Runnable action) {
         Runnable earlier = afterCycle;
