@@ -45,6 +45,8 @@ final class Member {
     private Node node;
     private NodeState state;
     private long observedNs;
+    private long seenResets;
+    private long droppedCommit;
 
     /** Its disk has healed once it has all of the stream up to here. */
     private long damagedEnd;
@@ -223,11 +225,6 @@ final class Member {
         return state;
     }
 
-    /** As of its last cycle, whereas {@link #state} may be a millisecond old. */
-    long durable() {
-        return node.state().durable();
-    }
-
     /** Over all its lives. */
     long count(Counter counter) {
         return earlierCounts[counter.ordinal()]
@@ -275,7 +272,7 @@ final class Member {
         observedNs = world.nowNs();
         state = node.state();
         venue.chronicle.claim(state.commit(), this);
-        venue.chronicle.requireOn(holder, state.oldest(), Math.min(state.commit(), state.durable()), this);
+        requireOwnBytes();
         if (state.role() == NodeState.Role.LEADER) {
             venue.onLeading(this, state.epoch());
         }
@@ -283,6 +280,17 @@ final class Member {
             standing.onDisclaimed();
         } else if (standing.onClaimed()) {
             venue.announce(Moment.GAINED_STANDING, this);
+        }
+    }
+
+    /** A node refreshes its state only now and then, so for a while it may still describe a log that it has dropped. */
+    private void requireOwnBytes() {
+        if (count(Counter.RESETS) > seenResets) {
+            seenResets = count(Counter.RESETS);
+            droppedCommit = state.commit();
+        }
+        if (state.commit() != droppedCommit) {
+            venue.chronicle.requireOn(holder, state.oldest(), Math.min(state.commit(), state.durable()), this);
         }
     }
 

@@ -46,7 +46,7 @@ final class MemoryDamage implements Drive.Watcher {
     /** Where the batches in memory end, synced or not. */
     long end() {
         Batch batch = new Batch();
-        long end = Math.max(floor(), member.durable());
+        long end = Math.max(floor(), member.state() == null ? 0 : member.state().commit());
         int strideBytes = venue.plan.settings().geometry().strideBytes();
         while (batch.wrap(terms.ring().buffer(), terms.ring().offset(end)).position() == end
                 && batch.end() > end

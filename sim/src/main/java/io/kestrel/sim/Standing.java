@@ -33,6 +33,7 @@ final class Standing {
     /** The witness's name was taken from this process, so a missing name does not mean that it is recovering. */
     private boolean witnessWasUnlinked;
 
+    private boolean ballotIsDamaged;
     private boolean isSuperseded;
 
     /** For each epoch whose leader knows that this host is superseded, the time on its first heartbeat to this host. */
@@ -68,6 +69,10 @@ final class Standing {
     }
 
     void onStarting() {
+        if (ballotIsDamaged) {
+            ballotIsDamaged = false;
+            venue.elections.forgetVotesOf(member.id);
+        }
         holder.onRestart();
         isReached = false;
         hasPaid = false;
@@ -90,6 +95,11 @@ final class Standing {
         isForfeit = true;
         isReached = false;
         hasPaid = false;
+    }
+
+    /** The running process remembers its votes, but the next one may not. */
+    void onBallotDamaged() {
+        ballotIsDamaged = true;
     }
 
     void onWitnessUnlinked() {

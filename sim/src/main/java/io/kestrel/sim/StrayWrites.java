@@ -1,6 +1,7 @@
 package io.kestrel.sim;
 
 import io.kestrel.archive.Segments;
+import io.kestrel.server.Identity;
 import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Mark;
@@ -11,7 +12,6 @@ import io.kestrel.sim.world.World;
  * misdirected write also destroys those at some other place, in any file.
  */
 final class StrayWrites implements Drive.Watcher {
-    private final Venue venue;
     private final World world;
     private final Damage damage;
     private final Member member;
@@ -21,7 +21,6 @@ final class StrayWrites implements Drive.Watcher {
     private boolean struckSmallFile;
 
     private StrayWrites(Venue venue, Damage damage, Member member, boolean misdirects, int writes) {
-        this.venue = venue;
         this.world = venue.world;
         this.damage = damage;
         this.member = member;
@@ -77,7 +76,9 @@ final class StrayWrites implements Drive.Watcher {
         if (segment < 0) {
             struckSmallFile = true;
             member.isFaultyWhile(() -> true);
-            venue.elections.forgetVotesOf(member.id);
+        }
+        if (file.equals(Identity.FILE)) {
+            member.standing.onBallotDamaged();
         }
         member.drive.folder().overwrite(file, offset, bytes);
     }
