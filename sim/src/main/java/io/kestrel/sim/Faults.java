@@ -150,10 +150,10 @@ final class Faults {
         }
     }
 
-    /** Its requests for votes, and its answers, reach that peer once more within that time. */
-    void echoBallots(Member member, Member peer, long durationNs) {
-        for (Datagram datagram : venue.wiretap.ballots(member)) {
-            if (datagram.to() == peer.address()) {
+    /** One node's requests for votes, and its answers, reach the other once more within that time. */
+    void echoBallots(Member from, Member to, long durationNs) {
+        for (Datagram datagram : venue.wiretap.ballots(from)) {
+            if (datagram.to() == to.address()) {
                 venue.fabric.deliver(datagram, world.random().nextLong(durationNs));
             }
         }
