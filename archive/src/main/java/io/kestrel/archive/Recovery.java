@@ -28,7 +28,7 @@ public final class Recovery {
 
     /** Told what is found. */
     public interface Listener {
-        /** The log will be read from this segment, which is committed up to its start. */
+        /** The log will be read from this segment, which is committed up to its start. It may be read again. */
         void onStart(long segment);
 
         void onBatch(Batch batch);
@@ -51,6 +51,17 @@ public final class Recovery {
 
     /** Leaves the chain at the end of the log, all of which is durable. */
     public void run(TermBuffers terms, Chain chain, Listener listener) {
+        boolean isConfirmed;
+        do {
+            isConfirmed = attempt(terms, chain, listener);
+        } while (!isConfirmed);
+    }
+
+    /**
+     * Returns false if the log broke off before the checkpoint that chose its first segment. That segment may then be an
+     * older copy, from a tail that was truncated, so what is left of the log must choose again.
+     */
+    private boolean attempt(TermBuffers terms, Chain chain, Listener listener) {
         long newest = newestIntact(Long.MAX_VALUE);
         long commit = newest < 0 ? -1 : checkpoint(newest).commit();
         // Without its record, the oldest file is not known to be committed.
@@ -73,6 +84,7 @@ public final class Recovery {
             segment += geometry.segmentBytes();
         }
         dropBeyond(chain.position(), newest);
+        return first == 0 || chain.position() > newest;
     }
 
     /** Returns whether the log goes on past this segment. */
