@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Every datagram is the header, one of these blocks, any trailing bytes, and a 16-byte tag. See docs/wire.md. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.kestrel.transport.wire"
-                   id="19283" version="2" byteOrder="littleEndian">
+                   id="19283" version="3" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -9,6 +9,7 @@
       <type name="schemaId" primitiveType="uint16"/>
       <type name="version" primitiveType="uint16"/>
     </composite>
+    <type name="perNode" primitiveType="int64" length="5"/>
   </types>
 
   <!-- The handshake, with a lane or a feed. No answer is longer than the Hello that caused it. -->
@@ -60,6 +61,7 @@
     <field name="value" id="2" type="int64"/>
     <field name="request" id="3" type="int32"/>
     <field name="kind" id="4" type="int32"/>
+    <field name="history" id="5" type="int64"/>
   </sbe:message>
   <sbe:message name="Found" id="21">
     <field name="session" id="1" type="int64"/>
@@ -75,8 +77,9 @@
     <field name="flow" id="4" type="int32"/>
     <field name="wantsOffer" id="5" type="int8"/>
     <field name="borrows" id="6" type="int8"/>
+    <field name="history" id="7" type="int64"/>
   </sbe:message>
-  <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent">
+  <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its history">
     <field name="session" id="1" type="int64"/>
     <field name="oldest" id="2" type="int64"/>
     <field name="commit" id="3" type="int64"/>
@@ -116,6 +119,7 @@
     <field name="floor" id="5" type="int64"/>
     <field name="incarnation" id="6" type="int64"/>
     <field name="admitAt" id="7" type="int64"/>
+    <field name="admissions" id="8" type="perNode"/>
   </sbe:message>
   <sbe:message name="Report" id="32" description="To the core: what is synced">
     <field name="sender" id="1" type="int32"/>
@@ -125,6 +129,9 @@
     <field name="echoNs" id="5" type="int64"/>
     <field name="roomEnd" id="6" type="int64"/>
     <field name="standing" id="7" type="int8"/>
+    <field name="admission" id="8" type="int64"/>
+    <field name="admissionsSaved" id="9" type="int64"/>
+    <field name="wallTimeNs" id="10" type="int64"/>
   </sbe:message>
   <sbe:message name="Want" id="38" description="To a replicator: what has arrived. Followed by the gaps">
     <field name="sender" id="1" type="int32"/>
@@ -168,11 +175,30 @@
     <field name="trial" id="6" type="int8"/>
     <field name="granted" id="7" type="int8"/>
     <field name="standing" id="8" type="int8"/>
+    <field name="disk" id="9" type="int8"/>
+    <field name="wallTimeNs" id="10" type="int64"/>
+    <field name="admissions" id="11" type="perNode"/>
   </sbe:message>
   <sbe:message name="TakeOver" id="37">
     <field name="sender" id="1" type="int32"/>
     <field name="epoch" id="2" type="int32"/>
     <field name="successor" id="3" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Announcement" id="39" description="Under a key that all nodes share, whatever their lists of members and their histories. Followed by the sender's history">
+    <field name="sender" id="1" type="int32"/>
+    <field name="lastEpoch" id="2" type="int32"/>
+    <field name="members" id="3" type="int64"/>
+    <field name="incarnation" id="4" type="int64"/>
+    <field name="timeNs" id="5" type="int64"/>
+    <field name="logEnd" id="6" type="int64"/>
+    <field name="knownEnd" id="7" type="int64"/>
+    <field name="disk" id="8" type="int8"/>
+    <field name="standing" id="9" type="int8"/>
+    <field name="hasLeader" id="10" type="int8"/>
+    <field name="acceptsLoss" id="11" type="int8"/>
+    <field name="fromStore" id="12" type="int8"/>
+    <field name="heard" id="13" type="perNode"/>
+    <field name="founders" id="14" type="perNode"/>
   </sbe:message>
 
   <!-- With a node's first port, without a session. The Inquiry is padded to the size of its answer. -->
@@ -196,6 +222,9 @@
     <field name="leader" id="9" type="int32"/>
     <field name="role" id="10" type="int32"/>
     <field name="confirmed" id="11" type="int8"/>
+    <field name="disk" id="12" type="int8"/>
+    <field name="members" id="13" type="int64"/>
+    <field name="history" id="14" type="int64"/>
   </sbe:message>
 
   <!-- With a node's notary, without a session. The Query is padded to the size of its answer. -->
@@ -220,7 +249,7 @@
     <field name="keepsFromNs" id="9" type="int64"/>
     <field name="damageCount" id="10" type="int64"/>
     <field name="lastDamaged" id="11" type="int64"/>
-    <field name="wallTimeNs" id="12" type="int64"/>
+    <field name="history" id="12" type="int64"/>
     <field name="node" id="13" type="int32"/>
     <field name="leads" id="14" type="int8"/>
     <field name="troubled" id="15" type="int8"/>

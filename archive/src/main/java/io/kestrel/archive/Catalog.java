@@ -63,7 +63,7 @@ public final class Catalog {
     }
 
     /** Returns when it is durable. */
-    void put(Imprint imprint) {
+    public void put(Imprint imprint) {
         String name = name(imprint.segment());
         Disk.File existing = disk.open(name);
         syncedName = existing == null ? "" : syncedName;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.LongToIntFunction;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,8 @@ public final class Segments implements Shelf {
     private volatile long oldest;
     private volatile int resets;
     private volatile long lastDamaged = -1;
+    private volatile long damagedInMemory = -1;
+    private LongToIntFunction epochs = _ -> ANY_EPOCH;
 
     public Segments(Disk disk, Memory memory, Geometry geometry, Counters counters) {
         this.disk = disk;
@@ -72,6 +75,34 @@ public final class Segments implements Shelf {
         String digits = name.substring(0, Math.min(name.length(), NAME_DIGITS));
         boolean named = name.equals(digits + SUFFIX) && digits.chars().allMatch(HexFormat::isHexDigit);
         return named ? HexFormat.fromHexDigitsToLong(digits) : -1;
+    }
+
+    /** Before any thread reads: who answers {@link #epochAt}. */
+    public void checkEpochsWith(LongToIntFunction index) {
+        epochs = index;
+    }
+
+    @Override
+    public int epochAt(long position) {
+        return epochs.applyAsInt(position);
+    }
+
+    @Override
+    public void onDamageInMemory(long stride) {
+        damagedInMemory = stride;
+    }
+
+    /** The stride that a reader has found damaged in memory since the last call, or -1. */
+    public long takeDamagedInMemory() {
+        long stride = damagedInMemory;
+        if (stride >= 0) {
+            damagedInMemory = -1;
+        }
+        return stride;
+    }
+
+    public Catalog catalog(Memory memory) {
+        return new Catalog(disk, memory, geometry);
     }
 
     public Expiry expiry() {
@@ -147,16 +178,21 @@ public final class Segments implements Shelf {
     /** Puts verified, committed bytes in the place of a damaged stride. */
     public synchronized void repair(long stride, UnsafeBuffer bytes, int expectedResets) {
         if (resets == expectedResets && stride >= oldest) {
-            long segment = geometry.segmentStart(stride);
-            try (Disk.File file = openOrCreate(segment)) {
-                file.write(stride - segment, bytes, 0, geometry.strideBytes());
-                file.sync();
-            }
+            overwrite(stride, bytes);
             forged.remove(stride);
             counters.increment(Counter.REPAIRED_STRIDES);
             LOG.info("Repaired the archive at position {}", stride);
         }
         damaged.remove(stride);
+    }
+
+    /** Writes and syncs one stride, which the disk's writer must not be using. */
+    public void overwrite(long stride, UnsafeBuffer bytes) {
+        long segment = geometry.segmentStart(stride);
+        try (Disk.File file = openOrCreate(segment)) {
+            file.write(stride - segment, bytes, 0, geometry.strideBytes());
+            file.sync();
+        }
     }
 
     /** Makes durable what a killed process left of a repair, which reads as intact but may not stay so. */
@@ -175,7 +211,7 @@ public final class Segments implements Shelf {
     }
 
     /** Deletes the log, so that it can be copied afresh from that segment on. */
-    synchronized void reset(long segment) {
+    public synchronized void reset(long segment) {
         resets++;
         deleteAll(List.copyOf(files.descendingSet()));
         startFile.write(segment);

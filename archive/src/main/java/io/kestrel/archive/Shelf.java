@@ -4,6 +4,12 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Where the strides that have left memory are kept. Any thread may use it, and may be blocked by it. */
 public interface Shelf {
+    /** From {@link #epochAt}: this shelf holds only what was checked against its hash, so epochs need no check. */
+    int ANY_EPOCH = 0;
+
+    /** From {@link #epochAt}: it cannot be told at present. */
+    int UNKNOWN_EPOCH = -1;
+
     /** A relay's: it keeps nothing. */
     Shelf NONE = new Shelf() {
         @Override
@@ -28,4 +34,12 @@ public interface Shelf {
 
     /** The stride should have been here and intact, but was not. */
     void onDamage(long stride);
+
+    /** The stride's copy in the term buffers did not verify. */
+    default void onDamageInMemory(long stride) {}
+
+    /** The epoch that the committed byte at that position must be of, or one of the constants. */
+    default int epochAt(long position) {
+        return ANY_EPOCH;
+    }
 }

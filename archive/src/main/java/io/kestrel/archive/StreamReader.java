@@ -59,11 +59,17 @@ public final class StreamReader {
             return UNREADABLE;
         }
         if (terms.copy(stride, into, 0, bytes)) {
-            return verifies(stride, into, bytes) ? bytes : UNREADABLE;
+            chain.startAt(stride);
+            if (extendChain(into, 0, bytes)) {
+                return bytes;
+            }
+            shelf.onDamageInMemory(stride);
+            return UNREADABLE;
         }
-        if (stride >= shelf.oldest()
-                && readShelf(stride, into, readSize.bytes())
-                && verifies(stride, into, geometry.strideBytes())) {
+        if (!knowsEpochsOf(stride)) {
+            return stride < shelf.oldest() ? EXPIRED : UNREADABLE;
+        }
+        if (readShelf(stride, into, readSize.bytes()) && verifies(stride, into, geometry.strideBytes())) {
             return geometry.strideBytes();
         }
         // It may have been recycled, or the whole log dropped, while it was being read.
@@ -84,21 +90,42 @@ public final class StreamReader {
         long onShelfEnd = Math.min(terms.floor(), geometry.strideStart(terms.commit()));
         long end = Math.min(onShelfEnd, geometry.segmentStart(stride) + geometry.segmentBytes());
         int bytes = Math.clamp(end - stride, 0, readSize.strides() * geometry.strideBytes());
-        if (bytes <= geometry.strideBytes() || stride < shelf.oldest()) {
+        if (bytes <= geometry.strideBytes() || !knowsEpochsOf(stride)) {
             return 0;
         }
         UnsafeBuffer run = new UnsafeBuffer(into, 0, bytes);
         return readShelf(stride, run, bytes) && verifies(stride, run, bytes) ? bytes : 0;
     }
 
-    /** Whether the buffer holds that many bytes of whole, chained batches from that position. */
+    /**
+     * Whether the buffer holds that many bytes of whole, chained batches from that stride's start, and none is known to be
+     * the remains of a truncated tail. Each stride's last batch tells: if its epoch is right, so is all that it is chained to.
+     */
     public boolean verifies(long position, DirectBuffer buffer, int bytes) {
         chain.startAt(position);
-        int offset = 0;
-        while (offset < bytes && chain.extend(buffer, offset, bytes - offset) == Chain.Link.JOINED) {
-            offset = (int) (chain.position() - position);
+        for (int from = 0; from < bytes; from += geometry.strideBytes()) {
+            int to = Math.min(bytes, from + geometry.strideBytes());
+            if (!extendChain(buffer, from, to)) {
+                return false;
+            }
+            int epoch = position + to <= terms.commit() ? shelf.epochAt(position + to - 1) : Shelf.ANY_EPOCH;
+            if (epoch > 0 && epoch != chain.batch().epoch()) {
+                return false;
+            }
         }
-        return offset == bytes;
+        return true;
+    }
+
+    private boolean knowsEpochsOf(long stride) {
+        return stride >= shelf.oldest() && shelf.epochAt(stride + geometry.strideBytes() - 1) != Shelf.UNKNOWN_EPOCH;
+    }
+
+    private boolean extendChain(DirectBuffer buffer, int from, int to) {
+        int offset = from;
+        while (offset < to && chain.extend(buffer, offset, to - offset) == Chain.Link.JOINED) {
+            offset += chain.batch().length();
+        }
+        return offset == to;
     }
 
     private boolean readShelf(long stride, UnsafeBuffer into, int pieceBytes) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.NodeState;
 import io.kestrel.log.Counter;
+import io.kestrel.log.DiskState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +38,19 @@ class CensusTest {
     private static NodeState state(int node, int leader, long handovers) {
         NodeState.Role role = node == leader ? NodeState.Role.LEADER : NodeState.Role.FOLLOWER;
         return new NodeState(
-                node, role, 1, leader, 0, 0, 0, 0, 0, node == leader, Map.of(Counter.HANDOVERS, handovers));
+                node,
+                role,
+                1,
+                leader,
+                0,
+                0,
+                0,
+                0,
+                0,
+                node == leader,
+                DiskState.INTACT,
+                0,
+                0,
+                Map.of(Counter.HANDOVERS, handovers));
     }
 }

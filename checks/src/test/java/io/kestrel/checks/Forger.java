@@ -51,7 +51,7 @@ final class Forger {
     }
 
     Seal peerSeal() {
-        return new Seal(rig.nodeKey.root().derive("peers", rig.cluster.id()));
+        return new Seal(rig.nodeKey.root().derive("peers", rig.cluster.id(), rig.cluster.membersChecksum(), 0));
     }
 
     /** Seals the datagram that has been begun, and delivers it whatever is cut. */

@@ -9,6 +9,7 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.log.From;
 import io.kestrel.log.Memory;
 import io.kestrel.server.Node;
+import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Fabric;
@@ -91,7 +92,7 @@ final class Rig {
         programs[id] = hosts.get(id).start("node " + id);
         Host own = programs[id].host();
         Host host = memory == null ? own : new Host(own.clock(), own.wallClock(), own.random(), memory, own.networks());
-        nodes[id] = new Node(host, cluster, nodeKey, id, drives.get(id).mount(programs[id]), null, false);
+        nodes[id] = new Node(host, cluster, nodeKey, id, drives.get(id).mount(programs[id]), null, StartMode.NORMAL);
         nodes[id].workers().forEach(programs[id]::run);
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.Hosts;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Option;
         footer = {
             "",
             "Never format to replace a lost disk: run `kestrel node` on an empty folder.",
+            "With a cold tier, it waits for the store, and refuses if that holds the stream.",
             "",
             "Example:",
             "  kestrel format --cluster venue/cluster.toml --id 0 --data /data/kestrel"
@@ -41,6 +43,11 @@ final class FormatCommand implements Runnable {
     }
 
     static void format(Cluster cluster, int id, Path data) {
+        try (Store store = ColdStores.open(cluster, -1)) {
+            if (store != null) {
+                Node.requireUnused(cluster, store, Hosts.of(cluster).memory());
+            }
+        }
         try (FolderDisk disk = new FolderDisk(data)) {
             Node.format(cluster, id, disk, Hosts.of(cluster).memory());
         }

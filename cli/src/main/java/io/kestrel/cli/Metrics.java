@@ -35,7 +35,8 @@ final class Metrics {
             Counter.ARCHIVE_ROOM_SECONDS,
             Counter.SEALED_END,
             Counter.COLD_START,
-            Counter.COLD_END);
+            Counter.COLD_END,
+            Counter.CLOCK_SKEW_MILLISECONDS);
 
     private Metrics() {}
 

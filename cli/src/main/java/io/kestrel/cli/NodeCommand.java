@@ -10,6 +10,7 @@ import io.kestrel.client.NodeState;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.server.Identity;
 import io.kestrel.server.Node;
+import io.kestrel.server.StartMode;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.os.IsolationSwitch;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "node",
-        description = "Run a node. On an empty folder it recovers from its peers; it never starts a new history.",
+        description = "Run a node. On an empty folder it recovers from its peers; it starts no new history by itself.",
         footer = {
             "",
             "On SIGTERM a leader hands over before it stops. Metrics and /ready are served",
@@ -59,11 +60,19 @@ final class NodeCommand implements Runnable {
                     + " sequenced messages may be lost.")
     boolean trustDisk;
 
+    @Option(
+            names = "--accept-loss",
+            description =
+                    "When a majority of disks is gone: give up what they held, and start a new history from the longest"
+                            + " copy on the running nodes or in the cold tier. Give it to one node, once.")
+    boolean acceptLoss;
+
     @Mixin
     Output output;
 
     @Override
     public void run() {
+        StartMode mode = mode();
         Cluster cluster = options.cluster();
         long address = cluster.peerAddress(options.node("--id", id));
         Key key = options.nodeKey(keyFile);
@@ -79,7 +88,7 @@ final class NodeCommand implements Runnable {
         Store store = ColdStores.open(cluster, id);
         // The store closes first, or a thread that waits for it would hold up the rest.
         try (FolderDisk disk = new FolderDisk(data);
-                Node node = new Node(Hosts.of(cluster), cluster, key, id, impaired(disk, cluster), store, trustDisk);
+                Node node = new Node(Hosts.of(cluster), cluster, key, id, impaired(disk, cluster), store, mode);
                 MetricsServer metrics = new MetricsServer(address, Metrics.of(node), () -> isReady(node.state()));
                 Crew _ = new Crew(node.workers(), cluster.settings());
                 store) {
@@ -96,6 +105,14 @@ final class NodeCommand implements Runnable {
             stop.join();
             handOver(node);
         }
+    }
+
+    private StartMode mode() {
+        if (trustDisk && acceptLoss) {
+            throw new UsageException(
+                    "Give --trust-disk if nothing was lost, or --accept-loss if something was, but not both.");
+        }
+        return trustDisk ? StartMode.TRUST_DISK : acceptLoss ? StartMode.ACCEPT_LOSS : StartMode.NORMAL;
     }
 
     private boolean isFreshlyFormatted() {

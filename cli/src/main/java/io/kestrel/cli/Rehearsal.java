@@ -10,6 +10,7 @@ import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.server.Node;
+import io.kestrel.server.StartMode;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
@@ -134,7 +135,7 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
             FolderDisk disk = new FolderDisk(folder.resolve("node-" + node));
             closers.push(disk::close);
             Node.format(cluster, node, disk, host.memory());
-            nodes.add(new Node(host, cluster, key, node, disk, null, false));
+            nodes.add(new Node(host, cluster, key, node, disk, null, StartMode.NORMAL));
             closers.push(nodes.getLast()::close);
             workers.addAll(nodes.getLast().workers());
         }

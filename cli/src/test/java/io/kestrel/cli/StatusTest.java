@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.Settings;
+import io.kestrel.log.DiskState;
 import io.kestrel.transport.Address;
 import java.util.Arrays;
 import java.util.List;
@@ -55,6 +56,20 @@ class StatusTest {
     }
 
     private static NodeState state(int id, NodeState.Role role, int epoch, long commit, long behindBytes, long leftNs) {
-        return new NodeState(id, role, epoch, -1, commit, commit, 0, behindBytes, leftNs, false, Map.of());
+        return new NodeState(
+                id,
+                role,
+                epoch,
+                -1,
+                commit,
+                commit,
+                0,
+                behindBytes,
+                leftNs,
+                false,
+                DiskState.INTACT,
+                CLUSTER.membersChecksum(),
+                0,
+                Map.of());
     }
 }

@@ -55,6 +55,7 @@ public final class Connection implements AutoCloseable {
 
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
+    private long history;
     private int epoch;
     private Line leader;
     /** The pipe on which the leader announced itself; it is worthless once its line has another. */
@@ -188,6 +189,11 @@ public final class Connection implements AutoCloseable {
         }
     }
 
+    /** Whether the cluster is known to have accepted a loss of messages at some time. */
+    boolean hasSeenLoss() {
+        return history != 0;
+    }
+
     Outbox outbox() {
         return requests.outbox;
     }
@@ -230,7 +236,9 @@ public final class Connection implements AutoCloseable {
             int answered = Answer.count(pipe.in(), pipe.consumed());
             long value = Answer.value(pipe.in(), pipe.consumed());
             pipe.consume(Answer.BYTES);
-            if (kind == Answer.LEADING) {
+            if (kind == Answer.HISTORY) {
+                line.history = value;
+            } else if (kind == Answer.LEADING) {
                 onLeading(line, (int) value);
             } else if (pipe == leaderPipe) {
                 onAnswer(kind, answered, value);
@@ -239,9 +247,11 @@ public final class Connection implements AutoCloseable {
         return count;
     }
 
-    /** Never back to an earlier epoch: that leader may not know of this connection's fences. */
+    /** Never back to an earlier history or epoch: that leader may not know of this connection's fences. */
     private void onLeading(Line line, int leaderEpoch) {
-        if (leaderEpoch > epoch || (leaderEpoch == epoch && line.pipe() != leaderPipe)) {
+        int order = line.history != history ? Long.compare(line.history, history) : Integer.compare(leaderEpoch, epoch);
+        if (order > 0 || (order == 0 && line.pipe() != leaderPipe)) {
+            history = line.history;
             epoch = leaderEpoch;
             leader = line;
             leaderPipe = line.pipe();

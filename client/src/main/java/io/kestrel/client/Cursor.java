@@ -4,6 +4,7 @@ import io.kestrel.client.Subscriber.Handler;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Frame;
 import io.kestrel.log.From;
+import io.kestrel.log.History;
 
 /**
  * How far a {@link Subscriber}'s handler has got, wherever the bytes come from. Every call of the handler is made here,
@@ -17,6 +18,7 @@ final class Cursor {
     /** Everything before this has been handled or was not wanted. */
     private long position;
 
+    private History history = History.ORIGINAL;
     private boolean inBatch;
     private boolean live;
     private boolean behind;
@@ -35,8 +37,20 @@ final class Cursor {
         position = start;
     }
 
+    /** As the handler knows it. */
     long position() {
-        return position;
+        return history.positionOf(position);
+    }
+
+    History history() {
+        return history;
+    }
+
+    /** Moves to a later history, and returns false if what has been delivered is not all part of that. */
+    boolean enter(History later) {
+        boolean isKept = later.offsetOf(position()) == position;
+        history = isKept ? later : history;
+        return isKept;
     }
 
     long lastNumber() {
@@ -61,7 +75,8 @@ final class Cursor {
     }
 
     void beginBatch(Handler handler) {
-        message.number = batch.messagesBefore();
+        message.shift = history.shiftAt(batch.position());
+        message.number = batch.messagesBefore() + message.shift;
         inBatch = true;
         deliver(handler);
     }
@@ -89,7 +104,7 @@ final class Cursor {
         liveAt = Long.MAX_VALUE;
         if (!behind) {
             behind = true;
-            handler.onFellBehind(position);
+            handler.onFellBehind(position());
         }
     }
 
@@ -103,7 +118,7 @@ final class Cursor {
             live = true;
             if (behind) {
                 behind = false;
-                handler.onCaughtUp(position);
+                handler.onCaughtUp(position());
             }
         }
     }

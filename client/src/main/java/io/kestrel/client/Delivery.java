@@ -4,6 +4,8 @@ package io.kestrel.client;
  * One message of the stream, which the receiver may keep.
  *
  * @param nextPosition where a subscriber that has handled this message resumes
+ * @param number as {@link Message#number}
  * @param timeNs when the leader sequenced it, in nanoseconds since 1970
  */
-public record Delivery(long position, long nextPosition, int client, long seq, long timeNs, byte[] bytes) {}
+public record Delivery(
+        long position, long nextPosition, long number, int client, long seq, long timeNs, byte[] bytes) {}

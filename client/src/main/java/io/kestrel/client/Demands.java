@@ -18,6 +18,9 @@ final class Demands {
     private final Borrower borrower;
     private final DemandEncoder demand = new DemandEncoder();
 
+    /** The ID of the history that is asked for. */
+    long history;
+
     private long toldReceived;
     private long toldLimit;
     private long toldNs;
@@ -67,6 +70,10 @@ final class Demands {
     }
 
     private DemandEncoder begin(Source source, int flow, boolean wantsOffer) {
-        return wire.begin(demand).session(source.session.id()).flow(flow).wantsOffer(Wire.flag(wantsOffer));
+        return wire.begin(demand)
+                .session(source.session.id())
+                .flow(flow)
+                .history(history)
+                .wantsOffer(Wire.flag(wantsOffer));
     }
 }

@@ -10,6 +10,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Dispatch implements Publisher.Listener {
     private static final String NO_ROOM = "the cluster has no room for another client ID; use one that it knows";
 
+    private static final String SKIPS = "this number skips ahead";
+    private static final String SKIPS_AFTER_LOSS =
+            SKIPS + ", and earlier ones may be among the acknowledged messages that the cluster has lost";
+
     private record Refusal(Parcel parcel, Failure failure) {}
 
     final int client;
@@ -97,9 +101,11 @@ final class Dispatch implements Publisher.Listener {
         switch (send(parcel)) {
             case ACCEPTED -> {}
             case SKIPS_AHEAD ->
-                failUnsent(parcel, "this number skips ahead; the client's next number is " + publisher.nextSeq());
-            case ENDED ->
-                failUnsent(parcel, publisher.state() == Publisher.State.FENCED ? Failure.FENCED.reason() : NO_ROOM);
+                failUnsent(
+                        parcel,
+                        (publisher.hasSeenLoss() ? SKIPS_AFTER_LOSS : SKIPS) + "; the client's next number is "
+                                + publisher.nextSeq());
+            case ENDED -> failUnsent(parcel, whyEnded());
             case OPENING, BACK_PRESSURED -> throw new IllegalStateException("a parcel was offered out of turn");
         }
     }
@@ -142,10 +148,18 @@ final class Dispatch implements Publisher.Listener {
                 }
                 refusals.add(new Refusal(parcel, failure));
             }
-            case CONFLICT -> parcel.settle(new Outcome.Refused(seq, failure.reason()));
+            case CONFLICT, LOST -> parcel.settle(new Outcome.Refused(seq, failure.reason()));
             case FENCED, CLOSED -> parcel.settle(new Outcome.Unknown(seq, failure.reason()));
         }
         reportRefusals();
+    }
+
+    private String whyEnded() {
+        return switch (publisher.state()) {
+            case FENCED -> Failure.FENCED.reason();
+            case LOST -> Failure.LOST.reason();
+            default -> NO_ROOM;
+        };
     }
 
     private boolean isRetry(Parcel parcel) {

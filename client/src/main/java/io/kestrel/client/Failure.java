@@ -5,6 +5,9 @@ public enum Failure {
     CONFLICT(true, "this sequence number is in the stream with other bytes; use the next free number"),
     FULL(true, "the cluster has no room; ask the operator to free space, then send it again"),
     AFTER_GAP(true, "the message before it was refused; send that one again first"),
+    LOST(
+            true,
+            "the cluster has lost messages of this client that it had acknowledged; reconcile them, then open the client ID again and go on from its last number"),
     TIMED_OUT(false, "no majority confirmed it in time; check `kestrel status`, then retry with the same number"),
     FENCED(false, "a newer publisher has taken this client ID; stop this one"),
     UNSETTLED(false, "the cluster has no room, but an earlier copy may have got in; retry with the same number"),

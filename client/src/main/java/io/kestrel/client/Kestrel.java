@@ -118,12 +118,14 @@ public final class Kestrel implements AutoCloseable {
      */
     public long messageCount() {
         long end;
+        long historyStart;
         try (Subscription live = subscribe(From.LIVE)) {
             end = live.position();
+            historyStart = live.historyStart();
         }
-        // Only a batch holds the count, and the last stride starts with one.
-        try (Subscription tail =
-                subscribe(From.position(cluster.settings().geometry().strideStart(end - 1)))) {
+        // Only a batch holds the count, and the last stride starts with one, as does a new history.
+        try (Subscription tail = subscribe(From.position(
+                Math.max(historyStart, cluster.settings().geometry().strideStart(end - 1))))) {
             return tail.countThrough(end);
         }
     }

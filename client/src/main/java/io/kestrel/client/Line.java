@@ -26,6 +26,10 @@ final class Line {
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
     final Handshake handshake;
+
+    /** The ID of the history in which the node leads, if it has said so in this session. */
+    long history;
+
     private final Memory memory;
     private final Wire wire;
     private final Socket socket;
@@ -126,6 +130,7 @@ final class Line {
     private void adopt(Session opened, long nowNs) {
         dropRegion();
         session = opened;
+        history = 0;
         udp = new UdpPipe(opened, wire, socket, out, in, true);
         pipe = via == Via.SHM ? null : udp;
         if (handshake.sharesMemory() && offered != null && offeredAttempt == opened.attempt()) {

@@ -26,6 +26,9 @@ final class LocalStream implements AutoCloseable {
 
     private Memory.Region region;
     private TermBuffers terms;
+    /** The ID of the reader's history. */
+    private long history;
+
     private long retryDueNs = Long.MIN_VALUE;
     private long damagedAt = -1;
 
@@ -41,6 +44,15 @@ final class LocalStream implements AutoCloseable {
         return terms;
     }
 
+    /** Buffers of an earlier history are not attached to, and nothing is copied from those of any other. */
+    void keepTo(long historyId) {
+        history = historyId;
+    }
+
+    boolean isOfOwnHistory() {
+        return terms.historyId() == history;
+    }
+
     /** Looks, now and then, for buffers that hold the position (any, if negative) and are not about to lose it. */
     boolean tryAttach(long position, long nowNs) {
         if (nowNs < retryDueNs) {
@@ -50,7 +62,8 @@ final class LocalStream implements AutoCloseable {
         for (String name : names) {
             region = memory.open(name, false);
             terms = region == null ? null : TermBuffers.attach(region.buffer());
-            if (terms != null && (position < 0 ? terms.isCurrent(nowNs) : canServe(position, nowNs))) {
+            boolean serves = terms != null && (position < 0 ? terms.isCurrent(nowNs) : canServe(position, nowNs));
+            if (serves && terms.historyId() >= history) {
                 retryDueNs = Long.MIN_VALUE;
                 return true;
             }
@@ -75,7 +88,7 @@ final class LocalStream implements AutoCloseable {
             }
             boolean intact = terms.copy(start + copied, copy, copied, bytes);
             copied += bytes;
-            link = intact ? chain.extendWithCopy(copy, 0, copied) : Chain.Link.BROKEN;
+            link = intact && isOfOwnHistory() ? chain.extendWithCopy(copy, 0, copied) : Chain.Link.BROKEN;
         }
         if (link != Chain.Link.JOINED) {
             return -1;

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.log.From;
+import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -13,12 +14,19 @@ final class Locator implements AutoCloseable {
     private final From from;
     private final Supplier<Survey> surveys;
 
+    private History history = History.ORIGINAL;
     private Survey survey;
     private long seekDueNs = Long.MIN_VALUE;
 
     Locator(From from, Supplier<Survey> surveys) {
         this.from = from;
         this.surveys = surveys;
+    }
+
+    /** What has been asked so far was asked in an earlier history. */
+    void enter(History later) {
+        history = later;
+        seekDueNs = Long.MIN_VALUE;
     }
 
     /**
@@ -29,7 +37,7 @@ final class Locator implements AutoCloseable {
     Place poll(Upstream upstream, long nowNs) {
         if (nowNs >= seekDueNs) {
             seekDueNs = ASKED;
-            upstream.seek(from, nowNs);
+            upstream.seek(inLog(), nowNs);
         }
         upstream.poll(0, nowNs);
         if (survey != null) {
@@ -45,7 +53,7 @@ final class Locator implements AutoCloseable {
                 retryAhead(place, nowNs);
                 yield null;
             }
-            case EXPIRED -> throw expired(place.position());
+            case EXPIRED -> throw expired(history.positionOf(place.position()));
             case NOT_A_MESSAGE, UNAVAILABLE ->
                 throw new KestrelException("Position " + from.value()
                         + " is not the start of a message; use one that an acknowledgment or a delivery named.");
@@ -65,15 +73,33 @@ final class Locator implements AutoCloseable {
                 "That part of the stream has expired; the oldest position kept is " + oldest + ", so start there.");
     }
 
+    static KestrelException lost(String what, History history) {
+        return new KestrelException(
+                what + " is in a part of the stream that was lost; rebuild from before the loss, or go on from"
+                        + " position " + history.id() + ", where the cluster's new history starts.");
+    }
+
+    private From inLog() {
+        boolean isPosition = from.kind() == From.Kind.POSITION;
+        if (from.value() < 0 || !(isPosition || from.kind() == From.Kind.NUMBER)) {
+            return from;
+        }
+        long value = isPosition ? history.offsetOf(from.value()) : history.countOf(from.value());
+        if (value == History.LOST) {
+            throw lost((isPosition ? "Position " : "Message ") + from.value(), history);
+        }
+        return new From(from.kind(), value);
+    }
+
     /** The source may be behind, so only one that has all that a confirmed leader has committed can say where it ends. */
     private void retryAhead(Place place, long nowNs) {
         survey = survey == null ? surveys.get() : survey;
         seekDueNs = nowNs + RETRY_NS;
         if (survey.confirmedLeader()
-                .filter(leader -> leader.commit() <= place.position())
+                .filter(leader -> leader.commit() <= history.positionOf(place.position()))
                 .isPresent()) {
-            throw new KestrelException("That is past the end of the stream, which is at position " + place.position()
-                    + "; start at or before it.");
+            throw new KestrelException("That is past the end of the stream, which is at position "
+                    + history.positionOf(place.position()) + "; start at or before it.");
         }
     }
 }

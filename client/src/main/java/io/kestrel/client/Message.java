@@ -6,6 +6,9 @@ import org.agrona.DirectBuffer;
 /** A view of one delivered message. It and its bytes are valid only during the handler's call. */
 public final class Message {
     private final Batch batch;
+    /** From the log's offsets and counts to the positions and numbers that clients see. */
+    long shift;
+
     long number;
 
     Message(Batch batch) {
@@ -13,15 +16,15 @@ public final class Message {
     }
 
     public long position() {
-        return batch.framePosition();
+        return batch.framePosition() + shift;
     }
 
     /** Where a subscriber that has handled this message resumes. */
     public long nextPosition() {
-        return batch.frameEnd();
+        return batch.frameEnd() + shift;
     }
 
-    /** Its place among the stream's messages, counted from 1. */
+    /** Its place among the stream's messages, counted from 1. Like positions, it jumps where a loss was accepted. */
     public long number() {
         return number;
     }

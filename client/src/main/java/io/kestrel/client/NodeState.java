@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.log.Counter;
+import io.kestrel.log.DiskState;
 import java.util.Map;
 
 /**
@@ -12,6 +13,8 @@ import java.util.Map;
  * @param catchUpNs how long that should take to make up; 0 if it is not catching up or cannot tell
  * @param confirmed it leads, and a majority confirmed so after the inquiry: nothing beyond {@code commit} had been
  *     acknowledged before then
+ * @param members the {@link Cluster#membersChecksum} of its cluster file
+ * @param history the position at which its history starts; 0 unless a loss has been accepted
  */
 public record NodeState(
         int node,
@@ -24,6 +27,9 @@ public record NodeState(
         long behindBytes,
         long catchUpNs,
         boolean confirmed,
+        DiskState disk,
+        long members,
+        long history,
         Map<Counter, Long> counters) {
     /** The order is part of the wire format. */
     public enum Role {

@@ -45,11 +45,13 @@ public final class Publisher {
         ENDED
     }
 
-    /** A publisher starts as opening, and cannot leave the last three. */
+    /** A publisher starts as opening, and cannot leave any state after {@link #OPEN}. */
     public enum State {
         OPENING,
         OPEN,
         FENCED,
+        /** The cluster has accepted a loss, and numbers that it had acknowledged to this publisher are gone. */
+        LOST,
         /** The cluster has no room for another client ID, or for the record that hands this one over. */
         REFUSED,
         CLOSED
@@ -162,6 +164,11 @@ public final class Publisher {
     /** Whether that is known, and so for good. */
     boolean isInStream(long seq) {
         return seq <= Math.max(lastSequenced, highestAtLeader);
+    }
+
+    /** Whether the cluster is known to have accepted a loss of messages, of any client, at some time. */
+    boolean hasSeenLoss() {
+        return connection.hasSeenLoss();
     }
 
     void end(State why) {

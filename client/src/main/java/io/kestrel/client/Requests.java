@@ -106,7 +106,7 @@ final class Requests {
             if (type == Request.MESSAGE) {
                 int frameBytes = Frame.bytes(Request.payloadBytes(ring, at));
                 settleMessage(at, kind, position);
-                position += frameBytes;
+                position += kind == Answer.SEQUENCED || kind == Answer.DUPLICATE ? frameBytes : 0;
             } else if (type == Request.OPEN) {
                 settleOpen(publishers.get(outbox.owner(at)), kind, value);
             } else {
@@ -153,7 +153,7 @@ final class Requests {
         return any;
     }
 
-    private void settleMessage(long at, Answer kind, long position) {
+    private void settleMessage(long at, Answer kind, long value) {
         Publisher publisher = publishers.get(outbox.owner(at));
         long seq = Request.seq(ring, at);
         boolean isNew = outbox.isNew(at);
@@ -169,7 +169,11 @@ final class Requests {
             case GAP -> onlyCopy ? Failure.AFTER_GAP : Failure.UNSETTLED;
             default -> throw new IllegalStateException("a message was answered with " + kind);
         };
-        if (failure == Failure.FENCED) {
+        boolean namesLastSeq = kind == Answer.GAP || kind == Answer.FENCED;
+        if (namesLastSeq && seq > value && publisher.isInStream(value + 1)) {
+            failure = Failure.LOST;
+            publisher.end(Publisher.State.LOST);
+        } else if (failure == Failure.FENCED) {
             publisher.end(Publisher.State.FENCED);
         }
         publisher.onAnswered(seq, failure);
@@ -178,7 +182,7 @@ final class Requests {
         }
         if (failure == null) {
             boolean duplicate = kind != Answer.SEQUENCED && !isNew;
-            publisher.listener.onSequenced(seq, kind == Answer.EXPIRED ? Publisher.EXPIRED : position, duplicate);
+            publisher.listener.onSequenced(seq, kind == Answer.EXPIRED ? Publisher.EXPIRED : value, duplicate);
         } else {
             publisher.listener.onFailed(seq, failure);
         }

@@ -42,11 +42,12 @@ final class Search {
         return from != null && from.kind() == From.Kind.POSITION ? from.value() : -1;
     }
 
-    void send(Session session, int request, Wire wire, Socket socket) {
+    void send(Session session, int request, long history, Wire wire, Socket socket) {
         wire.begin(new SeekEncoder())
                 .session(session.id())
                 .value(from.value())
                 .request(request)
+                .history(history)
                 .kind(from.kind().ordinal());
         session.send(wire, socket);
     }

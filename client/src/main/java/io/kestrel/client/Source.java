@@ -38,6 +38,8 @@ final class Source {
     long oldest;
     long commit;
     int flags;
+    /** Its last offer was of another history than the reader's. */
+    boolean isOfOtherHistory;
     /** The position that it last failed to read. */
     long stuckAt = -1;
 
@@ -123,7 +125,7 @@ final class Source {
 
     /** {@code needed} is negative if it is not known yet. */
     Fitness fitness(long needed, boolean isActive, long silenceNs, long nowNs) {
-        if (session == null || serial == 0 || isSilentFor(silenceNs, nowNs)) {
+        if (session == null || serial == 0 || isOfOtherHistory || isSilentFor(silenceNs, nowNs)) {
             return Fitness.SILENT;
         }
         if ((needed >= 0 && needed < oldest) || nowNs < shunnedUntilNs) {

@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.kestrel.log.Chain;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
@@ -70,6 +71,9 @@ public final class Subscriber implements AutoCloseable {
 
     private Upstream upstream;
     private boolean located;
+    /** Its history has changed, and no batch of the new one has been joined to what it had read. */
+    private boolean isUnjoined;
+
     private boolean polling;
     private long busyNs;
 
@@ -102,7 +106,7 @@ public final class Subscriber implements AutoCloseable {
      * Delivers a bounded number of messages, and returns 0 if there was nothing to do. If the handler throws, the next
      * poll goes on with the message after.
      *
-     * @throws KestrelException if the starting place is not in the stream, or the next position is no longer kept
+     * @throws KestrelException if the starting place is not in the stream, or the next position is no longer kept or was lost
      */
     public int poll(Handler handler) {
         if (polling) {
@@ -118,7 +122,9 @@ public final class Subscriber implements AutoCloseable {
 
     private int cycle(Handler handler, long nowNs) {
         int work;
-        if (!located) {
+        if (!cursor.isInBatch() && followHistory(nowNs)) {
+            work = 1;
+        } else if (!located) {
             work = locate(nowNs);
         } else if (cursor.isInBatch()) {
             cursor.deliver(handler);
@@ -143,6 +149,11 @@ public final class Subscriber implements AutoCloseable {
     /** Once it has read a batch: the {@link Message#number} of the last message before {@link #position}. */
     long lastNumber() {
         return cursor.lastNumber();
+    }
+
+    /** The position at which the latest history that it knows of starts; 0 unless a loss has been accepted. */
+    long historyStart() {
+        return cursor.history().id();
     }
 
     /** How the stream is being read at present. */
@@ -177,10 +188,47 @@ public final class Subscriber implements AutoCloseable {
         }
     }
 
+    /** Returns whether a source has turned out to be of another history, so that reading had to begin again. */
+    private boolean followHistory(long nowNs) {
+        if (located && local.terms() != null && !local.isOfOwnHistory()) {
+            enter(local.terms().history());
+            leaveMemory(nowNs);
+            return true;
+        }
+        boolean isLater = upstream != null && enter(upstream.latestHistory());
+        if (isLater && located && local.terms() == null) {
+            upstream.follow(ring, chain.position(), nowNs);
+        }
+        return isLater;
+    }
+
+    /** Returns false, and does nothing, unless that history is a later one. It may be null. */
+    private boolean enter(History later) {
+        if (later == null || later.id() <= cursor.history().id()) {
+            return false;
+        }
+        if (!cursor.enter(later)) {
+            throw Locator.lost("This subscriber's position " + position(), later);
+        }
+        isUnjoined = located;
+        locator.enter(later);
+        local.keepTo(later.id());
+        if (upstream != null) {
+            upstream.keepTo(later.id());
+        }
+        return true;
+    }
+
     private int locate(long nowNs) {
         if (from.kind() == From.Kind.LIVE && local.tryAttach(-1, nowNs)) {
-            start(Place.at(local.terms().commit()));
-            stopUpstream();
+            enter(local.terms().history());
+            long commit = local.terms().commit();
+            if (commit > 0 && local.isOfOwnHistory()) {
+                start(Place.at(commit));
+                stopUpstream();
+            } else {
+                local.close();
+            }
             return 1;
         }
         if (from.kind() == From.Kind.LIVE && via == Via.SHM) {
@@ -236,6 +284,7 @@ public final class Subscriber implements AutoCloseable {
         if (soundEnd < 0) {
             return false;
         }
+        isUnjoined = false;
         cursor.beginBatch(handler);
         UnsafeBuffer copy = local.copy;
         while (!cursor.isClosed() && chain.position() < soundEnd) {
@@ -266,12 +315,16 @@ public final class Subscriber implements AutoCloseable {
                 return 1;
             }
             Chain.Link link = chain.extend(ring.buffer(), ring.offset(at), upstream.received() - at);
-            if (link == Chain.Link.BROKEN) {
+            if (link == Chain.Link.BROKEN && isUnjoined) {
+                // It has read from a cluster that ran on old copies, before that found itself behind its cold tier.
+                throw Locator.lost("This subscriber's position " + position(), cursor.history());
+            } else if (link == Chain.Link.BROKEN) {
                 upstream.distrust(at, nowNs);
             }
             if (link != Chain.Link.JOINED) {
                 break;
             }
+            isUnjoined = false;
             cursor.beginBatch(handler);
             work++;
         }
@@ -279,7 +332,7 @@ public final class Subscriber implements AutoCloseable {
             cursor.noteProgress(handler, upstream.commit());
         }
         if (!cursor.isClosed() && work == 0 && upstream.expiredBefore() >= 0) {
-            throw Locator.expired(upstream.expiredBefore());
+            throw Locator.expired(cursor.history().positionOf(upstream.expiredBefore()));
         }
         return work;
     }
@@ -287,6 +340,7 @@ public final class Subscriber implements AutoCloseable {
     private Upstream upstream() {
         if (upstream == null) {
             upstream = upstreams.get();
+            upstream.keepTo(cursor.history().id());
         }
         return upstream;
     }

@@ -113,6 +113,10 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         return subscriber.position();
     }
 
+    long historyStart() {
+        return subscriber.historyStart();
+    }
+
     /** Reads at least as far as that position, and returns how many messages the stream has up to there. */
     long countThrough(long end) {
         reading.lock();
@@ -169,7 +173,8 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     private final class Collector implements Subscriber.Handler {
         @Override
         public void onMessage(Message m) {
-            ready.add(new Delivery(m.position(), m.nextPosition(), m.client(), m.seq(), m.timeNs(), m.bytes()));
+            ready.add(new Delivery(
+                    m.position(), m.nextPosition(), m.number(), m.client(), m.seq(), m.timeNs(), m.bytes()));
         }
 
         @Override

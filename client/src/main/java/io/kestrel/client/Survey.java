@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.log.Counter;
+import io.kestrel.log.DiskState;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -109,6 +110,9 @@ public final class Survey implements AutoCloseable {
                 decoder.behindBytes(),
                 decoder.catchUpNs(),
                 decoder.confirmed() != 0,
+                DiskState.of(decoder.disk()),
+                decoder.members(),
+                decoder.history(),
                 counters);
         states[state.node()] = state;
         if (state.confirmed() && (confirmed == null || state.epoch() >= confirmed.epoch())) {

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.log.From;
+import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Feeds;
@@ -49,6 +50,7 @@ public final class Upstream implements AutoCloseable {
     /** Null unless it may read shared memory. */
     private final Borrower borrower;
 
+    private History latestHistory = History.ORIGINAL;
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
     private long reviewDueNs = Long.MIN_VALUE;
@@ -84,6 +86,21 @@ public final class Upstream implements AutoCloseable {
         this.scout = new Scout(sources, wantsRelay, key.grant().role() != Grant.Role.NODE, new Lag(random));
         this.borrower = borrower;
         this.demands = new Demands(wire, socket, inflow, borrower);
+    }
+
+    /** The latest history that any source has offered. */
+    public History latestHistory() {
+        return latestHistory;
+    }
+
+    /** From the next {@link #seek} or {@link #follow} on, only sources of the history with that ID are used. At first it is the original. */
+    public void keepTo(long history) {
+        if (history != demands.history) {
+            demands.history = history;
+            for (Source source : scout.sources) {
+                source.isOfOtherHistory = true;
+            }
+        }
     }
 
     /** Stops any flow and looks for a place, which {@link #place} then returns. */
@@ -255,7 +272,7 @@ public final class Upstream implements AutoCloseable {
             demands.sendWithoutFlow(source, flow);
         }
         if (source == scout.active() && search.isOn()) {
-            search.send(source.session, flow, wire, socket);
+            search.send(source.session, flow, demands.history, wire, socket);
         }
     }
 
@@ -319,6 +336,12 @@ public final class Upstream implements AutoCloseable {
         if (!wire.read(offer) || offer.serial() <= source.serial) {
             return;
         }
+        History history = History.read(wire.in(), wire.restOffset(), wire.restBytes());
+        if (history == null) {
+            return;
+        }
+        latestHistory = history.id() > latestHistory.id() ? history : latestHistory;
+        source.isOfOtherHistory = history.id() != demands.history;
         if (source.serial == 0 || source != scout.active() || offer.flags() != source.flags) {
             reviewDueNs = Long.MIN_VALUE;
         }

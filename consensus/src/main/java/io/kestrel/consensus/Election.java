@@ -2,6 +2,8 @@ package io.kestrel.consensus;
 
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
 import java.util.random.RandomGenerator;
 
 /**
@@ -15,8 +17,10 @@ public final class Election {
     public interface Member {
         LogEnd logEnd();
 
-        /** Starts to make the ballot durable; {@link #onSaved} follows when it, and no later one, is outstanding. */
-        void save(Ballot ballot);
+        boolean logHasMessages();
+
+        /** Starts to make the state durable; {@link #onSaved} follows when it, and no later one, is outstanding. */
+        void save(HardState state);
 
         void send(int to, Canvass canvass);
 
@@ -24,6 +28,9 @@ public final class Election {
 
         /** The node no longer leads, or follows, whomever it did. */
         void onLeaderless();
+
+        /** Another host has been admitted as this node, so it is no longer in good standing. */
+        void onSuperseded();
 
         /** {@code everyone} holds each voter's incarnation if the election was unanimous, and is null otherwise. */
         void onElected(long[] everyone);
@@ -39,17 +46,21 @@ public final class Election {
 
     private final int id;
     private final int size;
-    private final long incarnation;
+
     private final long timeoutNs;
     private final ElectionTimer timer;
     private final Member member;
     private final Counters counters;
     private final Tally tally;
 
-    private Ballot ballot;
+    private final RandomGenerator random;
+
+    private long incarnation;
+    private HardState state;
     private boolean saved = true;
     private boolean standing;
-    private boolean founder;
+    private boolean vouchedFor;
+    private boolean abstains;
     private boolean retired;
     private Phase phase = Phase.FOLLOWER;
     private int leader = Ballot.NOBODY;
@@ -57,16 +68,21 @@ public final class Election {
     private long canvassDueNs;
     private Canvass voteOwed;
 
-    /** What a node knows when it starts. Only a founder may stand with an empty log. */
-    public record Start(int id, int size, long incarnation, Ballot ballot, boolean standing, boolean founder) {}
+    /**
+     * What a node knows when it starts.
+     *
+     * @param vouchedFor its standing rests on the operator's word, so it takes any admission of its node for its own
+     */
+    public record Start(int id, int size, long incarnation, HardState state, boolean standing, boolean vouchedFor) {}
 
     public Election(Start start, long timeoutNs, RandomGenerator random, Member member, Counters counters, long nowNs) {
         this.id = start.id;
         this.size = start.size;
         this.incarnation = start.incarnation;
-        this.ballot = start.ballot;
+        this.state = start.state;
+        this.random = random;
         this.standing = start.standing;
-        this.founder = start.founder;
+        this.vouchedFor = start.vouchedFor;
         this.timeoutNs = timeoutNs;
         this.timer = new ElectionTimer(id, size, timeoutNs, random);
         this.member = member;
@@ -76,7 +92,22 @@ public final class Election {
     }
 
     public int epoch() {
-        return ballot.epoch();
+        return state.ballot().epoch();
+    }
+
+    /** The latest state, which is on disk only if {@link #isSaved}. */
+    public HardState state() {
+        return state;
+    }
+
+    public boolean isSaved() {
+        return saved;
+    }
+
+    /** Whether this node leads, or has just heard from a leader. */
+    public boolean hasLiveLeader(long nowNs) {
+        long toleratedNs = timeoutNs * 3 / 4 + timer.leniencyNs(nowNs);
+        return phase == Phase.LEADER || (leader != Ballot.NOBODY && nowNs - leaderHeardNs < toleratedNs);
     }
 
     public Phase phase() {
@@ -92,8 +123,35 @@ public final class Election {
         return incarnation;
     }
 
-    public void gainStanding() {
-        standing = true;
+    /**
+     * The node has been admitted, and has caught up. The mark against its disk is cleared first, so this returns false,
+     * and must be called again, until that is saved.
+     */
+    public boolean gainStandingOnceSaved() {
+        markDisk(DiskState.INTACT);
+        standing |= saved;
+        return standing;
+    }
+
+    /** While it abstains, the node neither stands nor votes, so that no election is unanimous. */
+    public void abstain(boolean doesAbstain) {
+        abstains = doesAbstain;
+    }
+
+    /** For a leader: numbers a new admission of that node, and returns the number. */
+    public long admit(int node) {
+        save(state.with(state.admissions().withNext(node, epoch())));
+        return state.admissions().of(node);
+    }
+
+    /** Gives up its standing and its leader, and goes on as a new incarnation with that state. */
+    public void startOver(HardState next, long nowNs) {
+        incarnation = random.nextLong() | 1;
+        standing = false;
+        vouchedFor = false;
+        voteOwed = null;
+        resign(nowNs);
+        save(next);
     }
 
     /** The node is about to stop, so it should not win again. */
@@ -134,7 +192,7 @@ public final class Election {
 
     /** Any message shows its sender's epoch. */
     public void onEpoch(int epoch, long nowNs) {
-        if (epoch > ballot.epoch()) {
+        if (epoch > epoch()) {
             enter(Ballot.blank(epoch));
             if (phase != Phase.FOLLOWER) {
                 phase = Phase.FOLLOWER;
@@ -156,6 +214,23 @@ public final class Election {
         timer.waitForLeader(nowNs);
     }
 
+    /**
+     * Takes in what the leader's heartbeat says, after {@link #onLeader}. A node without standing may have forgotten its
+     * vote in this epoch, so it casts no other. A founder that first meets a leader after a commit has missed its turn.
+     */
+    public void onHeartbeat(Admissions admissions, long commit, long nowNs) {
+        Ballot closed = new Ballot(epoch(), leader, 0);
+        if (!standing && !closed.equals(state.ballot())) {
+            voteOwed = null;
+            save(state.with(closed));
+        }
+        if (state.disk() == DiskState.FORMATTED || state.disk() == DiskState.RESTORED) {
+            markDisk(state.disk() == DiskState.FORMATTED && commit == 0 ? DiskState.INTACT : DiskState.LOST);
+        }
+        learn(admissions, nowNs);
+        vouchedFor = false;
+    }
+
     /** By the leader's own clock, that much time lay between its last two heartbeats to arrive. */
     public void onHeartbeatGap(long gapNs, long nowNs) {
         if (gapNs > timeoutNs / 2) {
@@ -164,19 +239,19 @@ public final class Election {
     }
 
     public void onCanvass(Canvass canvass, long nowNs) {
-        boolean upToDate = !canvass.log().isBehind(member.logEnd());
+        boolean upToDate = takesPart() && !canvass.log().isBehind(member.logEnd());
         if (canvass.trial()) {
             onTrial(canvass, upToDate, nowNs);
             return;
         }
         onEpoch(canvass.epoch(), nowNs);
         Ballot wanted = new Ballot(canvass.epoch(), canvass.candidate(), canvass.incarnation());
-        if (!upToDate || canvass.epoch() != epoch() || leader != Ballot.NOBODY || !wanted.covers(ballot)) {
+        if (!upToDate || canvass.epoch() != epoch() || leader != Ballot.NOBODY || !wanted.covers(state.ballot())) {
             answer(canvass, false);
             return;
         }
-        if (!wanted.equals(ballot)) {
-            save(wanted);
+        if (!wanted.equals(state.ballot())) {
+            save(state.with(wanted));
             phase = Phase.FOLLOWER;
             timer.waitForLeader(nowNs);
         }
@@ -188,6 +263,10 @@ public final class Election {
     }
 
     public void onVote(Vote vote, long nowNs) {
+        onEpoch(vote.epoch(), nowNs);
+        if (phase != Phase.LEADER) {
+            learn(vote.admissions(), nowNs);
+        }
         boolean trial = phase == Phase.TRIAL;
         boolean current = (trial || phase == Phase.CANDIDATE)
                 && vote.trial() == trial
@@ -196,8 +275,6 @@ public final class Election {
         if (current && vote.granted()) {
             tally.add(vote);
             advanceIfWon(nowNs);
-        } else {
-            onEpoch(vote.epoch(), nowNs);
         }
     }
 
@@ -208,7 +285,7 @@ public final class Election {
         }
     }
 
-    /** The ballot last handed to {@link Member#save} is on disk. The time that this took counts against nobody. */
+    /** The state last handed to {@link Member#save} is on disk. The time that this took counts against nobody. */
     public void onSaved(long nowNs) {
         saved = true;
         if (voteOwed != null) {
@@ -246,16 +323,44 @@ public final class Election {
     }
 
     private void onTrial(Canvass canvass, boolean upToDate, long nowNs) {
-        long toleratedNs = timeoutNs * 3 / 4 + timer.leniencyNs(nowNs);
-        boolean leaderLives = phase == Phase.LEADER || (leader != Ballot.NOBODY && nowNs - leaderHeardNs < toleratedNs);
+        boolean leaderLives = hasLiveLeader(nowNs);
         answer(canvass, upToDate && !leaderLives && canvass.epoch() > epoch());
         if (phase == Phase.FOLLOWER && !leaderLives && leader != Ballot.NOBODY) {
             timer.onRival(upToDate, nowNs);
         }
     }
 
+    private void learn(Admissions heard, long nowNs) {
+        if (state.admissions().covers(heard)) {
+            return;
+        }
+        HardState merged = state.with(state.admissions().merge(heard));
+        if (standing && !vouchedFor && heard.of(id) > state.admissions().of(id)) {
+            member.onSuperseded();
+            startOver(merged.with(DiskState.LOST), nowNs);
+        } else {
+            save(merged);
+        }
+    }
+
+    private void markDisk(DiskState disk) {
+        if (disk != state.disk()) {
+            save(state.with(disk));
+        }
+    }
+
+    private boolean takesPart() {
+        return !abstains && state.disk() != DiskState.RESTORED;
+    }
+
+    /** A history goes on only from the log with which it was started, which its other founders may not have yet. */
     private boolean mayStand() {
-        return !retired && (founder || !member.logEnd().equals(LogEnd.EMPTY));
+        LogEnd log = member.logEnd();
+        History history = state.history();
+        return !retired
+                && takesPart()
+                && (state.disk() != DiskState.LOST || !log.equals(LogEnd.EMPTY))
+                && !log.isBehind(new LogEnd(history.epoch(), history.start()));
     }
 
     private void begin(Phase next, long nowNs) {
@@ -284,8 +389,9 @@ public final class Election {
     }
 
     private void advanceIfWon(long nowNs) {
-        boolean byMajority = tally.hasMajority(standing);
-        if (!byMajority && !tally.hasEveryone()) {
+        boolean byMajority = tally.hasMajority(standing, state.admissions());
+        boolean unanimous = tally.isUnanimous(state.disk(), member.logHasMessages());
+        if (!byMajority && !unanimous) {
             return;
         }
         if (phase == Phase.TRIAL) {
@@ -296,7 +402,9 @@ public final class Election {
             timer.onLeader(id);
             counters.increment(Counter.ELECTIONS_WON);
             counters.add(Counter.UNANIMOUS_ELECTIONS, byMajority ? 0 : 1);
-            member.onElected(tally.everyone());
+            vouchedFor = false;
+            markDisk(state.disk() == DiskState.FORMATTED ? DiskState.INTACT : state.disk());
+            member.onElected(unanimous ? tally.incarnations() : null);
         }
     }
 
@@ -305,11 +413,11 @@ public final class Election {
         leader = Ballot.NOBODY;
         voteOwed = null;
         member.onLeaderless();
-        save(next);
+        save(state.with(next));
     }
 
-    private void save(Ballot next) {
-        ballot = next;
+    private void save(HardState next) {
+        state = next;
         saved = false;
         member.save(next);
     }
@@ -325,6 +433,8 @@ public final class Election {
                         canvass.incarnation(),
                         canvass.epoch(),
                         canvass.trial(),
-                        granted));
+                        granted,
+                        state.admissions(),
+                        state.disk()));
     }
 }

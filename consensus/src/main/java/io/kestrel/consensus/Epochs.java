@@ -12,9 +12,15 @@ public final class Epochs {
     private final int maxEntries;
     private final IntArrayList epochs = new IntArrayList();
     private final LongArrayList starts = new LongArrayList();
+    private volatile EpochTable table = EpochTable.EMPTY;
 
     Epochs(int maxEntries) {
         this.maxEntries = maxEntries;
+    }
+
+    /** For any thread. What it says of committed positions stays true. */
+    public EpochTable table() {
+        return table;
     }
 
     /** The epoch of the last batch; 0 for an empty log. */
@@ -50,6 +56,7 @@ public final class Epochs {
                 epochs.removeAt(0);
                 starts.removeAt(0);
             }
+            publish();
         }
     }
 
@@ -57,12 +64,14 @@ public final class Epochs {
         while (!starts.isEmpty() && starts.getLong(starts.size() - 1) >= position) {
             starts.removeAt(starts.size() - 1);
             epochs.removeAt(epochs.size() - 1);
+            publish();
         }
     }
 
     void clear() {
         epochs.clear();
         starts.clear();
+        publish();
     }
 
     int checkpointEntries() {
@@ -83,6 +92,11 @@ public final class Epochs {
             epochs.addInt(buffer.getInt(at));
             starts.addLong(buffer.getLong(at + Integer.BYTES));
         }
+        publish();
         return offset + count * ENTRY_BYTES;
+    }
+
+    private void publish() {
+        table = new EpochTable(epochs.toIntArray(), starts.toLongArray());
     }
 }

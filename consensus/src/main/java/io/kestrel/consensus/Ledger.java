@@ -214,6 +214,14 @@ public final class Ledger implements Appender.Checkpoints {
         return 0;
     }
 
+    /** The epochs before the segment whose checkpoint has that payload. */
+    public static EpochTable epochsAt(DirectBuffer buffer, int offset) {
+        int counts = offset + Checkpoint.HEAD_BYTES;
+        Epochs read = new Epochs(MAX_EPOCHS);
+        read.read(buffer, counts + COUNTS_BYTES + buffer.getInt(counts) * CLIENT_BYTES, buffer.getInt(counts + 4));
+        return read.table();
+    }
+
     private void onCheckpoint(DirectBuffer buffer, int offset) {
         onCommit(Checkpoint.commit(buffer, offset));
         if (loaded) {

@@ -7,6 +7,12 @@ package io.kestrel.consensus;
  * <p>A recovering node is admitted at a marker that was appended after it was heard from, and committed without it. Any
  * later leader must then hold that marker, so it stood after the node's restart, and no vote that the node has
  * forgotten can have been for it. Once the node has synced that far it also has all that it ever acknowledged.
+ * A majority in good standing must also have saved the admission's number, for the reason that {@link Admissions} gives.
+ *
+ * <p>After a unanimous election there may be no majority to commit anything. A voter is then admitted at the epoch's
+ * first marker, once every node, in the life that voted, has reported that it saved the number. Each was then still in
+ * this epoch after the last vote was cast. Without that, an early voter could have gone on to commit in a later epoch
+ * together with a late one, which then forgot.
  */
 public final class Quorum {
     /** No position yet. */
@@ -28,6 +34,12 @@ public final class Quorum {
         long heardNs;
         long rejoinAt = UNSET;
         long firstHeardNs;
+        /** The number of the admission that it waits for; 0 if it has none. */
+        long number;
+        /** It has saved this leader's admission numbers up to this one. */
+        long saved;
+        /** The same, as reported by the life that voted in a unanimous election. */
+        long savedAsVoter;
     }
 
     /** @param unanimous each voter's incarnation, if every node voted for this leader; otherwise null */
@@ -39,6 +51,7 @@ public final class Quorum {
         for (int node = 0; node < size; node++) {
             peers[node] = new Peer();
             peers[node].heardNs = firstDeadlineNs;
+            peers[node].firstHeardNs = firstDeadlineNs;
         }
     }
 
@@ -59,6 +72,8 @@ public final class Quorum {
             peer.standing = false;
             peer.durable = 0;
             peer.rejoinAt = UNSET;
+            peer.number = 0;
+            peer.saved = 0;
         }
         if (echoNs > peer.echoNs || durable > peer.durable) {
             peer.heardNs = nowNs;
@@ -66,6 +81,25 @@ public final class Quorum {
         peer.standing |= standing;
         peer.durable = Math.max(peer.durable, durable);
         peer.echoNs = Math.max(peer.echoNs, echoNs);
+    }
+
+    /** That life of the node has saved this leader's admission numbers up to that one. The leader's own life is 0. */
+    public void onSaved(int node, long incarnation, long number) {
+        Peer peer = peers[node];
+        if (incarnation == peer.incarnation) {
+            peer.saved = Math.max(peer.saved, number);
+            peer.savedAsVoter = votedUnanimously(node) ? peer.saved : peer.savedAsVoter;
+        }
+    }
+
+    /** Whether the node is recovering, and its admission has yet to be numbered. */
+    public boolean needsNumber(int node) {
+        Peer peer = peers[node];
+        return (node == id || peer.incarnation != 0) && !peer.standing && peer.number == 0;
+    }
+
+    public void onNumbered(int node, long number) {
+        peers[node].number = number;
     }
 
     public void onOwnProgress(boolean standing, long durable) {
@@ -103,10 +137,18 @@ public final class Quorum {
 
     /** The position by syncing which that node, in its present incarnation, gains good standing; or {@link #UNSET}. */
     public long admitAt(int node) {
-        if (votedUnanimously(node)) {
-            return markerEnd;
+        Peer peer = peers[node];
+        if (peer.number == 0) {
+            return UNSET;
         }
-        return commit >= peers[node].rejoinAt ? peers[node].rejoinAt : UNSET;
+        int savedInStanding = 0;
+        boolean confirmed = votedUnanimously(node);
+        for (int other = 0; other < peers.length; other++) {
+            savedInStanding += other != node && peers[other].standing && peers[other].saved >= peer.number ? 1 : 0;
+            confirmed &= peers[other].savedAsVoter >= peer.number;
+        }
+        long marker = votedUnanimously(node) ? markerEnd : peer.rejoinAt;
+        return confirmed || (commit >= marker && savedInStanding > peers.length / 2) ? marker : UNSET;
     }
 
     /**
@@ -120,7 +162,7 @@ public final class Quorum {
             if (node != id && (peer.incarnation == 0 || peer.heardNs < justNowNs)) {
                 return false;
             }
-            waits |= node != id && !peer.standing && admitAt(node) == UNSET && peer.firstHeardNs < longAgoNs;
+            waits |= !peer.standing && admitAt(node) == UNSET && peer.firstHeardNs < longAgoNs;
         }
         return waits;
     }
@@ -133,12 +175,20 @@ public final class Quorum {
         return majority();
     }
 
-    /** When the leader last heard from a majority that counts, or will count without a further commit. */
+    /**
+     * When the leader last heard from a majority that counts, or will count without a further commit. Voters that wait
+     * for a unanimous election to be confirmed will count only as long as every node answers.
+     */
     public long heardNs(long nowNs) {
+        long everyoneNs = nowNs;
+        for (int node = 0; node < peers.length; node++) {
+            everyoneNs = node == id ? everyoneNs : Math.min(everyoneNs, peers[node].heardNs);
+        }
         for (int node = 0; node < peers.length; node++) {
             Peer peer = peers[node];
             boolean counts = peer.standing || peer.incarnation == 0 || admitAt(node) != UNSET;
-            insert(node, node == id ? Long.MAX_VALUE : counts ? Math.min(peer.heardNs, nowNs) : Long.MIN_VALUE);
+            long waitingNs = votedUnanimously(node) ? everyoneNs : Long.MIN_VALUE;
+            insert(node, node == id ? Long.MAX_VALUE : counts ? Math.min(peer.heardNs, nowNs) : waitingNs);
         }
         return majority();
     }
@@ -156,6 +206,10 @@ public final class Quorum {
 
     public long incarnation(int node) {
         return peers[node].incarnation;
+    }
+
+    public boolean isHeardSince(int node, long sinceNs) {
+        return peers[node].incarnation != 0 && peers[node].heardNs >= sinceNs;
     }
 
     /** Whether that is a follower in good standing which has been heard since then. */

@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.log.DiskState;
 import java.util.Arrays;
 
 /**
@@ -7,7 +8,9 @@ import java.util.Arrays;
  *
  * <p>A node that is not in good standing may have lost entries that it acknowledged, or a vote that it cast, so its
  * vote counts toward no majority. A candidate wins with a majority in good standing, or with every node: then no log
- * is ahead of its own and no node is in a later epoch, so it has whatever has survived anywhere.
+ * was ahead of its own when that node voted. The votes were cast at different times, though, so {@link Quorum} confirms
+ * them before anything rests on them. Nor are they enough if most disks are known to be lost, as what those held may
+ * have survived nowhere.
  */
 final class Tally {
     private final Vote[] grants;
@@ -35,37 +38,33 @@ final class Tally {
         return grants[node] != null;
     }
 
-    boolean hasMajority(boolean candidateHasStanding) {
+    /** @param known the admissions of the candidate and of all its voters, merged */
+    boolean hasMajority(boolean candidateHasStanding, Admissions known) {
         int inStanding = 1;
         for (Vote grant : grants) {
-            inStanding += grant != null && grant.standing() ? 1 : 0;
+            boolean counts = grant != null
+                    && grant.standing()
+                    && grant.admissions().of(grant.voter()) >= known.of(grant.voter());
+            inStanding += counts ? 1 : 0;
         }
         return candidateHasStanding && inStanding > grants.length / 2 && !insistsOnEveryone;
     }
 
-    boolean hasEveryone() {
-        return votes() >= grants.length;
-    }
-
-    /** Each voter's incarnation if the vote was unanimous, and otherwise null. */
-    long[] everyone() {
-        if (votes() != grants.length) {
-            return null;
-        }
-        long[] incarnations = new long[grants.length];
-        for (Vote grant : grants) {
-            if (grant != null) {
-                incarnations[grant.voter()] = grant.incarnation();
-            }
-        }
-        return incarnations;
-    }
-
-    private int votes() {
+    /** Whether every node has granted, and a majority of their disks are not known to be lost. */
+    boolean isUnanimous(DiskState candidatesDisk, boolean logHasMessages) {
         int all = 1;
+        int credible = candidatesDisk.isCredible(logHasMessages) ? 1 : 0;
         for (Vote grant : grants) {
             all += grant != null ? 1 : 0;
+            credible += grant != null && grant.disk().isCredible(logHasMessages) ? 1 : 0;
         }
-        return all;
+        return all == grants.length && credible > grants.length / 2;
+    }
+
+    /** The incarnation in which each voter voted. */
+    long[] incarnations() {
+        return Arrays.stream(grants)
+                .mapToLong(grant -> grant == null ? 0 : grant.incarnation())
+                .toArray();
     }
 }

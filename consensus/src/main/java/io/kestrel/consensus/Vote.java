@@ -1,10 +1,13 @@
 package io.kestrel.consensus;
 
+import io.kestrel.log.DiskState;
+
 /**
  * The answer to a {@link Canvass}.
  *
  * @param epoch the voter's own
  * @param standing whether the voter is in good standing
+ * @param admissions those that the voter knows of; if it is in good standing, its own is among them
  */
 public record Vote(
         int voter,
@@ -14,4 +17,6 @@ public record Vote(
         long candidateIncarnation,
         int askedEpoch,
         boolean trial,
-        boolean granted) {}
+        boolean granted,
+        Admissions admissions,
+        DiskState disk) {}

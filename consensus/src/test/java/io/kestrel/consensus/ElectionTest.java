@@ -2,6 +2,9 @@ package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ElectionTest {
@@ -121,10 +124,10 @@ class ElectionTest {
     void onlyAFounderStandsWithAnEmptyLog() {
         Hall.Seat unformatted = hall.seat(false, LogEnd.EMPTY);
         Hall.Seat founder = hall.seat(false, LogEnd.EMPTY, Ballot.blank(0), true);
-        hall.seat(false, LogEnd.EMPTY);
+        hall.seat(false, LogEnd.EMPTY, Ballot.blank(0), true);
 
         assertThat(hall.timeOut(unformatted)).isEmpty();
-        assertThat(hall.timeOut(founder)).endsWith("1 leads epoch 1 unanimously\n");
+        assertThat(hall.timeOut(founder)).contains("1 leads epoch 1 unanimously\n");
     }
 
     @Test
@@ -147,12 +150,82 @@ class ElectionTest {
         Hall.Seat candidate = hall.seat(true, LOG);
         candidate.election.onTakeOver(0);
 
-        candidate.election.onVote(new Vote(1, 101, 5, true, 999, 5, false, true), 0);
-        candidate.election.onVote(new Vote(1, 101, 4, true, 100, 4, false, true), 0);
-        candidate.election.onVote(new Vote(1, 101, 4, true, 100, 5, true, true), 0);
+        candidate.election.onVote(grant(1, 101, 5, 999, 5, false), 0);
+        candidate.election.onVote(grant(1, 101, 4, 100, 4, false), 0);
+        candidate.election.onVote(grant(1, 101, 4, 100, 5, true), 0);
         assertThat(hall.settle()).isEqualTo("0 saves epoch 5, vote for 0\n");
 
-        candidate.election.onVote(new Vote(1, 101, 5, true, 100, 5, false, true), 0);
+        candidate.election.onVote(grant(1, 101, 5, 100, 5, false), 0);
         assertThat(hall.settle()).isEqualTo("0 leads epoch 5\n");
+    }
+
+    @Test
+    void loneFounderAmongEmptyDisksStartsNothing() {
+        Hall.Seat founder = hall.seat(false, LogEnd.EMPTY, Ballot.blank(0), true);
+        hall.seat(false, LogEnd.EMPTY);
+        hall.seat(false, LogEnd.EMPTY);
+
+        assertThat(hall.timeOut(founder)).isEqualTo("1 would grant 0 in epoch 1\n2 would grant 0 in epoch 1\n");
+    }
+
+    @Test
+    void everyVoteIsNotEnoughWhenMostDisksAreEmptyOrFormattedAgain() {
+        Hall.Seat stale = hall.seat(true, LOG);
+        hall.seat(false, LogEnd.EMPTY);
+        hall.seat(false, LogEnd.EMPTY, Ballot.blank(0), true);
+
+        assertThat(hall.timeOut(stale)).isEqualTo("1 would grant 0 in epoch 5\n2 would grant 0 in epoch 5\n");
+    }
+
+    @Test
+    void voteOfAHostThatHasBeenReplacedMakesNoMajority() {
+        Hall.Seat informed = hall.seat(true, LOG, afterAdmissionOf(1));
+        hall.seat(true, LOG);
+
+        assertThat(hall.timeOut(informed)).isEqualTo("1 would grant 0 in epoch 5\n");
+    }
+
+    @Test
+    void hostThatHasBeenReplacedLearnsOfItFromTheVoteThatWouldHaveElectedIt() {
+        Hall.Seat replaced = hall.seat(true, LOG);
+        hall.seat(true, LOG, afterAdmissionOf(0));
+
+        assertThat(hall.timeOut(replaced)).isEqualTo("1 would grant 0 in epoch 5\n0 is superseded\n0 saves epoch 4\n");
+        assertThat(replaced.election.state().disk()).isEqualTo(DiskState.LOST);
+        assertThat(hall.timeOut(replaced)).isEqualTo("1 would grant 0 in epoch 5\n");
+    }
+
+    @Test
+    void recoveringNodeThatFollowsALeaderCastsNoFurtherVoteInThatEpoch() {
+        Hall.Seat voter = hall.seat(false, LogEnd.EMPTY, new Ballot(5, 2, 102), false);
+        voter.election.onLeader(1, 0);
+        voter.election.onHeartbeat(Admissions.NONE, 800, 0);
+        hall.settle();
+
+        Hall.Seat restarted = hall.seat(true, LogEnd.EMPTY, voter.election.state());
+        restarted.election.onCanvass(new Canvass(2, 102, 5, LOG, false), 0);
+
+        assertThat(hall.settle()).isEqualTo("1 denies 2 in epoch 5\n");
+    }
+
+    @Test
+    void onlyALogThatReachesTheStartOfItsHistoryStands() {
+        History history = new History(List.of(new History.Jump(LOG.position(), 3, 1L << 44)), LOG.epoch());
+        HardState founded =
+                HardState.blank(DiskState.INTACT).with(Ballot.blank(4)).in(history, DiskState.INTACT);
+        Hall.Seat shorter = hall.seat(true, new LogEnd(4, 400), founded);
+        hall.seat(true, LogEnd.EMPTY, founded);
+        assertThat(hall.timeOut(shorter)).isEmpty();
+
+        assertThat(hall.timeOut(hall.seat(true, LOG, founded))).endsWith("2 leads epoch 5\n");
+    }
+
+    private static HardState afterAdmissionOf(int node) {
+        return HardState.blank(DiskState.INTACT).with(Ballot.blank(4)).with(Admissions.NONE.withNext(node, 4));
+    }
+
+    private static Vote grant(int voter, long incarnation, int epoch, long candidate, int askedEpoch, boolean trial) {
+        return new Vote(
+                voter, incarnation, epoch, true, candidate, askedEpoch, trial, true, Admissions.NONE, DiskState.INTACT);
     }
 }

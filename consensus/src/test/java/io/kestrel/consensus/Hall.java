@@ -1,6 +1,7 @@
 package io.kestrel.consensus;
 
 import io.kestrel.log.Counters;
+import io.kestrel.log.DiskState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +29,13 @@ final class Hall {
     }
 
     Seat seat(boolean standing, LogEnd log, Ballot ballot, boolean founder) {
+        DiskState disk = founder ? DiskState.FORMATTED : log.equals(LogEnd.EMPTY) ? DiskState.LOST : DiskState.INTACT;
+        return seat(standing, log, HardState.blank(disk).with(ballot));
+    }
+
+    Seat seat(boolean standing, LogEnd log, HardState state) {
         int id = seats.size();
-        seats.add(new Seat(new Election.Start(id, size, 100 + id, ballot, standing, founder), log));
+        seats.add(new Seat(new Election.Start(id, size, 100 + id, state, standing, false), log));
         return seats.getLast();
     }
 
@@ -56,7 +62,7 @@ final class Hall {
         boolean diskHangs;
 
         private final LogEnd log;
-        private Ballot latest;
+        private HardState latest;
 
         private Seat(Election.Start start, LogEnd log) {
             this.id = start.id();
@@ -70,11 +76,21 @@ final class Hall {
         }
 
         @Override
-        public void save(Ballot ballot) {
-            latest = ballot;
+        public boolean logHasMessages() {
+            return !log.equals(LogEnd.EMPTY);
+        }
+
+        @Override
+        public void onSuperseded() {
+            note("is superseded");
+        }
+
+        @Override
+        public void save(HardState state) {
+            latest = state;
             if (!diskHangs) {
                 mail.add(() -> {
-                    if (ballot == latest) {
+                    if (state == latest) {
                         finishSaving();
                     }
                 });
@@ -82,7 +98,8 @@ final class Hall {
         }
 
         void finishSaving() {
-            note("saves epoch " + latest.epoch() + (latest.votedFor() < 0 ? "" : ", vote for " + latest.votedFor()));
+            Ballot ballot = latest.ballot();
+            note("saves epoch " + ballot.epoch() + (ballot.votedFor() < 0 ? "" : ", vote for " + ballot.votedFor()));
             election.onSaved(nowNs);
         }
 

@@ -2,6 +2,7 @@ package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.Test;
 class QuorumTest {
     private Quorum quorum = lead(null);
     private long clockNs;
+    private long latestNumber;
 
     @Test
     void earlierEpochsAreCommittedOnlyTogetherWithTheMarker() {
@@ -62,12 +64,46 @@ class QuorumTest {
     }
 
     @Test
-    void unanimousVotersAreAdmittedAtTheFirstMarkerButOnlyInTheLifeThatVoted() {
+    void unanimousVotersAreAdmittedAtTheFirstMarkerOnlyOnceEveryLifeThatVotedHasAnswered() {
         quorum = lead(new long[] {0, 1, 2});
-        report(1, 1, false, 0);
-        report(2, 22, false, 0);
+        number(0);
+        report(1, 1, false, 100);
+        report(1, 1, false, 100);
+        assertThat(admissions()).as("node 2 may have gone on to a later epoch").containsOnly(Quorum.UNSET);
 
-        assertThat(IntStream.range(0, 3).mapToLong(quorum::admitAt)).containsExactly(100L, 100L, Quorum.UNSET);
+        report(2, 2, false, 0);
+        report(2, 2, false, 0);
+        report(1, 1, false, 100);
+        assertThat(admissions()).containsExactly(100L, 100L, 100L);
+
+        report(2, 22, false, 0);
+        assertThat(admissions()).as("only in the life that voted").containsExactly(100L, 100L, Quorum.UNSET);
+    }
+
+    @Test
+    void laterLifeOfAVoterConfirmsNoUnanimousElection() {
+        quorum = lead(new long[] {0, 1, 2});
+        number(0);
+        for (int round = 0; round < 3; round++) {
+            report(1, 1, false, 100);
+            report(2, 22, false, 100);
+        }
+
+        assertThat(admissions()).containsOnly(Quorum.UNSET);
+    }
+
+    @Test
+    void recoveringNodeIsNotAdmittedUntilAMajorityWithoutItHasSavedItsNumber() {
+        quorum.onOwnProgress(true, 500);
+        report(2, 2, false, 100);
+        quorum.onMarker(500);
+        report(2, 2, false, 500);
+        quorum.onReport(1, 1, true, 500, ++clockNs, clockNs);
+        assertThat(quorum.commit()).isEqualTo(500);
+        assertThat(quorum.admitAt(2)).isEqualTo(Quorum.UNSET);
+
+        quorum.onSaved(1, 1, latestNumber);
+        assertThat(quorum.admitAt(2)).isEqualTo(500);
     }
 
     @Test
@@ -85,8 +121,23 @@ class QuorumTest {
         return fresh;
     }
 
+    private List<Long> admissions() {
+        return IntStream.range(0, 3).mapToObj(quorum::admitAt).toList();
+    }
+
+    /** The leader numbers an admission, if one is needed, and saves the number. */
+    private void number(int node) {
+        if (quorum.needsNumber(node)) {
+            quorum.onNumbered(node, ++latestNumber);
+            quorum.onSaved(0, 0, latestNumber);
+        }
+    }
+
+    /** The report answers a heartbeat that had every number so far. */
     private void report(int node, long incarnation, boolean standing, long durable) {
         clockNs++;
         quorum.onReport(node, incarnation, standing, durable, clockNs, clockNs);
+        quorum.onSaved(node, incarnation, latestNumber);
+        number(node);
     }
 }

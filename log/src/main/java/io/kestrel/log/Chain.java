@@ -129,6 +129,11 @@ public final class Chain {
         return messages;
     }
 
+    /** The latest timestamp that it has passed. */
+    public long timeNs() {
+        return timeNs;
+    }
+
     /** The batch that was passed last, before its first frame. */
     public Batch batch() {
         return batch;

@@ -52,5 +52,12 @@ public enum Counter {
     COLD_READS,
     COLD_FAILURES,
     CATCH_UPS_HURRIED,
-    SEGMENTS_HASHED_AHEAD
+    SEGMENTS_HASHED_AHEAD,
+    /** This node was in good standing until it heard that another host had been admitted in its place. */
+    SUPERSEDED,
+    WITNESSES_REMADE,
+    /** A batch from the leader did not verify, and was asked for again. */
+    BATCHES_REJECTED,
+    /** On a leader: how far its wall clock is from the majority's. */
+    CLOCK_SKEW_MILLISECONDS
 }

@@ -13,6 +13,12 @@ public interface Memory {
     /** Maps the region of that name, or returns null if there is none that this process may map. */
     Region open(String name, boolean writable);
 
+    default boolean exists(String name) {
+        try (Region region = open(name, false)) {
+            return region != null;
+        }
+    }
+
     /** Frees the name, if it is in use. Existing mappings stay valid. */
     void remove(String name);
 

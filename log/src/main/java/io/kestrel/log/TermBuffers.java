@@ -18,6 +18,9 @@ public final class TermBuffers {
     private static final int COMMIT = 256;
     private static final int CURRENT_UNTIL = 384;
     private static final int SERVED_UNTIL = 392;
+    private static final int HISTORY_ID = 512;
+    private static final int HISTORY = 520;
+    private static final long BEING_CHANGED = -1;
 
     private final UnsafeBuffer header;
     private final Ring ring;
@@ -73,6 +76,27 @@ public final class TermBuffers {
     /** Whether the writer is a relay that is alive and has a source, however far it trails. */
     public boolean isServed(long nowNs) {
         return nowNs < header.getLongVolatile(SERVED_UNTIL);
+    }
+
+    /** The writer changes this before it publishes a byte of the new history, so readers check it after they copy. */
+    public long historyId() {
+        return header.getLongVolatile(HISTORY_ID);
+    }
+
+    /** Null while it is being changed. The ID serves as a seqlock. */
+    public History history() {
+        long id = historyId();
+        History history = id == 0 ? History.ORIGINAL : History.read(header, HISTORY, History.MAX_BYTES);
+        VarHandle.loadLoadFence();
+        return history != null && history.id() == id && historyId() == id ? history : null;
+    }
+
+    public void setHistory(History history) {
+        header.putLongVolatile(HISTORY_ID, BEING_CHANGED);
+        VarHandle.storeStoreFence();
+        history.write(header, HISTORY);
+        header.putLongVolatile(HISTORY_ID, history.id());
+        VarHandle.storeStoreFence();
     }
 
     /** Returns false, leaving rubbish in {@code into}, if the bytes were overwritten before or during the copy. */

@@ -12,6 +12,7 @@ import io.kestrel.archive.Imprint;
  * @param storedEnd the first segment that it does not know to be in the cold tier; negative if it cannot tell
  * @param busyEnd the end of what it is uploading, or 0
  * @param keepsFromNs its clock less its retention
+ * @param history the ID of its history
  * @param damageCount how many damaged strides it has found since it started
  * @param imprint that of the segment asked about, or else its newest; null if it has none
  */
@@ -26,7 +27,7 @@ public record Account(
         long storedEnd,
         long busyEnd,
         long keepsFromNs,
-        long wallTimeNs,
+        long history,
         long damageCount,
         long lastDamaged,
         long asked,

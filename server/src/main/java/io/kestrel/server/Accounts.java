@@ -87,7 +87,7 @@ public final class Accounts {
                 account.storedEnd(),
                 account.busyEnd(),
                 account.keepsFromNs(),
-                account.wallTimeNs(),
+                account.history(),
                 account.damageCount(),
                 account.lastDamaged(),
                 account.asked(),

@@ -34,6 +34,7 @@ final class CatchUp {
         LOG.info("Node {} catches up from position {}", node.id(), replica.end());
         node.counters().increment(Counter.CATCH_UPS);
         upstream = node.peerUpstream(network);
+        upstream.keepTo(replica.history().id());
         upstream.follow(replica.terms.ring(), replica.end(), nowNs);
         startedNs = nowNs;
         startedAt = replica.end();

@@ -1,16 +1,21 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.Retention;
-import io.kestrel.consensus.Ballot;
+import io.kestrel.client.KestrelException;
+import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Canvass;
 import io.kestrel.consensus.Election;
+import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Vote;
 import io.kestrel.log.Counter;
+import io.kestrel.log.DiskState;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
+import io.kestrel.transport.wire.AnnouncementDecoder;
 import io.kestrel.transport.wire.CanvassDecoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.InquiryDecoder;
@@ -24,9 +29,12 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The one thread that owns the log: it talks to the other nodes, and is in turn their follower and their leader. */
 final class Core implements Worker, Election.Member {
+    private static final Logger LOG = LoggerFactory.getLogger(Core.class);
     private static final long VITALS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** What the core works with besides its socket. */
@@ -37,7 +45,7 @@ final class Core implements Worker, Election.Member {
             Recalls recalls,
             Retention retention,
             Retention.Custody custody,
-            Roster roster,
+            ColdTierCheck coldTierCheck,
             Vitals vitals) {}
 
     private final Context node;
@@ -47,6 +55,8 @@ final class Core implements Worker, Election.Member {
     private final Peers peers;
     private final Wire wire;
     private final Election election;
+    private final MajorityClock clock;
+    private final LossAcceptance lossAcceptance;
     private final CatchUp catchUp;
     private final Inquiries inquiries;
     private final long timeoutNs;
@@ -58,11 +68,15 @@ final class Core implements Worker, Election.Member {
     private volatile boolean retiring;
     private Leader leader;
     private Follower follower;
+    /** Why the node stops as soon as its state is saved; null unless it must. */
+    private String stopping;
+
     private long nowNs;
+    private long leaderlessSinceNs;
     private long vitalsDueNs = Long.MIN_VALUE;
     private int dataReceived;
 
-    Core(Context node, Network network, Peers peers, Parts parts, Storage storage) {
+    Core(Context node, Network network, Peers peers, Parts parts, Storage storage, StartMode mode) {
         this.node = node;
         this.network = network;
         this.parts = parts;
@@ -78,11 +92,18 @@ final class Core implements Worker, Election.Member {
                 node.id(),
                 node.cluster().size(),
                 random.nextLong() | 1,
-                storage.ballot,
-                storage.standing,
-                storage.identity.isFounder());
+                storage.state(),
+                storage.hasStanding(),
+                storage.isVouchedFor());
         this.election =
                 new Election(start, timeoutNs, new SplittableRandom(random.nextLong()), this, node.counters(), nowNs);
+        this.clock =
+                new MajorityClock(node.id(), node.cluster().size(), node.host().wallClock());
+        this.lossAcceptance =
+                new LossAcceptance(node, storage, replica, election, peers, why -> stop(DiskState.LOST, why));
+        if (mode == StartMode.ACCEPT_LOSS) {
+            lossAcceptance.accept();
+        }
         parts.vitals.update(election, replica, 0, 0);
     }
 
@@ -109,6 +130,16 @@ final class Core implements Worker, Election.Member {
         if (replica.poll()) {
             election.onSaved(nowNs);
         }
+        if (leader != null) {
+            requireLogReachesColdTier();
+        }
+        if (stopping != null) {
+            if (replica.isSettled()) {
+                throw new KestrelException(stopping);
+            }
+            return 0;
+        }
+        lossAcceptance.poll(nowNs);
         int work = leader != null ? leader.doWork(nowNs) : follower != null ? follower.doWork(nowNs) : 0;
         election.tick(nowNs);
         if (nowNs >= vitalsDueNs || !inquiries.isEmpty()) {
@@ -131,8 +162,22 @@ final class Core implements Worker, Election.Member {
     }
 
     @Override
-    public void save(Ballot ballot) {
-        replica.save(ballot);
+    public boolean logHasMessages() {
+        return replica.chain.messages() > 0;
+    }
+
+    @Override
+    public void save(HardState state) {
+        replica.save(state);
+    }
+
+    @Override
+    public void onSuperseded() {
+        LOG.warn(
+                "Another host has been node {} since this disk was written, so it must catch up before it counts",
+                node.id());
+        node.counters().increment(Counter.SUPERSEDED);
+        replica.loseStanding();
     }
 
     @Override
@@ -155,11 +200,45 @@ final class Core implements Worker, Election.Member {
         }
         leader = null;
         follower = null;
+        leaderlessSinceNs = nowNs;
+        clock.forget();
     }
 
     @Override
     public void onElected(long[] everyone) {
-        leader = new Leader(node, parts, peers, election, everyone, nowNs);
+        parts.coldTierCheck.lookFrom(replica.end());
+        if (requireLogReachesColdTier()) {
+            leader = new Leader(node, parts, peers, election, everyone, clock, nowNs);
+        }
+    }
+
+    /**
+     * For a leader; returns false if it no longer is one. An election's winner has all that was committed before it stood,
+     * so what the store held by then proves a loss. What was seen later may be a newer leader's, which an election will show.
+     */
+    private boolean requireLogReachesColdTier() {
+        ColdTierCheck.Evidence evidence = parts.coldTierCheck.beyond(replica.end());
+        if (evidence != null && evidence.atNs() < leaderlessSinceNs) {
+            stop(
+                    DiskState.RESTORED,
+                    "The cold tier holds a part of the stream that no node has, so the disks are old copies, and"
+                            + " going on would use positions again; bring back the current disks, or start every node again, one"
+                            + " with --accept-loss.");
+        } else if (evidence != null) {
+            LOG.warn(
+                    "Node {} gives up epoch {}: the cold tier holds what its log does not",
+                    node.id(),
+                    election.epoch());
+            election.resign(nowNs);
+        }
+        return evidence == null;
+    }
+
+    /** The disk is marked first, so that a restart does not undo the refusal. */
+    private void stop(DiskState disk, String why) {
+        stopping = why;
+        replica.loseStanding();
+        election.startOver(election.state().with(disk), nowNs);
     }
 
     /**
@@ -191,9 +270,13 @@ final class Core implements Worker, Election.Member {
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
-        boolean understood = type == InquiryDecoder.TEMPLATE_ID
-                ? inquiries.onInquiry(from, nowNs)
-                : type != Wire.MALFORMED && wire.bears(peers.seal) && onPeer(type);
+        boolean understood = stopping != null
+                || switch (type) {
+                    case Wire.MALFORMED -> false;
+                    case InquiryDecoder.TEMPLATE_ID -> inquiries.onInquiry(from, nowNs);
+                    case AnnouncementDecoder.TEMPLATE_ID -> lossAcceptance.onAnnouncement(from, nowNs);
+                    default -> wire.bears(peers.seal) && onPeer(type);
+                };
         if (!understood) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
         }
@@ -212,7 +295,19 @@ final class Core implements Worker, Election.Member {
         election.onEpoch(epoch, nowNs);
         if (epoch < election.epoch()) {
             if (type == HeartbeatDecoder.TEMPLATE_ID) {
-                send(sender, new Vote(node.id(), 0, election.epoch(), false, 0, 0, false, false));
+                send(
+                        sender,
+                        new Vote(
+                                node.id(),
+                                0,
+                                election.epoch(),
+                                false,
+                                0,
+                                0,
+                                false,
+                                false,
+                                Admissions.NONE,
+                                DiskState.LOST));
             }
             return true;
         }
@@ -241,6 +336,7 @@ final class Core implements Worker, Election.Member {
                 election.onLeader(sender, nowNs);
                 follower = new Follower(node, parts, peers, election, catchUp);
             }
+            lossAcceptance.onLeader(heartbeat.commit());
             follower.onHeartbeat(heartbeat, nowNs);
         } else if (follower == null) {
             return true;
@@ -270,10 +366,12 @@ final class Core implements Worker, Election.Member {
     }
 
     private boolean onVote() {
-        Vote vote = peers.readVote();
-        if (vote != null) {
-            election.onVote(vote, nowNs);
+        VoteDecoder vote = new VoteDecoder();
+        if (!wire.read(vote)) {
+            return false;
         }
-        return vote != null;
+        clock.onPeerTime(vote.sender(), vote.wallTimeNs(), nowNs);
+        election.onVote(Peers.voteOf(vote), nowNs);
+        return true;
     }
 }

@@ -7,6 +7,7 @@ import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Budget;
@@ -255,6 +256,10 @@ final class Feed implements Worker {
     }
 
     private void sendOffer(Outlet outlet) {
+        History history = terms.history();
+        if (history == null) {
+            return;
+        }
         int flags = (terms.isCurrent(nowNs) ? Feeds.CURRENT : 0)
                 | (leads() ? Feeds.LEADING : 0)
                 | (outlet.isStuck() ? Feeds.STUCK : 0)
@@ -269,6 +274,7 @@ final class Feed implements Worker {
                 .flow(outlet.flow)
                 .spreadUs(outlets.spreadUs())
                 .flags((byte) flags);
+        history.write(wire.out(), wire.extend(history.bytes()));
         outlet.session.send(wire, socket);
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.Retention;
+import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Chain;
@@ -60,6 +61,14 @@ final class Follower {
     private long awaitedCommit;
     private long leaderFloor;
     private long admitAt = Quorum.UNSET;
+    /** The number of the admission that {@link #admitAt} is for. */
+    private long admission;
+    /** The latest admission of any node that this leader has told of. It is saved whenever the replica is settled. */
+    private long latestAdmission;
+    /** The last batch that did not verify. It is asked for again once in each heartbeat. */
+    private long rejectedAt = -1;
+
+    private boolean mayAskAgain;
     private boolean leaderIsAnchored;
     private boolean awaitsSeals;
     private boolean reportOwed;
@@ -100,8 +109,13 @@ final class Follower {
         reportOwed = true;
         wantOwed = true;
         matching.onHeartbeat();
-        if (heartbeat.incarnation() == election.incarnation()) {
-            admitAt = Math.min(admitAt, heartbeat.admitAt());
+        mayAskAgain = true;
+        Admissions admissions = Admissions.from(heartbeat::admissions);
+        election.onHeartbeat(admissions, heartbeat.commit(), nowNs);
+        latestAdmission = admissions.latest();
+        if (heartbeat.incarnation() == election.incarnation() && heartbeat.admitAt() != Quorum.UNSET) {
+            admitAt = heartbeat.admitAt();
+            admission = admissions.of(node.id());
         }
         boolean knowsCommit = replica.ledger.epochs().before(replica.commit()) == epoch;
         // A node whose reports are lost still hears heartbeats, but gets no further.
@@ -176,12 +190,25 @@ final class Follower {
     private void absorb(long nowNs) {
         long before = replica.end();
         if (replica.absorb(inflow.received()) == Chain.Link.BROKEN) {
-            throw new IllegalStateException("the leader's batch at position " + replica.end() + " does not verify");
+            reject(nowNs);
         }
         if (replica.end() > before) {
             election.onLeader(leader, nowNs);
         } else if (inflow.received() < leaderFloor) {
             enter(Stage.CATCHING_UP, nowNs);
+        }
+    }
+
+    /** If the fault is the leader's, it finds that out when this node gets no further, and stops. */
+    private void reject(long nowNs) {
+        if (rejectedAt != replica.end()) {
+            rejectedAt = replica.end();
+            LOG.warn("The batch at position {} from node {} does not verify; asking for it again", rejectedAt, leader);
+        }
+        if (mayAskAgain) {
+            mayAskAgain = false;
+            node.counters().increment(Counter.BATCHES_REJECTED);
+            enter(Stage.LIVE, nowNs);
         }
     }
 
@@ -209,14 +236,20 @@ final class Follower {
 
     /** The chain of seals is part of what it must have, or wiping one node after another could lose that. */
     private void seekStanding() {
-        if (replica.hasStanding() || replica.durable() < admitAt || replica.durable() <= replica.oldest()) {
+        if (replica.hasStanding()
+                || replica.durable() < admitAt
+                || replica.durable() <= replica.oldest()
+                || admission != election.state().admissions().of(node.id())) {
             return;
         }
         if (!leaderIsAnchored || custody.sealedEnd() >= replica.oldest()) {
+            if (!election.gainStandingOnceSaved()) {
+                return;
+            }
             LOG.info("Node {} has caught up, and is in good standing", node.id());
             node.counters().increment(Counter.RECOVERIES);
             replica.gainStanding();
-            election.gainStanding();
+
             reportOwed = true;
         } else if (!awaitsSeals) {
             awaitsSeals = true;
@@ -254,7 +287,10 @@ final class Follower {
                 .durable(stage == Stage.MATCHING ? 0 : toldDurable)
                 .echoNs(echoNs)
                 .roomEnd(retention.roomEnd())
-                .standing(Wire.flag(replica.hasStanding()));
+                .standing(Wire.flag(replica.hasStanding()))
+                .admission(election.state().admissions().of(node.id()))
+                .admissionsSaved(latestAdmission)
+                .wallTimeNs(node.host().wallClock().nanoTime());
         peers.send(leader);
     }
 

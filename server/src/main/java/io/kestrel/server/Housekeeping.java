@@ -8,9 +8,10 @@ import io.kestrel.transport.Worker;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 
-/** The thread for disk work that no message waits for: retention, spare segments, scrubbing and repair. */
+/** The thread for disk work that no message waits for: retention, spare segments, scrubbing, repair, and watching the witness. */
 final class Housekeeping implements Worker {
     private static final long REVIEW_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long WITNESS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final NanoClock clock;
     private final Network network;
@@ -18,12 +19,21 @@ final class Housekeeping implements Worker {
     private final Retention retention;
     private final Spares spares;
     private final Mender mender;
+    private final Witness witness;
 
     private long reviewDueNs = Long.MIN_VALUE;
+    private long witnessDueNs = Long.MIN_VALUE;
     private long dueNs;
 
     Housekeeping(
-            NanoClock clock, Network network, DiskWriter writer, Retention retention, Spares spares, Mender mender) {
+            NanoClock clock,
+            Network network,
+            DiskWriter writer,
+            Retention retention,
+            Spares spares,
+            Mender mender,
+            Witness witness) {
+        this.witness = witness;
         this.clock = clock;
         this.network = network;
         this.writer = writer;
@@ -41,6 +51,10 @@ final class Housekeeping implements Worker {
     public int doWork() {
         long nowNs = clock.nanoTime();
         long durable = writer.durable();
+        if (nowNs >= witnessDueNs) {
+            witnessDueNs = nowNs + WITNESS_GAP_NS;
+            witness.lookForFile();
+        }
         if (nowNs >= reviewDueNs) {
             reviewDueNs = retention.review(durable, nowNs) ? nowNs : nowNs + REVIEW_NS;
         }

@@ -4,78 +4,120 @@ import io.kestrel.archive.Disk;
 import io.kestrel.archive.Slots;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
+import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Ballot;
+import io.kestrel.consensus.HardState;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
 import io.kestrel.log.Memory;
+import java.util.Arrays;
+import java.util.Objects;
 
-/** The {@code ballot} file: whose folder this is, and the node's epoch and vote. */
+/** The {@code ballot} file: whose folder this is, and the node's {@link HardState}. */
 public final class Identity {
     public static final String FILE = "ballot";
 
-    private final Slots slots;
-    private final long clusterId;
-    private final int id;
-    private final int segmentBytes;
+    private static final int CLUSTER = 0;
+    private static final int NODE = 1;
+    private static final int SEGMENT_BYTES = 2;
+    private static final int DISK = 3;
+    private static final int EPOCH = 4;
+    private static final int VOTED_FOR = 5;
+    private static final int VOTED_INCARNATION = 6;
+    /** The first release's file ends before this. */
+    private static final int NODES = 7;
 
-    private boolean founder;
-    private Ballot found;
+    private static final int ADMISSIONS = 8;
+    private static final int HISTORY = ADMISSIONS + Admissions.MAX_NODES;
+    private static final int VALUES = HISTORY + History.MAX_WORDS;
+
+    private final Slots slots;
+    private final Cluster cluster;
+    private final int id;
+    private final HardState found;
 
     Identity(Cluster cluster, int id, Disk disk, Memory memory) {
         this.slots = slots(disk, memory);
-        this.clusterId = cluster.id();
+        this.cluster = cluster;
         this.id = id;
-        this.segmentBytes = cluster.settings().segmentBytes();
         long[] values = slots.read();
-        if (values == null) {
-            return;
+        values = values != null ? values : readFirstFormat(disk, memory);
+        if (values != null) {
+            requireOwn(values);
         }
-        if (values[0] != clusterId) {
-            throw new KestrelException(
-                    "The data folder belongs to another cluster; pass this node's own, or an empty one.");
-        }
-        if (values[1] != id) {
-            throw new KestrelException(
-                    "The data folder belongs to node " + values[1] + "; pass this node's own, or an empty one.");
-        }
-        if (values[2] != segmentBytes) {
-            throw new KestrelException("The data folder has segments of " + values[2]
-                    + " bytes; put that size back in the cluster file, as it cannot change.");
-        }
-        founder = values[3] != 0;
-        found = new Ballot((int) values[4], (int) values[5], values[6]);
+        this.found = values == null ? null : decode(values);
     }
 
     /** The size of the segments in a folder whose cluster file is not at hand; 0 if the file does not say. */
     public static int segmentBytes(Disk disk, Memory memory) {
         long[] values = slots(disk, memory).read();
-        return values == null ? 0 : (int) values[2];
+        return values == null ? 0 : (int) values[SEGMENT_BYTES];
     }
 
     public static Slots slots(Disk disk, Memory memory) {
-        return new Slots(disk, memory, FILE, 7);
+        return new Slots(disk, memory, FILE, VALUES);
     }
 
     /** What the file held at the start; null if it was missing or damaged. */
-    Ballot found() {
+    HardState found() {
         return found;
     }
 
-    boolean isFounder() {
-        return founder;
+    void save(HardState state) {
+        long[] values = new long[VALUES];
+        values[CLUSTER] = cluster.id();
+        values[NODE] = id;
+        values[SEGMENT_BYTES] = cluster.settings().segmentBytes();
+        values[DISK] = state.disk().ordinal();
+        values[EPOCH] = state.ballot().epoch();
+        values[VOTED_FOR] = state.ballot().votedFor();
+        values[VOTED_INCARNATION] = state.ballot().votedIncarnation();
+        values[NODES] = cluster.size();
+        for (int node = 0; node < Admissions.MAX_NODES; node++) {
+            values[ADMISSIONS + node] = state.admissions().of(node);
+        }
+        System.arraycopy(state.history().toWords(), 0, values, HISTORY, History.MAX_WORDS);
+        slots.write(values);
     }
 
-    void format() {
-        founder = true;
-        save(Ballot.blank(0));
+    private long[] readFirstFormat(Disk disk, Memory memory) {
+        long[] old = new Slots(disk, memory, FILE, NODES).read();
+        if (old == null) {
+            return null;
+        }
+        long[] values = Arrays.copyOf(old, VALUES);
+        values[DISK] = old[EPOCH] > 0 ? DiskState.INTACT.ordinal() : old[DISK];
+        values[NODES] = cluster.size();
+        return values;
     }
 
-    void save(Ballot ballot) {
-        slots.write(
-                clusterId,
-                id,
-                segmentBytes,
-                founder ? 1 : 0,
-                ballot.epoch(),
-                ballot.votedFor(),
-                ballot.votedIncarnation());
+    private void requireOwn(long[] values) {
+        if (values[CLUSTER] != cluster.id()) {
+            throw new KestrelException(
+                    "The data folder belongs to another cluster; pass this node's own, or an empty one.");
+        }
+        if (values[NODE] != id) {
+            throw new KestrelException(
+                    "The data folder belongs to node " + values[NODE] + "; pass this node's own, or an empty one.");
+        }
+        if (values[SEGMENT_BYTES] != cluster.settings().segmentBytes()) {
+            throw new KestrelException("The data folder has segments of " + values[SEGMENT_BYTES]
+                    + " bytes; put that size back in the cluster file, as it cannot change.");
+        }
+        if (values[NODES] != cluster.size()) {
+            throw new KestrelException("The data folder belongs to a cluster of " + values[NODES] + " members, but the"
+                    + " cluster file lists " + cluster.size()
+                    + "; put the old list back, as two lists could each elect a"
+                    + " leader and lose messages.");
+        }
+    }
+
+    private static HardState decode(long[] values) {
+        return new HardState(
+                new Ballot((int) values[EPOCH], (int) values[VOTED_FOR], values[VOTED_INCARNATION]),
+                Admissions.from(node -> values[ADMISSIONS + node]),
+                DiskState.of(values[DISK]),
+                Objects.requireNonNullElse(
+                        History.fromWords(Arrays.copyOfRange(values, HISTORY, VALUES)), History.ORIGINAL));
     }
 }

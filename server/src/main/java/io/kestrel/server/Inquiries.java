@@ -94,7 +94,10 @@ final class Inquiries {
                 .epoch(state.epoch())
                 .leader(state.leader())
                 .role(state.role().ordinal())
-                .confirmed(Wire.flag(state.confirmed()));
+                .confirmed(Wire.flag(state.confirmed()))
+                .disk((byte) state.disk().ordinal())
+                .members(state.members())
+                .history(state.history());
         state.counters().values().forEach(value -> wire.out().putLong(wire.extend(Long.BYTES), value));
         wire.send(peers.socket, asker.from, asker.seal);
     }

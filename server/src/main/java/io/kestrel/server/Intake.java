@@ -95,11 +95,14 @@ final class Intake {
 
     /** Tells the client, once, that this node leads. Returns whether it did so now. */
     boolean announce(Reign reign) {
-        if (reign == null || reign.epoch == announcedEpoch || pipe.writable() < Answer.BYTES) {
+        if (reign == null || reign.epoch == announcedEpoch || pipe.writable() < 2 * Answer.BYTES) {
             return false;
         }
         announcedEpoch = reign.epoch;
         forgetAttempt();
+        if (reign.history.id() != 0) {
+            answer(Answer.HISTORY, reign.history.id());
+        }
         answer(Answer.LEADING, reign.epoch);
         return true;
     }

@@ -19,6 +19,7 @@ import java.util.function.Function;
 /** Puts together what looks after full segments: the seals on every node, and the cold tier if there is one. */
 final class Keeping implements Retention.Custody {
     final Sealer sealer;
+    final ColdTierCheck coldTierCheck;
     /** Null without a cold tier. */
     final Annex annex;
 
@@ -31,13 +32,14 @@ final class Keeping implements Retention.Custody {
     private final ColdTier tier;
     private final Network notaryNetwork;
 
-    Keeping(Context node, Resources resources, Storage storage, Roster roster, Disk disk, Store store) {
+    Keeping(Context node, Resources resources, Storage storage, Roster roster, Disk disk) {
         this.node = node;
         this.resources = resources;
         this.storage = storage;
         this.roster = roster;
         this.disk = disk;
-        this.store = store;
+        this.store = storage.store;
+        this.coldTierCheck = new ColdTierCheck(node, storage, disk);
         StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry());
         this.notaryNetwork = resources.network();
         this.sealer =
@@ -58,6 +60,7 @@ final class Keeping implements Retention.Custody {
                 network -> new Forerunner(sealer, storage.terms, node.geometry(), memory, network::giveWay)::advance));
         if (store != null) {
             workers.addAll(annex.librarians());
+            workers.add(chore("disk-cold-check", _ -> coldTierCheck::advance));
             workers.add(chore("disk-steward", _ -> new Steward(node, parts, retention, store, disk)::advance));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
                 workers.add(chore(

@@ -2,9 +2,11 @@ package io.kestrel.server;
 
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.cold.ColdTier;
+import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Counter;
 import io.kestrel.transport.Wire;
@@ -32,6 +34,7 @@ final class Leader {
     private final Peers peers;
     private final Election election;
     private final Handoff[] handoffs;
+    private final MajorityClock clock;
     private final Reign reign;
     private final Quorum quorum;
     private final Sequencer sequencer;
@@ -40,6 +43,10 @@ final class Leader {
     private final long timeoutNs;
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
 
+    /** How far each follower had synced at the last heartbeat. */
+    private final long[] durableAtHeartbeat;
+
+    private boolean clockIsWrong;
     private long heartbeatNs;
     private long heartbeatDueNs = Long.MIN_VALUE;
     private long heldUpNs;
@@ -47,7 +54,16 @@ final class Leader {
     private long timedEnd;
     private long timedSinceNs;
 
-    Leader(Context node, Core.Parts parts, Peers peers, Election election, long[] unanimous, long nowNs) {
+    Leader(
+            Context node,
+            Core.Parts parts,
+            Peers peers,
+            Election election,
+            long[] unanimous,
+            MajorityClock clock,
+            long nowNs) {
+        this.clock = clock;
+        this.durableAtHeartbeat = new long[node.cluster().size()];
         this.node = node;
         this.replica = parts.replica();
         this.custody = parts.custody();
@@ -56,17 +72,19 @@ final class Leader {
         this.election = election;
         this.timeoutNs = node.settings().electionTimeoutNs();
         int epoch = election.epoch();
-        this.reign = new Reign(epoch, replica.end());
+        this.reign = new Reign(epoch, replica.history(), replica.end());
         this.quorum = new Quorum(node.id(), node.cluster().size(), unanimous, nowNs + 2 * election.patienceNs());
         this.replicators = parts.replicators();
         this.handover = new Handover(node, parts, peers, quorum, epoch);
         this.sequencer = new Sequencer(
-                node, parts, epoch, successor -> handover.start(successor, "the operator asked", node.nowNs()));
+                node, parts, epoch, clock, successor -> handover.start(successor, "the operator asked", node.nowNs()));
+        clock.compare(nowNs);
         LOG.info("Node {} leads epoch {} from position {}", node.id(), epoch, replica.end());
         announce(reign);
     }
 
     void resign() {
+        node.counters().set(Counter.CLOCK_SKEW_MILLISECONDS, 0);
         announce(null);
     }
 
@@ -89,9 +107,14 @@ final class Leader {
     }
 
     void onReport(ReportDecoder report, long nowNs) {
-        boolean standing = report.standing() != 0;
-        quorum.onReport(report.sender(), report.incarnation(), standing, report.durable(), report.echoNs(), nowNs);
-        handover.onRoom(report.sender(), report.roomEnd());
+        int sender = report.sender();
+        boolean standing = report.standing() != 0
+                && report.admission() >= election.state().admissions().of(sender);
+        quorum.onReport(sender, report.incarnation(), standing, report.durable(), report.echoNs(), nowNs);
+        quorum.onSaved(sender, report.incarnation(), report.admissionsSaved());
+        numberAdmission(sender);
+        handover.onRoom(sender, report.roomEnd());
+        clock.onPeerTime(sender, report.wallTimeNs(), nowNs);
     }
 
     /** The oldest segment is the next to be recycled, so a fresh copy skips a few that the cold tier holds. */
@@ -115,6 +138,7 @@ final class Leader {
 
     /** Answers come first, as they have waited longest. */
     int doWork(long nowNs) {
+        clock.advanceTo(nowNs);
         int work = advanceCommit(nowNs);
         boolean committed = work > 0;
         if (quorum.needsMarker() && sequencer.appendMarker()) {
@@ -141,12 +165,24 @@ final class Leader {
         return heartbeatDueNs;
     }
 
+    private void numberAdmission(int peer) {
+        if (quorum.needsNumber(peer)) {
+            quorum.onNumbered(peer, election.admit(peer));
+            seekConfirmation();
+        }
+    }
+
     private int advanceCommit(long nowNs) {
-        if (!replica.hasStanding() && replica.durable() >= quorum.admitAt(node.id())) {
+        if (election.isSaved()) {
+            quorum.onSaved(node.id(), 0, election.state().admissions().latest());
+        }
+        if (!replica.hasStanding()
+                && replica.durable() >= quorum.admitAt(node.id())
+                && election.gainStandingOnceSaved()) {
             replica.gainStanding();
-            election.gainStanding();
         }
         quorum.onOwnProgress(replica.hasStanding(), replica.durable());
+        numberAdmission(node.id());
         long previous = reign.commit();
         long commit = quorum.commit();
         if (commit == previous) {
@@ -195,9 +231,10 @@ final class Leader {
         if (reign.commit() >= 0 && replica.hasStanding()) {
             replica.terms.markCurrentUntil(quorum.heardNs(nowNs) + SharedStream.leaseNs(node.settings()));
         }
+        compareClocks(nowNs);
         for (int peer = 0; peer < node.cluster().size(); peer++) {
             if (peer != node.id()) {
-
+                checkWhatIsAwaitedBy(peer, nowNs);
                 peers.wire
                         .begin(heartbeat)
                         .sender(node.id())
@@ -207,9 +244,37 @@ final class Leader {
                         .floor(replica.terms.floor())
                         .incarnation(quorum.incarnation(peer))
                         .admitAt(quorum.admitAt(peer));
+                for (int admitted = 0; admitted < Admissions.MAX_NODES; admitted++) {
+                    heartbeat.admissions(admitted, election.state().admissions().of(admitted));
+                }
                 peers.send(peer);
             }
         }
+    }
+
+    /**
+     * A follower that answers but gets no further may be refusing a batch that has changed in this node's memory. It cannot
+     * tell whose fault that is. This node can, and must then stop, or it would win again with a log that nobody can take.
+     */
+    private void checkWhatIsAwaitedBy(int peer, long nowNs) {
+        long durable = quorum.durable(peer);
+        if (durable == durableAtHeartbeat[peer] && quorum.isHeardSince(peer, nowNs - timeoutNs)) {
+            replica.requireIntactAt(durable);
+        }
+        durableAtHeartbeat[peer] = durable;
+    }
+
+    private void compareClocks(long nowNs) {
+        long aheadNs = clock.compare(nowNs);
+        node.counters().set(Counter.CLOCK_SKEW_MILLISECONDS, Math.abs(TimeUnit.NANOSECONDS.toMillis(aheadNs)));
+        boolean isWrong = aheadNs > MajorityClock.TOLERANCE_NS || aheadNs < -MajorityClock.TOLERANCE_NS;
+        if (isWrong && !clockIsWrong) {
+            LOG.warn(
+                    "Node {}'s clock is {} s from the majority's, which it stamps by instead; check the hosts' clocks",
+                    node.id(),
+                    TimeUnit.NANOSECONDS.toSeconds(aheadNs));
+        }
+        clockIsWrong |= isWrong;
     }
 
     /** After the heartbeat, and seldom, as writing to the log may itself hold this thread up. */

@@ -51,7 +51,9 @@ final class Matching {
         long shared = Math.min(own.position(), match.sharedEnd());
         boolean empty = replica.logEnd().equals(LogEnd.EMPTY);
         boolean startsWell = replica.end() >= match.oldest() && replica.end() <= match.freshStart();
-        if (empty ? !startsWell : own.equals(LogEnd.EMPTY) || shared < match.oldest()) {
+        // Recovery believes its first segment to be committed, which is wrong if the disk lost the writes to it.
+        boolean wasMisled = !replica.hasStanding() && shared < replica.commit();
+        if (empty ? !startsWell : own.equals(LogEnd.EMPTY) || shared < match.oldest() || wasMisled) {
             replica.restartAt(match.freshStart());
         } else if (!empty && shared < replica.end()) {
             // The leader's end is a batch's end in this log too only if both mean the same epoch.

@@ -165,6 +165,7 @@ final class Mender {
         stride = next;
         resets = segments.resets();
         deadlineNs = nowNs + PATIENCE_NS;
+        upstream.keepTo(terms.historyId());
         upstream.follow(ring, stride, nowNs);
     }
 }

@@ -73,6 +73,12 @@ final class Mirror implements Worker {
     @Override
     public int doWork() {
         nowNs = clock.nanoTime();
+        if (upstream.latestHistory().id() > terms.historyId()) {
+            terms.restartAt(Long.MAX_VALUE);
+            terms.setHistory(upstream.latestHistory());
+            upstream.keepTo(terms.historyId());
+            locateAgain();
+        }
         return located ? copy() : locate();
     }
 
@@ -85,6 +91,12 @@ final class Mirror implements Worker {
     public long patienceNs() {
         long dueNs = Math.min(upstream.dueNs(), nowNs + MAX_SLEEP_NS);
         return dueNs <= nowNs ? 0 : dueNs - nowNs;
+    }
+
+    private void locateAgain() {
+        located = false;
+        terms.markCurrentUntil(Long.MIN_VALUE);
+        upstream.seek(From.LIVE, nowNs);
     }
 
     private int locate() {
@@ -120,9 +132,7 @@ final class Mirror implements Worker {
         if (link == Chain.Link.BROKEN) {
             upstream.distrust(chain.position(), nowNs);
         } else if (upstream.expiredBefore() >= 0) {
-            located = false;
-            terms.markCurrentUntil(Long.MIN_VALUE);
-            upstream.seek(From.LIVE, nowNs);
+            locateAgain();
         } else if (upstream.isCurrent() && upstream.commit() - chain.position() <= windowBytes && terms.commit() > 0) {
             terms.markCurrentUntil(nowNs + leaseNs);
         }

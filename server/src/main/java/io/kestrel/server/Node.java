@@ -7,13 +7,17 @@ import io.kestrel.archive.Retention;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Spares;
 import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.Settings;
+import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counters;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Grant;
@@ -49,15 +53,15 @@ public final class Node implements AutoCloseable {
     /**
      * Binds the node's ports and recovers its log. It stays recovering unless the disk can be shown to be current.
      *
-     * @param store the cold tier, or null if there is none; it is not touched until the workers run
+     * @param store the cold tier, or null if there is none; unless a loss is to be accepted, it is not touched until the workers run
      */
-    public Node(Host host, Cluster cluster, Key nodeKey, int id, Disk disk, Store store, boolean trustDisk) {
+    public Node(Host host, Cluster cluster, Key nodeKey, int id, Disk disk, Store store, StartMode mode) {
         if (nodeKey.grant().role() != Grant.Role.NODE || nodeKey.clusterId() != cluster.id()) {
             throw new KestrelException("A node needs this cluster's node key; copy it beside the cluster file.");
         }
         this.resources = new Resources(host);
         try {
-            assemble(new Context(host, cluster, nodeKey, id, counters), disk, store, trustDisk);
+            assemble(new Context(host, cluster, nodeKey, id, counters), disk, store, mode);
         } catch (RuntimeException e) {
             resources.close();
             throw e;
@@ -69,7 +73,17 @@ public final class Node implements AutoCloseable {
         if (disk.list().stream().anyMatch(name -> !name.equals("lost+found"))) {
             throw new KestrelException("The data folder is not empty; format a new one, or just start the node.");
         }
-        new Identity(cluster, id, disk, memory).format();
+        new Identity(cluster, id, disk, memory).save(HardState.blank(DiskState.FORMATTED));
+    }
+
+    /** Before {@link #format}: waits for the cold tier, and throws if it shows that the cluster was founded already. */
+    public static void requireUnused(Cluster cluster, Store store, Memory memory) {
+        HistoryStore view = new HistoryStore(store, cluster.settings().geometry(), memory, () -> History.ORIGINAL);
+        if (!store.list(1).isEmpty() || view.readHistory().id() != 0) {
+            throw new KestrelException(
+                    "The cold tier holds this cluster's stream, whose positions formatting would use again;"
+                            + " start the nodes on empty folders instead, and if most disks are lost, one with --accept-loss.");
+        }
     }
 
     public List<Worker> workers() {
@@ -96,7 +110,7 @@ public final class Node implements AutoCloseable {
         resources.close();
     }
 
-    private void assemble(Context node, Disk disk, Store store, boolean trustDisk) {
+    private void assemble(Context node, Disk disk, Store store, StartMode mode) {
         Host host = node.host();
         Settings settings = node.settings();
         // The ports come first: they keep a second process for this node away from its shared memory.
@@ -109,13 +123,14 @@ public final class Node implements AutoCloseable {
             feedSockets.put(network, network.open(address));
         }
 
-        Storage storage = new Storage(node, disk, trustDisk);
+        Storage storage = new Storage(node, disk, store, mode);
+        peers.enter(storage.history());
         resources.add(storage::close);
         Segments segments = storage.segments;
         TermBuffers terms = storage.terms;
         vitals = new Vitals(node, segments);
         Roster roster = new Roster(node, vitals::leads);
-        Keeping keeping = new Keeping(node, resources, storage, roster, disk, store);
+        Keeping keeping = new Keeping(node, resources, storage, roster, disk);
         Librarian librarian = hireLibrarians(node, storage, keeping.annex);
         Feed.Station station = new Feed.Station(
                 node.key(),
@@ -150,13 +165,13 @@ public final class Node implements AutoCloseable {
         Core.Parts parts = new Core.Parts(
                 replica,
                 handoffs,
-                addReplicators(node, terms),
+                addReplicators(node, storage),
                 new Recalls(librarian, counters),
                 retention,
                 keeping,
-                roster,
+                keeping.coldTierCheck,
                 vitals);
-        core = new Core(node, coreNetwork, peers, parts, storage);
+        core = new Core(node, coreNetwork, peers, parts, storage, mode);
         workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), librarian, core));
         Collections.addAll(workers, feeds);
     }
@@ -195,20 +210,20 @@ public final class Node implements AutoCloseable {
         retention.review(writer.durable(), node.nowNs());
         Spares spares = new Spares(storage.segments, policy, host.memory(), writer.durable(), node.nowNs());
         resources.add(spares::close);
-        if (storage.identity.isFounder() && writer.durable() == 0) {
+        if (storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0) {
             spares.prepareFirst();
         }
         Network network = resources.network();
         Inspector inspector = new Inspector(storage.segments, keeping.sealer, host.memory(), network::giveWay);
         Mender mender = new Mender(node, network, storage.segments, storage.terms, inspector, writer::rewriteTail);
-        workers.add(new Housekeeping(host.clock(), network, writer, retention, spares, mender));
+        workers.add(new Housekeeping(host.clock(), network, writer, retention, spares, mender, storage.witness));
         return retention;
     }
 
-    private Replicator[] addReplicators(Context node, TermBuffers terms) {
+    private Replicator[] addReplicators(Context node, Storage storage) {
         Replicator[] replicators = IntStream.range(0, node.cluster().size())
                 .filter(peer -> peer != node.id())
-                .mapToObj(peer -> new Replicator(node, peer, terms, resources.network()))
+                .mapToObj(peer -> new Replicator(node, peer, storage.terms, storage.history(), resources.network()))
                 .toArray(Replicator[]::new);
         Collections.addAll(workers, replicators);
         return replicators;

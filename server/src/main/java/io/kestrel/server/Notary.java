@@ -119,6 +119,9 @@ final class Notary implements Worker {
     }
 
     private void onAccount(Account heard) {
+        if (heard.history() != parts.storage.history().id()) {
+            return;
+        }
         parts.storage.segments.expiry().extendTo(heard.expiredEnd());
         parts.roster.onAccount(heard, parts.agreedEnd());
         try {
@@ -171,7 +174,7 @@ final class Notary implements Worker {
                 .storedEnd(tier == null ? -1 : tier.storedEnd())
                 .busyEnd(tier == null ? 0 : tier.busyEnd())
                 .keepsFromNs(parts.roster.keepsFromNs())
-                .wallTimeNs(node.host().wallClock().nanoTime())
+                .history(parts.storage.history().id())
                 .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
                 .lastDamaged(parts.storage.segments.lastDamaged())
                 .node(node.id())

@@ -38,6 +38,9 @@ final class Outlet implements Outflow.Source {
     private final boolean isPeer;
     private final boolean yields;
 
+    /** The ID of the history whose bytes the reader expects. */
+    private long history;
+
     private boolean flowing;
     private boolean borrows;
     private boolean stuck;
@@ -104,6 +107,7 @@ final class Outlet implements Outflow.Source {
         }
         if (demand.flow() > flow || (demand.flow() == flow && !flowing)) {
             flow = demand.flow();
+            history = demand.history();
             flowing = demand.received() >= 0;
             stuck = false;
             leaveQueues();
@@ -166,7 +170,11 @@ final class Outlet implements Outflow.Source {
         if (position + bytes > feed.terms.commit() || feed.outlets.isRevoked(session.grant())) {
             return 0;
         }
-        if (!feed.terms.copy(position, wire.out(), wire.extend(0), bytes)) {
+        boolean inMemory = feed.terms.copy(position, wire.out(), wire.extend(0), bytes);
+        if (history != feed.terms.historyId()) {
+            return 0;
+        }
+        if (!inMemory) {
             return replay(position, maxBytes);
         }
         wire.extend(bytes);

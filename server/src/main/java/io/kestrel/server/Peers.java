@@ -1,9 +1,12 @@
 package io.kestrel.server;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Canvass;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Vote;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Seal;
 import io.kestrel.transport.Socket;
@@ -17,22 +20,31 @@ import io.kestrel.transport.wire.VoteEncoder;
 final class Peers {
     final Socket socket;
     final Wire wire;
-    final Seal seal;
+    /** Changes with the history. */
+    Seal seal;
+
+    private final Context node;
 
     private final int id;
     private final long[] addresses;
 
     Peers(Context node, Network network) {
         Cluster cluster = node.cluster();
+        this.node = node;
         this.id = node.id();
         this.addresses = cluster.nodes().stream().mapToLong(Long::longValue).toArray();
         this.socket = network.open(cluster.peerAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
-        this.seal = seal(node);
     }
 
-    static Seal seal(Context node) {
-        return new Seal(node.key().root().derive("peers", node.cluster().id()));
+    /** Nodes that differ in their lists of members or their histories have different keys, so they can never elect together. */
+    static Seal seal(Context node, History history) {
+        Cluster cluster = node.cluster();
+        return new Seal(node.key().root().derive("peers", cluster.id(), cluster.membersChecksum(), history.id()));
+    }
+
+    void enter(History history) {
+        seal = seal(node, history);
     }
 
     /** Sends the datagram that has been begun. */
@@ -52,7 +64,7 @@ final class Peers {
     }
 
     void send(int to, Vote vote) {
-        wire.begin(new VoteEncoder())
+        VoteEncoder out = wire.begin(new VoteEncoder())
                 .sender(id)
                 .epoch(vote.epoch())
                 .incarnation(vote.incarnation())
@@ -60,7 +72,12 @@ final class Peers {
                 .askedEpoch(vote.askedEpoch())
                 .trial(Wire.flag(vote.trial()))
                 .granted(Wire.flag(vote.granted()))
-                .standing(Wire.flag(vote.standing()));
+                .standing(Wire.flag(vote.standing()))
+                .disk((byte) vote.disk().ordinal())
+                .wallTimeNs(node.host().wallClock().nanoTime());
+        for (int peer = 0; peer < Admissions.MAX_NODES; peer++) {
+            out.admissions(peer, vote.admissions().of(peer));
+        }
         send(to);
     }
 
@@ -74,12 +91,7 @@ final class Peers {
         return new Canvass(in.sender(), in.incarnation(), in.epoch(), log, in.trial() != 0);
     }
 
-    /** From the open datagram; null if that is too short. */
-    Vote readVote() {
-        VoteDecoder in = new VoteDecoder();
-        if (!wire.read(in)) {
-            return null;
-        }
+    static Vote voteOf(VoteDecoder in) {
         return new Vote(
                 in.sender(),
                 in.incarnation(),
@@ -88,6 +100,8 @@ final class Peers {
                 in.candidateIncarnation(),
                 in.askedEpoch(),
                 in.trial() != 0,
-                in.granted() != 0);
+                in.granted() != 0,
+                Admissions.from(in::admissions),
+                DiskState.of(in.disk()));
     }
 }

@@ -28,6 +28,7 @@ final class Registrar {
         void to(int successor);
     }
 
+    private final Replica replica;
     private final Ledger ledger;
     private final TermBuffers buffers;
     private final Recalls recalls;
@@ -49,8 +50,9 @@ final class Registrar {
     private long value;
 
     Registrar(Context node, Core.Parts parts, Appender appender, int epoch, StepDown stepDown) {
-        this.ledger = parts.replica().ledger;
-        this.buffers = parts.replica().terms;
+        this.replica = parts.replica();
+        this.ledger = replica.ledger;
+        this.buffers = replica.terms;
         this.recalls = parts.recalls();
         this.retention = parts.retention();
         this.counters = node.counters();
@@ -93,10 +95,12 @@ final class Registrar {
         }
         Client client = ledger.client(id);
         if (client == null || client.token() != Request.token(in, at)) {
+            value = client == null ? 0 : client.lastSeq();
             counters.increment(Counter.PUBLISHERS_FENCED);
             return Answer.FENCED;
         }
         if (seq != client.lastSeq() + 1) {
+            value = client.lastSeq();
             return seq > client.lastSeq() ? Answer.GAP : retry(client, id, seq, in, at);
         }
         if (appender.position() >= roomEnd) {
@@ -128,6 +132,9 @@ final class Registrar {
             value = recall.positionOf(seq);
         }
         boolean same = Request.hasPayloadOf(in, at, first, offset);
+        if (!same) {
+            replica.requireIntactAt(value); // or a flipped bit would be blamed on the client
+        }
         counters.increment(same ? Counter.DUPLICATES : Counter.CONFLICTS);
         return same ? Answer.DUPLICATE : Answer.CONFLICT;
     }

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.log.History;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -12,9 +13,11 @@ final class Reign {
     private static final int COMMIT = 32;
 
     final int epoch;
+    final History history;
     private final AtomicLongArray positions = new AtomicLongArray(48);
 
-    Reign(int epoch, long end) {
+    Reign(int epoch, History history, long end) {
+        this.history = history;
         this.epoch = epoch;
         positions.set(END, end);
         positions.set(COMMIT, -1);

@@ -1,13 +1,15 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.DiskWriter;
-import io.kestrel.consensus.Ballot;
+import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
 import io.kestrel.log.TermBuffers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,8 +33,11 @@ final class Replica {
     private final Runnable onPublished;
     private final Batch batch = new Batch();
 
-    private Ballot savedBallot;
-    private Ballot savingBallot;
+    private final Geometry geometry;
+    private final Chain check;
+
+    private HardState savedState;
+    private HardState savingState;
     private boolean settled = true;
     private boolean standing;
     private long durable;
@@ -47,9 +52,11 @@ final class Replica {
         this.counters = counters;
         this.wakeWriter = wakeWriter;
         this.onPublished = onPublished;
-        this.savedBallot = storage.ballot;
+        this.geometry = storage.segments.geometry();
+        this.check = new Chain(geometry);
+        this.savedState = storage.state();
         this.durable = chain.position();
-        if (storage.standing) {
+        if (storage.hasStanding()) {
             gainStanding();
         }
     }
@@ -79,6 +86,11 @@ final class Replica {
         return standing;
     }
 
+    /** The one that is on disk. */
+    History history() {
+        return storage.history();
+    }
+
     /** Whether the disk has carried out every ballot and truncation. Until then the log may not grow. */
     boolean isSettled() {
         return settled;
@@ -86,15 +98,19 @@ final class Replica {
 
     /** Takes in the disk's progress. Returns whether a ballot has just become durable. */
     boolean poll() {
+        attendToOtherThreads();
         boolean saved = false;
         if (!settled) {
             if (!writer.isSettled()) {
                 return false;
             }
             settled = true;
-            saved = savingBallot != null;
-            savedBallot = saved ? savingBallot : savedBallot;
-            savingBallot = null;
+            saved = savingState != null;
+            savedState = saved ? savingState : savedState;
+            savingState = null;
+            if (savedState.history().id() != history().id()) {
+                storage.setHistory(savedState.history());
+            }
         }
         if (saved || writer.durable() != durable) {
             durable = writer.durable();
@@ -103,9 +119,9 @@ final class Replica {
         return saved;
     }
 
-    void save(Ballot ballot) {
-        savingBallot = ballot;
-        writer.order(() -> storage.identity.save(ballot));
+    void save(HardState state) {
+        savingState = state;
+        writer.order(() -> storage.identity.save(state));
         unsettle();
     }
 
@@ -113,6 +129,28 @@ final class Replica {
         standing = true;
         testify();
         commitTo(commit());
+    }
+
+    /** Readers get nothing more from it, and the next process will not be trusted. */
+    void loseStanding() {
+        standing = false;
+        storage.witness.discard();
+        published = 0;
+        terms.markCurrentUntil(Long.MIN_VALUE);
+        terms.publish(0);
+    }
+
+    /**
+     * Checks the batch that holds that position, if it is in memory. The check is quick if the batch starts there.
+     *
+     * @throws DamagedMemoryException if it has changed
+     */
+    void requireIntactAt(long position) {
+        if (position >= terms.floor()
+                && position < end()
+                && !(position % Long.BYTES == 0 && verifiesFrom(position, position + 1))) {
+            requireIntact(geometry.strideStart(position), position + 1);
+        }
     }
 
     /** Verifies and applies the whole batches that lie between the log's end and {@code received}. */
@@ -150,6 +188,7 @@ final class Replica {
             throw new IllegalStateException("The leader's log leaves this node's at position " + position
                     + ", but this one is committed up to " + commit() + "; a trusted disk must have been an old one.");
         }
+        requireIntact(geometry.strideStart(position), end());
         if (batchAt(position).position() != position) {
             throw new IllegalStateException(
                     "no batch starts at position " + position + ", so the log cannot end there");
@@ -168,8 +207,8 @@ final class Replica {
     }
 
     /**
-     * Drops the log, to copy it afresh from that segment. Standing is kept: this is done only when the log ends or
-     * diverges before a committed position, which a majority must therefore hold without this node.
+     * Drops the log, to copy it afresh from that segment. Standing is kept: a node that has it does this only when the
+     * log ends or diverges before a committed position, which a majority must therefore hold without this node.
      */
     void restartAt(long segment) {
         LOG.info("Copying the log afresh from position {}", segment);
@@ -184,6 +223,35 @@ final class Replica {
         unsettle();
     }
 
+    private void attendToOtherThreads() {
+        long suspect = storage.segments.takeDamagedInMemory();
+        if (suspect >= terms.floor() && suspect < end()) {
+            requireIntact(suspect, Math.min(end(), geometry.strideEnd(suspect)));
+        }
+        if (storage.witness.releaseIfUnlinked() && standing) {
+            LOG.warn("This node's witness was removed from shared memory, and is made again; see `kestrel doctor`");
+            counters.increment(Counter.WITNESSES_REMADE);
+            testify();
+        }
+    }
+
+    private void requireIntact(long from, long to) {
+        if (!verifiesFrom(from, to)) {
+            throw new DamagedMemoryException(check.position());
+        }
+    }
+
+    private boolean verifiesFrom(long from, long to) {
+        check.startAt(from);
+        for (long at = from; at < to; at = check.position()) {
+            long availableBytes = Math.min(end(), geometry.strideEnd(at)) - at;
+            if (check.extend(terms.ring().buffer(), terms.ring().offset(at), availableBytes) != Chain.Link.JOINED) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private Batch batchAt(long position) {
         return batch.wrap(terms.ring().buffer(), terms.ring().offset(position));
     }
@@ -196,7 +264,7 @@ final class Replica {
     private void testify() {
         if (standing) {
             int epoch = durable > oldest() ? ledger.epochs().before(durable) : 0;
-            storage.witness.record(savedBallot, epoch, epoch == 0 ? 0 : durable);
+            storage.witness.record(savedState, epoch, epoch == 0 ? 0 : durable);
         }
     }
 }

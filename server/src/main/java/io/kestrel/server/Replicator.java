@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.log.Counter;
+import io.kestrel.log.History;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Outflow;
@@ -34,7 +35,7 @@ final class Replicator implements Worker, Outflow.Source {
     private final Network network;
     private final Socket socket;
     private final Wire wire;
-    private final Seal seal;
+
     private final int burstBytes;
     private final Outflow outflow = new Outflow();
     private final Socket.Listener receiver = this::onDatagram;
@@ -43,6 +44,8 @@ final class Replicator implements Worker, Outflow.Source {
 
     private volatile Reign announced;
     private Reign reign;
+    private History history;
+    private Seal seal;
     private long incarnation;
     private long echoNs;
     /** The follower's number for the flow; 0 if it has asked for none. */
@@ -54,7 +57,7 @@ final class Replicator implements Worker, Outflow.Source {
     private long sentNs;
     private long heardNs;
 
-    Replicator(Context node, int follower, TermBuffers terms, Network network) {
+    Replicator(Context node, int follower, TermBuffers terms, History history, Network network) {
         this.node = node;
         this.follower = follower;
         this.address = node.cluster().peerAddress(follower);
@@ -62,7 +65,8 @@ final class Replicator implements Worker, Outflow.Source {
         this.network = network;
         this.socket = network.open(node.cluster().replicatorAddress(node.id(), follower));
         this.wire = new Wire(node.settings().datagramBytes());
-        this.seal = Peers.seal(node);
+        this.history = history;
+        this.seal = Peers.seal(node, history);
         wire.begin(replicate);
         this.burstBytes = Math.clamp(BURST_BYTES / wire.room(), 1, BURST_DATAGRAMS) * wire.room();
     }
@@ -88,6 +92,10 @@ final class Replicator implements Worker, Outflow.Source {
         nowNs = node.nowNs();
         if (announced != reign) {
             reign = announced;
+            if (reign != null && reign.history.id() != history.id()) {
+                history = reign.history;
+                seal = Peers.seal(node, history);
+            }
             incarnation = 0;
             echoNs = Long.MIN_VALUE;
             flow = 0;

@@ -4,10 +4,8 @@ import io.kestrel.archive.cold.ColdTier;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -19,8 +17,6 @@ final class Roster {
     private static final int TIMEOUTS_IN_TROUBLE = 300;
     /** Far longer than an upload should take, as a store that is only slow gains nothing by a second uploader. */
     private static final int TIMEOUTS_UNTIL_HUNG = 1000;
-
-    private static final long MAX_CLOCK_LAG_NS = TimeUnit.SECONDS.toNanos(1);
 
     /**
      * @param keptUpNs when it last had as much to upload as this node, or nearly as much and had gained some
@@ -37,7 +33,6 @@ final class Roster {
     private final long[] times;
 
     private volatile long troubledUntilNs = Long.MIN_VALUE;
-    private volatile long leastStampNs = Long.MIN_VALUE;
 
     Roster(Context node, BooleanSupplier leads) {
         this.node = node;
@@ -62,9 +57,6 @@ final class Roster {
         peers.set(
                 account.node(),
                 new Heard(account, nowNs, keepsUp ? nowNs : last.keptUpNs, stores ? nowNs : last.storedNs));
-        long passedNs =
-                passedByMajority(Account::wallTimeNs, node.host().wallClock().nanoTime());
-        leastStampNs = passedNs == Long.MIN_VALUE ? passedNs : passedNs - MAX_CLOCK_LAG_NS;
     }
 
     void onUpload(boolean succeeded) {
@@ -106,11 +98,6 @@ final class Roster {
         return end;
     }
 
-    /** The time for a new batch. Ages are counted from it, so one slow clock must not make it much too early. */
-    long stampNs() {
-        return Math.max(node.host().wallClock().nanoTime(), leastStampNs);
-    }
-
     /** What this node's own clock and setting would keep. */
     long keepsFromNs() {
         return node.host().wallClock().nanoTime() - node.settings().retentionNs();
@@ -121,7 +108,7 @@ final class Roster {
      * neither one wrong clock nor one wrong setting expires anything.
      */
     long majorityTimeNs() {
-        long agreedNs = passedByMajority(Account::keepsFromNs, keepsFromNs());
+        long agreedNs = keptFromByMajorityNs();
         return agreedNs == Long.MIN_VALUE ? 0 : agreedNs + node.settings().retentionNs();
     }
 
@@ -157,13 +144,13 @@ final class Roster {
                 > TIMEOUTS_UNTIL_HUNG * node.settings().electionTimeoutNs();
     }
 
-    /** The latest time that a majority has reached; the least of all if too few answer. */
-    private synchronized long passedByMajority(ToLongFunction<Account> ofPeer, long ownNs) {
+    /** The latest time before which a majority would keep nothing; the least of all if too few answer. */
+    private synchronized long keptFromByMajorityNs() {
         for (int id = 0; id < times.length; id++) {
             Account peer = live(id);
-            times[id] = peer == null ? Long.MIN_VALUE : ofPeer.applyAsLong(peer);
+            times[id] = peer == null ? Long.MIN_VALUE : peer.keepsFromNs();
         }
-        times[node.id()] = ownNs;
+        times[node.id()] = keepsFromNs();
         Arrays.sort(times);
         return times[times.length / 2];
     }

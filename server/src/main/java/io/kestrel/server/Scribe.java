@@ -19,7 +19,7 @@ record Scribe(DiskWriter writer, Witness witness, Network network) implements Wo
         try {
             return writer.doWork();
         } catch (UncheckedIOException e) {
-            witness.withdraw();
+            witness.onDiskFailure();
             throw new KestrelException(
                     "The disk failed (" + e.getMessage()
                             + "); free space on it or replace it, then start the node again.",

@@ -29,7 +29,7 @@ final class Searches {
         if (!feed.wire.read(seek) || seek.kind() < 0 || seek.kind() >= kinds.length) {
             return false;
         }
-        if (hasRoomFor(outlet)) {
+        if (hasRoomFor(outlet) && seek.history() == feed.terms.historyId()) {
             From from = new From(kinds[seek.kind()], seek.value());
             Errand<Place> errand = from.kind() == From.Kind.LIVE
                     ? Errand.done(Place.at(feed.terms.commit()))

@@ -6,12 +6,14 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
 import java.util.Arrays;
 import org.agrona.collections.Int2IntHashMap;
+import org.agrona.concurrent.EpochNanoClock;
 
 /**
  * Puts the lanes' requests into one order, in batches. The {@link Registrar} rules on each, and its answer goes back at
@@ -34,6 +36,7 @@ final class Sequencer {
     private final Counters counters;
     private final Registrar registrar;
     private final Appender appender;
+    private final History history;
     private final int epoch;
     private final int maxUncommittedBytes;
     private final int slackBytes;
@@ -54,14 +57,15 @@ final class Sequencer {
     @SuppressWarnings("UnusedVariable")
     private int prefetched;
 
-    Sequencer(Context node, Core.Parts parts, int epoch, Registrar.StepDown stepDown) {
+    Sequencer(Context node, Core.Parts parts, int epoch, EpochNanoClock stamps, Registrar.StepDown stepDown) {
+        this.history = parts.replica().history();
         this.geometry = node.geometry();
         this.replica = parts.replica();
         this.ledger = replica.ledger;
         this.handoffs = parts.handoffs();
         this.counters = node.counters();
         this.epoch = epoch;
-        this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, parts.roster()::stampNs, epoch);
+        this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, stamps, epoch);
         this.registrar = new Registrar(node, parts, appender, epoch, stepDown);
         this.maxUncommittedBytes = geometry.segmentBytes() / 2;
         this.slackBytes = 3 * geometry.strideBytes();
@@ -171,8 +175,8 @@ final class Sequencer {
             int payloadBytes = Request.payloadBytes(in, at);
             Answer answer = registrar.answer(in, at, payloadBytes);
             long value = registrar.value();
-            boolean positioned = answer == Answer.SEQUENCED || answer == Answer.DUPLICATE;
-            if (answer != run || !positioned || value != runEnd) {
+
+            if (answer != run || !isPositioned(answer) || value != runEnd) {
                 reply(pipe, run, count, runValue, (int) (at - runStart));
                 run = answer;
                 runValue = value;
@@ -187,6 +191,10 @@ final class Sequencer {
         return run;
     }
 
+    private static boolean isPositioned(Answer answer) {
+        return answer == Answer.SEQUENCED || answer == Answer.DUPLICATE;
+    }
+
     /** Only here is the order known, so only here can it be sure that nothing follows its key's revocation. */
     private boolean isRevoked(Pipe pipe) {
         return ledger.isRevoked(Handoff.keyId(pipe.in(), pipe.consumed()));
@@ -198,7 +206,11 @@ final class Sequencer {
             long at = pipe.written();
             int slot = Handoff.slot(pipe.in(), envelope);
             Handoff.putHead(pipe.out(), at, slot, Handoff.ticket(pipe.in(), envelope), epoch, requestBytes);
-            answer.put(pipe.out(), Handoff.answer(at), count, answerValue);
+            answer.put(
+                    pipe.out(),
+                    Handoff.answer(at),
+                    count,
+                    isPositioned(answer) ? history.positionOf(answerValue) : answerValue);
             Handoff.putHold(pipe.out(), at, appender.position());
             pipe.write(Handoff.REPLY_BYTES);
         }

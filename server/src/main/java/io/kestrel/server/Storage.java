@@ -3,13 +3,19 @@ package io.kestrel.server;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Recovery;
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.cold.ColdImport;
+import io.kestrel.archive.cold.HistoryStore;
+import io.kestrel.archive.cold.Store;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Ballot;
+import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import org.slf4j.Logger;
@@ -25,47 +31,71 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     final TermBuffers terms;
     final Chain chain;
     final Ledger ledger;
-    final Ballot ballot;
-    final boolean standing;
+    /** Null without a cold tier. */
+    final HistoryStore store;
 
+    private final Context node;
     private final SharedStream stream;
 
-    Storage(Context node, Disk disk, boolean trustDisk) {
+    private HardState state;
+    private boolean witnessed;
+    private boolean vouchedFor;
+    private long knownEnd;
+    private volatile History history = History.ORIGINAL;
+
+    /** The store, which may be null, is touched only to accept a loss. */
+    Storage(Context node, Disk disk, Store coldStore, StartMode mode) {
         Memory memory = node.host().memory();
-        long clusterId = node.cluster().id();
+        this.node = node;
         this.identity = new Identity(node.cluster(), node.id(), disk, memory);
         this.segments = new Segments(disk, memory, node.geometry(), node.counters());
-        this.witness = new Witness(memory, clusterId, node.id());
+        this.witness = new Witness(memory, node.cluster().id(), node.id());
         this.chain = new Chain(node.geometry());
-        this.ledger = new Ledger(clusterId, node.geometry());
+        this.ledger = new Ledger(node.cluster().id(), node.geometry());
+        this.store = coldStore == null ? null : new HistoryStore(coldStore, node.geometry(), memory, this::history);
         this.stream = new SharedStream(memory, node.settings(), node.cluster().feedAddress(node.id()));
         this.terms = stream.terms;
+        segments.checkEpochsWith(new EpochIndex(ledger.epochs(), segments, terms, memory));
         try {
-            recover(memory, clusterId, trustDisk);
+            open(mode);
         } catch (RuntimeException e) {
-            stream.close();
+            close();
             throw e;
-        }
-        int lastEpoch = ledger.epochs().last();
-        Ballot found = identity.found();
-        this.ballot = found != null && found.epoch() >= lastEpoch ? found : Ballot.blank(lastEpoch);
-        boolean witnessed = found != null && bearsOut(witness.resume(), found);
-        this.standing = witnessed || trustDisk;
-        if (witnessed) {
-            node.counters().increment(Counter.WITNESSED_STARTS);
-        } else {
-            witness.close();
-            witness.withdraw();
-            identity.save(ballot);
-        }
-        if (trustDisk && !witnessed) {
-            LOG.warn("Trusting this disk on the operator's word: if it is not current, sequenced messages may be lost");
         }
         LOG.info(
                 "Node {} has the log up to position {}, and is {}",
                 node.id(),
                 chain.position(),
-                standing ? "in good standing" : "recovering");
+                hasStanding() ? "in good standing" : "recovering");
+    }
+
+    /** As of the start. It is on disk. */
+    HardState state() {
+        return state;
+    }
+
+    /** As of the start. */
+    boolean hasStanding() {
+        return witnessed || vouchedFor;
+    }
+
+    boolean isVouchedFor() {
+        return vouchedFor;
+    }
+
+    /** How far a witness or the cold tier showed the stream to have reached, whatever is left of it. */
+    long knownEnd() {
+        return knownEnd;
+    }
+
+    /** For any thread: the history that is on disk. */
+    History history() {
+        return history;
+    }
+
+    void setHistory(History saved) {
+        history = saved;
+        terms.setHistory(saved);
     }
 
     @Override
@@ -84,24 +114,94 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         stream.close();
     }
 
-    private void recover(Memory memory, long clusterId, boolean trustDisk) {
+    private void open(StartMode mode) {
+        recover();
+        HardState found = identity.found();
+        state = found != null ? found : HardState.blank(DiskState.LOST);
+        setHistory(state.history());
+        Witness.Testimony testimony = witness.resume();
+        witnessed = found != null && testimony != null && bearsOut(testimony);
+        if (testimony != null && !witnessed) {
+            LOG.warn("This disk holds less than node {} has written: it was replaced, restored or damaged", node.id());
+            state = state.with(DiskState.LOST);
+            knownEnd = testimony.history() == history.id() ? testimony.durable().position() : 0;
+        }
+        if (mode == StartMode.TRUST_DISK && !witnessed) {
+            vouch();
+        } else if (mode == StartMode.ACCEPT_LOSS && store != null) {
+            takeFromColdTier();
+        }
+        int lastEpoch = ledger.epochs().last();
+        state = state.ballot().epoch() >= lastEpoch ? state : state.with(Ballot.blank(lastEpoch));
+        if (witnessed) {
+            node.counters().increment(Counter.WITNESSED_STARTS);
+        } else {
+            // In this order, or a kill would lose the evidence against the disk.
+            identity.save(state);
+            witness.discard();
+        }
+    }
+
+    private void recover() {
         try {
-            new Recovery(segments, memory, clusterId).run(terms, chain, this);
+            new Recovery(segments, node.host().memory(), node.cluster().id()).run(terms, chain, this);
         } catch (Recovery.ForeignData e) {
             throw new KestrelException(
                     "The data folder " + e.getMessage() + "; pass this node's own, or an empty one.");
         }
-        if (trustDisk && ledger.epochs().last() == 0) {
+    }
+
+    private boolean bearsOut(Witness.Testimony testimony) {
+        LogEnd durable = testimony.durable();
+        return state.ballot().covers(testimony.ballot())
+                && state.admissions().covers(testimony.admissions())
+                && state.history().id() == testimony.history()
+                && chain.position() >= durable.position()
+                && ledger.epochs().before(durable.position()) == durable.epoch();
+    }
+
+    private void vouch() {
+        if (ledger.epochs().last() == 0) {
             throw new KestrelException(
                     "An empty disk cannot be trusted; start without --trust-disk to copy from the peers.");
         }
+        if (state.disk() != DiskState.INTACT) {
+            throw new KestrelException(
+                    "This disk is known to lack what the node once had, so it cannot be trusted; start"
+                            + " without --trust-disk to copy from the peers, or see `kestrel status`.");
+        }
+        LOG.warn("Trusting this disk on the operator's word: if it is not current, sequenced messages may be lost");
+        vouchedFor = true;
     }
 
-    private boolean bearsOut(Witness.Testimony testimony, Ballot found) {
-        if (testimony == null || !found.covers(testimony.ballot())) {
-            return false;
+    /** Makes this node's log at least as long as what the cold tier holds without a gap. */
+    private void takeFromColdTier() {
+        LOG.info("Looking in the cold tier for more of the stream than this disk has");
+        History stored = store.readHistory();
+        if (stored.id() > history.id()) {
+            if (ledger.epochs().last() != 0) {
+                throw new KestrelException(
+                        "This disk is of a history that was given up when a loss was accepted earlier;"
+                                + " keep the folder aside, and accept the loss on an empty one.");
+            }
+            state = state.in(stored, DiskState.LOST);
+            setHistory(stored);
         }
-        LogEnd durable = testimony.durable();
-        return chain.position() >= durable.position() && ledger.epochs().before(durable.position()) == durable.epoch();
+        ColdImport cold = new ColdImport(store, segments, node.host().memory(), ledger.commit());
+        if (cold.hasParted()) {
+            throw new KestrelException(
+                    "This disk and the cold tier hold different streams; keep the folder aside and accept"
+                            + " the loss on an empty one, or move the cold tier's objects aside to keep this disk's stream.");
+        }
+        knownEnd = Math.max(knownEnd, cold.furthestEnd());
+        if (cold.end() > chain.position()) {
+            LOG.warn("The cold tier reaches position {}, and this disk only {}; copying", cold.end(), chain.position());
+            witnessed = false;
+            witness.discard();
+            state = state.with(DiskState.RESTORED);
+            identity.save(state);
+            cold.copy();
+            recover();
+        }
     }
 }

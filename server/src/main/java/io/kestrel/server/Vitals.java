@@ -5,6 +5,8 @@ import io.kestrel.client.NodeState;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Election;
 import io.kestrel.log.Counter;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -12,8 +14,11 @@ import java.util.Map;
 final class Vitals {
     private final Context node;
     private final Shelf shelf;
+    private final long members;
 
     private volatile NodeState.Role role = NodeState.Role.RECOVERING;
+    private volatile DiskState disk;
+    private volatile History history;
     private volatile int epoch;
     private volatile int leader = Ballot.NOBODY;
     private volatile long commit;
@@ -24,6 +29,7 @@ final class Vitals {
     Vitals(Context node, Shelf shelf) {
         this.node = node;
         this.shelf = shelf;
+        this.members = node.cluster().membersChecksum();
     }
 
     void update(Election election, Replica replica, long newBehindBytes, long newCatchUpNs) {
@@ -35,8 +41,10 @@ final class Vitals {
         role = replica.hasStanding() ? current : NodeState.Role.RECOVERING;
         epoch = election.epoch();
         leader = election.phase() == Election.Phase.TRIAL ? Ballot.NOBODY : election.leader();
-        commit = replica.commit();
-        durable = replica.durable();
+        disk = election.state().disk();
+        history = replica.history();
+        commit = history.positionOf(replica.commit());
+        durable = history.positionOf(replica.durable());
         behindBytes = newBehindBytes;
         catchUpNs = newCatchUpNs;
     }
@@ -57,10 +65,13 @@ final class Vitals {
                 leader,
                 commit,
                 durable,
-                shelf.oldest(),
+                history.positionOf(shelf.oldest()),
                 behindBytes,
                 catchUpNs,
                 confirmed,
+                disk,
+                members,
+                history.id(),
                 counters);
     }
 }

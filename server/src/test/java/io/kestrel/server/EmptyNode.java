@@ -31,7 +31,7 @@ final class EmptyNode implements AutoCloseable {
         Counters counters = new Counters();
         this.context = new Context(host, cluster, null, 0, counters);
         this.disk = new FolderDisk(folder.resolve("data"));
-        this.storage = new Storage(context, disk, false);
+        this.storage = new Storage(context, disk, null, StartMode.NORMAL);
         DiskWriter writer =
                 new DiskWriter(storage.segments, storage.terms.ring(), 0, memory, host.clock(), counters, () -> {});
         this.replica = new Replica(storage, writer, counters, () -> {}, () -> onPublished.run());

@@ -82,7 +82,7 @@ final class Desk {
         return switch (publisher.state()) {
             case OPENING -> false;
             case OPEN -> acknowledgedBeforeLastWord >= 0 && check.acknowledged() > acknowledgedBeforeLastWord;
-            case FENCED, REFUSED, CLOSED -> check.unanswered() == 0;
+            case FENCED, LOST, REFUSED, CLOSED -> check.unanswered() == 0;
         };
     }
 

@@ -6,6 +6,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.Counter;
 import io.kestrel.server.Node;
+import io.kestrel.server.StartMode;
 import io.kestrel.sim.check.Holder;
 import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Machine;
@@ -102,7 +103,7 @@ final class Member {
                 id,
                 disk,
                 store,
-                false))) {
+                StartMode.NORMAL))) {
             node.workers().forEach(program::run);
             program.tasks().stream()
                     .filter(task -> task.name().equals("core"))

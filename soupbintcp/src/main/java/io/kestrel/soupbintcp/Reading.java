@@ -48,6 +48,10 @@ final class Reading implements Service {
     }
 
     private byte[] payload(Delivery message) {
+        if (message.number() != number) {
+            throw new KestrelException("The cluster has lost whatever followed message " + (number - 1)
+                    + "; to read on, log in" + " again at number " + message.number() + ".");
+        }
         if (message.bytes().length > Link.MAX_PAYLOAD_BYTES) {
             throw new KestrelException("Message " + number + " has " + message.bytes().length
                     + " bytes, too many for SoupBinTCP; read it with `kestrel sub --from " + message.position() + "`.");

@@ -19,11 +19,11 @@ public enum Answer {
     EXPIRED,
     /** The number is in the stream with other bytes. */
     CONFLICT,
-    /** The number before it is not in the stream. */
+    /** The number before it is not in the stream. The value is the client's last number. */
     GAP,
     /** The archive or the client table has no room. */
     FULL,
-    /** A newer publisher has the client ID. */
+    /** Another publisher has the client ID. The value is the client's last number. */
     FENCED,
     /** The leader must look at its archive first: begin again soon. For a message, the value is its client's last number. */
     AGAIN,
@@ -31,7 +31,9 @@ public enum Answer {
     OPENED,
     /** The fence's generation is the one in the value, not the one expected. */
     RACED,
-    DONE;
+    DONE,
+    /** Unasked, and at once: the ID of the history in which the next {@link #LEADING} is, unless that is the original. */
+    HISTORY;
 
     public static final int BYTES = 16;
 

@@ -59,6 +59,18 @@ public final class ColdReader {
         return latest;
     }
 
+    /** The first index at or after that segment; null if there is none, even beyond the holes that uploads leave. */
+    public Index nextFrom(long segment) {
+        for (int i = 0; i < ColdTier.WINDOW_SEGMENTS; i++) {
+            Index index = index(segment + (long) i * geometry.segmentBytes());
+            if (index != null) {
+                return index;
+            }
+        }
+        long first = first();
+        return first > segment && first != Long.MAX_VALUE ? index(first) : null;
+    }
+
     /** As {@link #index}, but only if the object is still there too, at its full length. */
     public Index stored(long segment) {
         Index index = index(segment);

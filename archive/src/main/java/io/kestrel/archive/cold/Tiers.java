@@ -46,6 +46,16 @@ public final class Tiers implements Shelf {
     }
 
     @Override
+    public int epochAt(long position) {
+        return position >= local.oldest() ? local.epochAt(position) : ANY_EPOCH;
+    }
+
+    @Override
+    public void onDamageInMemory(long stride) {
+        local.onDamageInMemory(stride);
+    }
+
+    @Override
     public void onDamage(long stride) {
         if (stride >= local.oldest()) {
             local.onDamage(stride);

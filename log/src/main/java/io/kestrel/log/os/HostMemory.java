@@ -85,6 +85,12 @@ public final class HostMemory implements Memory {
         }
     }
 
+    /** Unmapping would interrupt every thread of the process. */
+    @Override
+    public boolean exists(String name) {
+        return Files.exists(path(name));
+    }
+
     @Override
     public void remove(String name) {
         try {

@@ -1,11 +1,14 @@
 package io.kestrel.server.audit;
 
 import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.HistoryStore;
+import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Upstream;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
 import io.kestrel.server.Account;
 import io.kestrel.server.Accounts;
 import io.kestrel.transport.Host;
@@ -65,7 +68,10 @@ public final class ClusterAudit implements AutoCloseable {
             long end = nodes.stream().mapToLong(Account::storedEnd).max().orElseThrow();
             long expiredEnd =
                     nodes.stream().mapToLong(Account::expiredEnd).max().orElseThrow();
-            ColdReader reader = new ColdReader(store, geometry, host.memory());
+            History history = new HistoryStore(store, geometry, host.memory(), () -> History.ORIGINAL).readHistory();
+            ColdReader reader = new ColdReader(
+                    new HistoryStore(store, geometry, host.memory(), () -> history), geometry, host.memory());
+            requireLogReaches(reader, history, nodes);
             coldEnd = Math.max(end, onDisks);
             copies.add(new ColdCopy(reader, geometry.segmentBytes(), onDisks, coldEnd, expiredEnd));
         }
@@ -73,6 +79,7 @@ public final class ClusterAudit implements AutoCloseable {
             Network own = newNetwork();
             List<Long> feed = List.of(cluster.feedAddress(node.node()));
             upstreams.add(new Upstream(host, own, cluster.settings(), key, feed, false));
+            upstreams.getLast().keepTo(node.history());
             copies.add(new NodeCopy(this, node, host, own, upstreams.getLast(), geometry.strideBytes()));
         }
         return new Audit(geometry, host.memory(), copies, kept).run(from, progress);
@@ -123,6 +130,22 @@ public final class ClusterAudit implements AutoCloseable {
             network.await(askDueNs - nowNs);
         }
         return List.copyOf(answers.values());
+    }
+
+    /** The nodes are asked again after the store, as it may have been given more meanwhile. */
+    private void requireLogReaches(ColdReader reader, History stored, List<Account> nodes) {
+        long commit = nodes.stream().mapToLong(Account::commit).max().orElseThrow();
+        if (nodes.stream().anyMatch(node -> node.history() < stored.id())) {
+            throw new Finding(stored.start(), "the cold tier holds a later history than a node's");
+        }
+        Index next = reader.nextFrom(segmentOf(commit));
+        List<Account> later = next == null ? List.of() : freshAccounts(-1);
+        if (later.stream().anyMatch(Account::leads)
+                && later.stream()
+                        .allMatch(node -> node.commit() < next.imprint().end())) {
+            throw new Finding(
+                    commit, "the cold tier goes on beyond the end of the nodes' logs, so those are old copies");
+        }
     }
 
     private Network newNetwork() {

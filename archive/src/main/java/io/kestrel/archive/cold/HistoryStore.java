@@ -1,0 +1,106 @@
+package io.kestrel.archive.cold;
+
+import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
+import io.kestrel.log.Memory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * One history's view of a store. A segment that was finished after a loss has that history's ID in its objects' names.
+ * So what an earlier history left beyond the loss, or still uploads, is never read, replaced or deleted.
+ */
+public final class HistoryStore implements Store {
+    /** The object that holds the latest history, and is absent until there has been a loss. */
+    public static final String HISTORY = "history";
+
+    private static final int ID_CHARACTERS = 17;
+
+    private final Store store;
+    private final Geometry geometry;
+    private final Memory memory;
+    private final Supplier<History> history;
+    private volatile long recordedId;
+
+    public HistoryStore(Store store, Geometry geometry, Memory memory, Supplier<History> history) {
+        this.store = store;
+        this.geometry = geometry;
+        this.memory = memory;
+        this.history = history;
+    }
+
+    /** The latest history that the store has been told of. */
+    public History readHistory() {
+        UnsafeBuffer buffer = memory.allocate(History.MAX_BYTES);
+        History found = History.read(buffer, 0, store.get(HISTORY, 0, buffer, History.MAX_BYTES));
+        if (found == null) {
+            String message = "the cold tier's object named " + HISTORY + " is damaged";
+            throw new UncheckedIOException(message, new IOException(message));
+        }
+        return found;
+    }
+
+    /** Tells the store of this history, unless it knows of it or of a later one. */
+    public void recordHistory() {
+        History own = history.get();
+        if (own.id() > recordedId) {
+            if (own.id() > readHistory().id()) {
+                UnsafeBuffer buffer = memory.allocate(History.MAX_BYTES);
+                own.write(buffer, 0);
+                store.put(HISTORY, buffer, own.bytes());
+            }
+            recordedId = own.id();
+        }
+    }
+
+    /** The history goes first, as without it nobody could find the object. */
+    @Override
+    public void put(String name, UnsafeBuffer from, int length) {
+        recordHistory();
+        store.put(storedName(name), from, length);
+    }
+
+    @Override
+    public int get(String name, long offset, UnsafeBuffer into, int length) {
+        return store.get(storedName(name), offset, into, length);
+    }
+
+    @Override
+    public List<String> list(int limit) {
+        for (int asked = limit; ; asked *= 2) {
+            List<String> all = store.list(asked);
+            List<String> names = all.stream()
+                    .map(this::plainName)
+                    .filter(Objects::nonNull)
+                    .limit(limit)
+                    .toList();
+            if (names.size() == limit || all.size() < asked) {
+                return names;
+            }
+        }
+    }
+
+    @Override
+    public void delete(String name) {
+        store.delete(storedName(name));
+    }
+
+    private String storedName(String name) {
+        long segment = Index.segmentOf(name);
+        long id = segment < 0 ? 0 : history.get().idAt(segment + geometry.segmentBytes() - 1);
+        return id == 0 ? name : name.replaceFirst("\\.", "-" + HexFormat.of().toHexDigits(id) + ".");
+    }
+
+    /** Null for another history's object. */
+    private String plainName(String stored) {
+        int dot = stored.indexOf('.');
+        boolean hasId = dot > ID_CHARACTERS && stored.charAt(dot - ID_CHARACTERS) == '-';
+        String plain = hasId ? stored.substring(0, dot - ID_CHARACTERS) + stored.substring(dot) : stored;
+        return storedName(plain).equals(stored) ? plain : null;
+    }
+}

@@ -1,0 +1,28 @@
+package io.kestrel.log;
+
+/** What a node knows of its own disk's past. The order is part of the wire and file formats. */
+public enum DiskState {
+    /** It started empty, or was shown to be an old or damaged copy, and the node has not caught up since. */
+    LOST,
+    /** It was made by {@code format}, and has yet to meet a leader. */
+    FORMATTED,
+    /** Nothing is known against it. That does not make it current: a restored copy may look just the same. */
+    INTACT,
+    /** It holds, or is behind, what the cold tier has of the stream. The node takes no part in elections. */
+    RESTORED;
+
+    private static final DiskState[] ALL = values();
+
+    /** What is not understood is not trusted. */
+    public static DiskState of(long ordinal) {
+        return ordinal >= 0 && ordinal < ALL.length ? ALL[(int) ordinal] : LOST;
+    }
+
+    /**
+     * Whether such a disk helps to make the majority that a unanimous election needs. No message is sequenced before
+     * every founder has met a leader, so a disk that is still as {@code format} left it by then was formatted again.
+     */
+    public boolean isCredible(boolean logHasMessages) {
+        return this == INTACT || (this == FORMATTED && !logHasMessages);
+    }
+}

@@ -1,0 +1,75 @@
+package io.kestrel.server;
+
+import io.kestrel.consensus.LogEnd;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * What the nodes that are present have left of the stream. Each node judges this for itself, and those that hear each
+ * other come to the same answer.
+ *
+ * @param present in the order of their IDs, and all of one history
+ */
+record Survivors(List<Announcement> present, int clusterSize) {
+    boolean areAMajority() {
+        return present.size() > clusterSize / 2;
+    }
+
+    boolean areEveryone() {
+        return present.size() == clusterSize;
+    }
+
+    boolean anyAcceptsLoss() {
+        return count(Announcement::acceptsLoss) > 0;
+    }
+
+    /** Whether they have a leader, or an ordinary election would give them one. */
+    boolean canGoOn(boolean logHasMessages) {
+        History history = present.getFirst().history();
+        LogEnd start = new LogEnd(history.epoch(), history.start());
+        boolean byMajority = count(Announcement::standing) > clusterSize / 2;
+        boolean unanimously = areEveryone()
+                && count(it -> it.disk().isCredible(logHasMessages)) > clusterSize / 2
+                && count(it -> it.disk() == DiskState.RESTORED) == 0;
+        return count(Announcement::hasLeader) > 0
+                || ((byMajority || unanimously) && count(it -> !it.log().isBehind(start)) > 0);
+    }
+
+    /**
+     * The node with the most up-to-date log, by Raft's rule; or a longer one from the cold tier. That holds only what
+     * was committed, so a shorter log with a later epoch can only have come from a leader that was itself behind.
+     */
+    Announcement longest() {
+        Announcement best = present.getFirst();
+        for (Announcement other : present) {
+            best = best.log().isBehind(other.log()) ? other : best;
+        }
+        for (Announcement other : present) {
+            boolean isLonger = other.log().position() > best.log().position();
+            best = other.disk() == DiskState.RESTORED && isLonger ? other : best;
+        }
+        return best;
+    }
+
+    /** How far any of them has evidence that the stream once reached. */
+    long knownEnd() {
+        return present.stream().mapToLong(Announcement::knownEnd).max().orElseThrow();
+    }
+
+    /** By node; 0 for one that is absent. */
+    List<Long> incarnations() {
+        return IntStream.range(0, clusterSize)
+                .mapToObj(id -> present.stream()
+                        .filter(it -> it.node() == id)
+                        .mapToLong(Announcement::incarnation)
+                        .sum())
+                .toList();
+    }
+
+    private long count(Predicate<Announcement> condition) {
+        return present.stream().filter(condition).count();
+    }
+}
