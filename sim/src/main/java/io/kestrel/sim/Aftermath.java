@@ -51,7 +51,7 @@ final class Aftermath {
         chosen.forEach(Member::start);
         requirePublishing();
         Reader reader = Reader.start(venue, connectedHost(), From.START, Subscriber.Options.DEFAULTS);
-        venue.await("a bare majority has served a replay", LIMIT_NS, reader::isFinished);
+        new Homecoming(venue, "a bare majority has served a replay", reader::equals).require(LIMIT_NS);
         reader.program.kill();
         faults.heal();
         someAreHalfConnected = false;
@@ -70,7 +70,7 @@ final class Aftermath {
         Program operator = Operator.start(venue, venue.anyHost(), OptionalInt.empty());
         Reader.start(venue, venue.anyHost(), From.START, Subscriber.Options.DEFAULTS);
         venue.await("a leader is confirmed", LIMIT_NS, () -> !operator.isAlive());
-        new Homecoming(venue).require(LIMIT_NS);
+        new Homecoming(venue, "every subscriber is at the end", _ -> true).require(LIMIT_NS);
         for (Member member : venue.members) {
             venue.await(member + " has the whole stream", LIMIT_NS, () -> member.firstLacking(Long.MAX_VALUE) < 0);
             venue.await(member + " has sealed it", LIMIT_NS, () -> venue.chronicle.isSealedOn(member.holder));

@@ -10,9 +10,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
- * Requires that every subscriber reaches the end in time. Those that chose the same node may want more in that time than
+ * Requires that the awaited subscribers reach the end in time. Those that chose the same node may want more in that time than
  * its setting lets it send. So they may go on, a moment at a time, if that node has sent all that it may in every
  * moment, and they got all of it, lately in fair shares. The last moment, in which they finish, is not held to that.
  */
@@ -20,17 +21,21 @@ final class Homecoming {
     private static final long MOMENT_NS = 500 * MS;
 
     private final Venue venue;
+    private final String goal;
+    private final Predicate<Reader> isAwaited;
     /** Where each unfinished reader was when this moment began, or when it found its place. */
     private final Map<Reader, Long> starts = new HashMap<>();
 
     private final Map<Member, Long> replayedBefore = new LinkedHashMap<>();
 
-    Homecoming(Venue venue) {
+    Homecoming(Venue venue, String goal, Predicate<Reader> isAwaited) {
+        this.goal = goal;
+        this.isAwaited = isAwaited;
         this.venue = venue;
     }
 
     void require(long limitNs) {
-        venue.world.note("waiting until every subscriber is at the end");
+        venue.world.note("waiting until %s", goal);
         long beganNs = venue.world.nowNs();
         long allowed = venue.plan.settings().replayBytesPerSecond() * (MOMENT_NS / MS) / (SECOND / MS);
         long nearlyAll = allowed - allowed / 20;
@@ -51,8 +56,7 @@ final class Homecoming {
             if (waitedNs >= limitNs && !heldByTheSetting) {
                 venue.describe();
                 throw new Violation(
-                        "no progress: waited %d ms in vain until every subscriber is at the end",
-                        (venue.world.nowNs() - beganNs) / MS);
+                        "no progress: waited %d ms in vain until %s", (venue.world.nowNs() - beganNs) / MS, goal);
             }
         }
     }
@@ -60,7 +64,7 @@ final class Homecoming {
     private boolean look() {
         boolean allAreThere = true;
         for (Reader reader : venue.readers) {
-            allAreThere &= reader.isFinished();
+            allAreThere &= reader.isFinished() || !isAwaited.test(reader);
             if (!reader.isFinished() && reader.position() >= 0) {
                 starts.putIfAbsent(reader, reader.position());
             }
@@ -81,9 +85,13 @@ final class Homecoming {
     }
 
     private boolean eachHadHalfAShareOf(long bytes) {
+        long sharers = starts.entrySet().stream()
+                .filter(start ->
+                        isAwaited.test(start.getKey()) || start.getKey().position() > start.getValue())
+                .count();
         return venue.readers.stream()
-                .filter(reader -> !reader.isFinished())
-                .allMatch(reader -> starts.containsKey(reader)
-                        && reader.position() - starts.get(reader) >= bytes / starts.size() / 2);
+                .filter(reader -> isAwaited.test(reader) && !reader.isFinished())
+                .allMatch(reader ->
+                        starts.containsKey(reader) && reader.position() - starts.get(reader) >= bytes / sharers / 2);
     }
 }
