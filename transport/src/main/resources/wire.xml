@@ -164,7 +164,7 @@
     <field name="incarnation" id="3" type="int64"/>
     <field name="logEnd" id="4" type="int64"/>
     <field name="lastEpoch" id="5" type="int32"/>
-    <field name="trial" id="6" type="int8"/>
+    <field name="round" id="6" type="int8"/>
   </sbe:message>
   <sbe:message name="Vote" id="36">
     <field name="sender" id="1" type="int32"/>
@@ -172,7 +172,7 @@
     <field name="incarnation" id="3" type="int64"/>
     <field name="candidateIncarnation" id="4" type="int64"/>
     <field name="askedEpoch" id="5" type="int32"/>
-    <field name="trial" id="6" type="int8"/>
+    <field name="round" id="6" type="int8"/>
     <field name="granted" id="7" type="int8"/>
     <field name="standing" id="8" type="int8"/>
     <field name="disk" id="9" type="int8"/>

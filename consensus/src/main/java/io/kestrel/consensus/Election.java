@@ -240,7 +240,7 @@ public final class Election {
 
     public void onCanvass(Canvass canvass, long nowNs) {
         boolean upToDate = takesPart() && !canvass.log().isBehind(member.logEnd());
-        if (canvass.trial()) {
+        if (canvass.round() == Canvass.Round.TRIAL) {
             onTrial(canvass, upToDate, nowNs);
             return;
         }
@@ -267,9 +267,8 @@ public final class Election {
         if (phase != Phase.LEADER) {
             learn(vote.admissions(), nowNs);
         }
-        boolean trial = phase == Phase.TRIAL;
-        boolean current = (trial || phase == Phase.CANDIDATE)
-                && vote.trial() == trial
+        boolean current = (phase == Phase.TRIAL || phase == Phase.CANDIDATE)
+                && vote.round() == round()
                 && vote.askedEpoch() == askedEpoch()
                 && vote.candidateIncarnation() == incarnation;
         if (current && vote.granted()) {
@@ -376,12 +375,19 @@ public final class Election {
 
     private void canvass(long nowNs) {
         canvassDueNs = nowNs + timeoutNs / 8;
-        Canvass canvass = new Canvass(id, incarnation, askedEpoch(), member.logEnd(), phase == Phase.TRIAL);
+        Canvass canvass = new Canvass(id, incarnation, askedEpoch(), member.logEnd(), round());
         for (int node = 0; node < size; node++) {
             if (node != id && !tally.has(node)) {
                 member.send(node, canvass);
             }
         }
+    }
+
+    private Canvass.Round round() {
+        if (phase == Phase.TRIAL) {
+            return Canvass.Round.TRIAL;
+        }
+        return tally.isConfirming() ? Canvass.Round.CONFIRMATION : Canvass.Round.VOTE;
     }
 
     private int askedEpoch() {
@@ -396,7 +402,11 @@ public final class Election {
         }
         if (phase == Phase.TRIAL) {
             begin(Phase.CANDIDATE, nowNs);
-        } else if (saved) {
+        } else if (!byMajority && !tally.isConfirming()) {
+            tally.beginConfirming();
+            timer.waitForVotes(nowNs);
+            canvass(nowNs);
+        } else if (saved && (byMajority || tally.isConfirmed())) {
             phase = Phase.LEADER;
             leader = id;
             timer.onLeader(id);
@@ -432,7 +442,7 @@ public final class Election {
                         standing,
                         canvass.incarnation(),
                         canvass.epoch(),
-                        canvass.trial(),
+                        canvass.round(),
                         granted,
                         state.admissions(),
                         state.disk()));

@@ -11,8 +11,7 @@ package io.kestrel.consensus;
  *
  * <p>After a unanimous election there may be no majority to commit anything. A voter is then admitted at the epoch's
  * first marker, once every node, in the life that voted, has reported that it saved the number. Each was then still in
- * this epoch after the last vote was cast. Without that, an early voter could have gone on to commit in a later epoch
- * together with a late one, which then forgot.
+ * this epoch after the last vote was cast, which a winner that also had a majority has not yet confirmed.
  */
 public final class Quorum {
     /** No position yet. */

@@ -8,21 +8,29 @@ import java.util.Arrays;
  *
  * <p>A node that is not in good standing may have lost entries that it acknowledged, or a vote that it cast, so its
  * vote counts toward no majority. A candidate wins with a majority in good standing, or with every node: then no log
- * was ahead of its own when that node voted. The votes were cast at different times, though, so {@link Quorum} confirms
- * them before anything rests on them. Nor are they enough if most disks are known to be lost, as what those held may
- * have survived nowhere.
+ * was ahead of its own when that node voted. That is not enough if most disks are known to be lost, as what those
+ * held may have survived nowhere.
+ *
+ * <p>Votes are cast at different times, and an early voter may have gone on to follow another leader together with a late
+ * one, which then forgot. So each voter is asked again after the last has voted. If each still grants, in the life that
+ * voted, there was a moment at which all the votes held.
  */
 final class Tally {
     private final Vote[] grants;
+    private final boolean[] confirmed;
     private boolean insistsOnEveryone;
+    private boolean confirming;
 
     Tally(int size) {
         this.grants = new Vote[size];
+        this.confirmed = new boolean[size];
     }
 
     void clear() {
         insistsOnEveryone = false;
+        confirming = false;
         Arrays.fill(grants, null);
+        Arrays.fill(confirmed, false);
     }
 
     /** For the rest of this round, no majority is enough. */
@@ -30,12 +38,35 @@ final class Tally {
         insistsOnEveryone = true;
     }
 
-    void add(Vote grant) {
-        grants[grant.voter()] = grant;
+    /** Every node has granted. From here on, only their confirmations are taken. */
+    void beginConfirming() {
+        confirming = true;
     }
 
+    boolean isConfirming() {
+        return confirming;
+    }
+
+    void add(Vote grant) {
+        int voter = grant.voter();
+        if (confirming) {
+            confirmed[voter] |= grants[voter] != null && grants[voter].incarnation() == grant.incarnation();
+        } else {
+            grants[voter] = grant;
+        }
+    }
+
+    /** Whether that node has answered the present round. */
     boolean has(int node) {
-        return grants[node] != null;
+        return confirming ? confirmed[node] : grants[node] != null;
+    }
+
+    boolean isConfirmed() {
+        int all = 1;
+        for (boolean yes : confirmed) {
+            all += yes ? 1 : 0;
+        }
+        return all == grants.length;
     }
 
     /** @param known the admissions of the candidate and of all its voters, merged */

@@ -16,7 +16,7 @@ public record Vote(
         boolean standing,
         long candidateIncarnation,
         int askedEpoch,
-        boolean trial,
+        Canvass.Round round,
         boolean granted,
         Admissions admissions,
         DiskState disk) {}

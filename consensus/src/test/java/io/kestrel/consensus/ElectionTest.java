@@ -116,6 +116,8 @@ class ElectionTest {
                 1 grants 0 in epoch 5
                 2 saves epoch 5, vote for 0
                 2 grants 0 in epoch 5
+                1 still grants 0 in epoch 5
+                2 still grants 0 in epoch 5
                 0 leads epoch 5 unanimously
                 """);
     }
@@ -134,9 +136,9 @@ class ElectionTest {
     void savedVoteBindsToOneLifeOfOneCandidate() {
         Hall.Seat voter = hall.seat(true, LOG, new Ballot(5, 1, 101), false);
 
-        voter.election.onCanvass(new Canvass(2, 102, 5, LOG, false), 0);
-        voter.election.onCanvass(new Canvass(1, 999, 5, LOG, false), 0);
-        voter.election.onCanvass(new Canvass(1, 101, 5, LOG, false), 0);
+        voter.election.onCanvass(new Canvass(2, 102, 5, LOG, Canvass.Round.VOTE), 0);
+        voter.election.onCanvass(new Canvass(1, 999, 5, LOG, Canvass.Round.VOTE), 0);
+        voter.election.onCanvass(new Canvass(1, 101, 5, LOG, Canvass.Round.VOTE), 0);
 
         assertThat(hall.settle()).isEqualTo("""
                 0 denies 2 in epoch 5
@@ -203,7 +205,7 @@ class ElectionTest {
         hall.settle();
 
         Hall.Seat restarted = hall.seat(true, LogEnd.EMPTY, voter.election.state());
-        restarted.election.onCanvass(new Canvass(2, 102, 5, LOG, false), 0);
+        restarted.election.onCanvass(new Canvass(2, 102, 5, LOG, Canvass.Round.VOTE), 0);
 
         assertThat(hall.settle()).isEqualTo("1 denies 2 in epoch 5\n");
     }
@@ -220,12 +222,36 @@ class ElectionTest {
         assertThat(hall.timeOut(hall.seat(true, LOG, founded))).endsWith("2 leads epoch 5\n");
     }
 
+    @Test
+    void earlyVoterThatHasSinceFollowedAnotherSpoilsAUnanimousElection() {
+        Hall.Seat candidate = hall.seat(true, LOG);
+        Hall.Seat early = hall.seat(false, LOG);
+        candidate.election.onTakeOver(0);
+        assertThat(hall.settle()).endsWith("1 grants 0 in epoch 5\n");
+        early.election.onLeader(2, 0);
+
+        hall.seat(false, LogEnd.EMPTY);
+
+        assertThat(hall.timeOut(candidate))
+                .contains("2 grants 0 in epoch 5", "1 now denies 0")
+                .doesNotContain("leads");
+    }
+
     private static HardState afterAdmissionOf(int node) {
         return HardState.blank(DiskState.INTACT).with(Ballot.blank(4)).with(Admissions.NONE.withNext(node, 4));
     }
 
     private static Vote grant(int voter, long incarnation, int epoch, long candidate, int askedEpoch, boolean trial) {
         return new Vote(
-                voter, incarnation, epoch, true, candidate, askedEpoch, trial, true, Admissions.NONE, DiskState.INTACT);
+                voter,
+                incarnation,
+                epoch,
+                true,
+                candidate,
+                askedEpoch,
+                trial ? Canvass.Round.TRIAL : Canvass.Round.VOTE,
+                true,
+                Admissions.NONE,
+                DiskState.INTACT);
     }
 }

@@ -114,7 +114,13 @@ final class Hall {
         public void send(int to, Vote vote) {
             String trial = vote.granted() ? "would grant " : "would deny ";
             String real = vote.granted() ? "grants " : "denies ";
-            note((vote.trial() ? trial : real) + to + " in epoch " + vote.askedEpoch());
+            String again = vote.granted() ? "still grants " : "now denies ";
+            String verb = switch (vote.round()) {
+                case TRIAL -> trial;
+                case VOTE -> real;
+                case CONFIRMATION -> again;
+            };
+            note(verb + to + " in epoch " + vote.askedEpoch());
             if (to < seats.size()) {
                 mail.add(() -> seats.get(to).election.onVote(vote, nowNs));
             }

@@ -304,7 +304,7 @@ final class Core implements Worker, Election.Member {
                                 false,
                                 0,
                                 0,
-                                false,
+                                Canvass.Round.VOTE,
                                 false,
                                 Admissions.NONE,
                                 DiskState.LOST));

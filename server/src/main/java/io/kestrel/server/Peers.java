@@ -59,7 +59,7 @@ final class Peers {
                 .incarnation(canvass.incarnation())
                 .logEnd(canvass.log().position())
                 .lastEpoch(canvass.log().epoch())
-                .trial(Wire.flag(canvass.trial()));
+                .round((byte) canvass.round().ordinal());
         send(to);
     }
 
@@ -70,7 +70,7 @@ final class Peers {
                 .incarnation(vote.incarnation())
                 .candidateIncarnation(vote.candidateIncarnation())
                 .askedEpoch(vote.askedEpoch())
-                .trial(Wire.flag(vote.trial()))
+                .round((byte) vote.round().ordinal())
                 .granted(Wire.flag(vote.granted()))
                 .standing(Wire.flag(vote.standing()))
                 .disk((byte) vote.disk().ordinal())
@@ -88,7 +88,7 @@ final class Peers {
             return null;
         }
         LogEnd log = new LogEnd(in.lastEpoch(), in.logEnd());
-        return new Canvass(in.sender(), in.incarnation(), in.epoch(), log, in.trial() != 0);
+        return new Canvass(in.sender(), in.incarnation(), in.epoch(), log, Canvass.Round.of(in.round()));
     }
 
     static Vote voteOf(VoteDecoder in) {
@@ -99,7 +99,7 @@ final class Peers {
                 in.standing() != 0,
                 in.candidateIncarnation(),
                 in.askedEpoch(),
-                in.trial() != 0,
+                Canvass.Round.of(in.round()),
                 in.granted() != 0,
                 Admissions.from(in::admissions),
                 DiskState.of(in.disk()));

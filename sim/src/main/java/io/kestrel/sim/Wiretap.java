@@ -1,5 +1,6 @@
 package io.kestrel.sim;
 
+import io.kestrel.consensus.Canvass;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.transport.wire.CanvassDecoder;
@@ -92,7 +93,7 @@ final class Wiretap {
 
     private void onVote(Member sender, Member candidate) {
         vote.wrapAndApplyHeader(view, 0, header);
-        if (vote.granted() == 0 || vote.trial() != 0 || candidate == null) {
+        if (vote.granted() == 0 || vote.round() == Canvass.Round.TRIAL.ordinal() || candidate == null) {
             return;
         }
         if (vote.standing() != 0) {
