@@ -1,5 +1,6 @@
 package io.kestrel.sim;
 
+import io.kestrel.consensus.Canvass;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.transport.wire.CanvassDecoder;
@@ -102,14 +103,14 @@ final class Wiretap {
 
     private void onCanvass(Member sender) {
         venue.announce(Moment.CANVASSED, sender);
-        if (canvass.wrapAndApplyHeader(view, 0, header).trial() == 0) {
+        if (canvass.wrapAndApplyHeader(view, 0, header).round() == Canvass.Round.VOTE.ordinal()) {
             venue.announce(Moment.STOOD, sender);
         }
     }
 
     private void onVote(Member sender, Member candidate) {
         vote.wrapAndApplyHeader(view, 0, header);
-        if (vote.granted() == 0 || vote.trial() != 0 || candidate == null) {
+        if (vote.granted() == 0 || vote.round() == Canvass.Round.TRIAL.ordinal() || candidate == null) {
             return;
         }
         if (vote.standing() != 0) {
