@@ -20,6 +20,7 @@ final class Aftermath {
     /** Less than a session's timeout, so that nothing may wait for a dead one to end. */
     static final long LIMIT_NS = 5 * SECOND;
 
+    private static final long RESTART_NS = SECOND / 20;
     private static final int PROBE_CLIENT = 900;
 
     private final Venue venue;
@@ -60,13 +61,17 @@ final class Aftermath {
 
     /** With everything running again, everybody finishes and every disk is whole. */
     void requireFullRecovery() {
-        venue.members.forEach(Member::start);
+        venue.members.forEach(this::keepRunning);
         venue.startRelays();
         requirePublishing();
         venue.await(
                 "every node is in good standing",
                 LIMIT_NS,
                 () -> venue.members.stream().allMatch(Member::hasStanding));
+        venue.await(
+                "every node has a witness",
+                LIMIT_NS,
+                () -> venue.members.stream().allMatch(Member::hasWitness));
         Program operator = Operator.start(venue, venue.anyHost(), OptionalInt.empty());
         Reader.start(venue, venue.anyHost(), From.START, Subscriber.Options.DEFAULTS);
         venue.await("a leader is confirmed", LIMIT_NS, () -> !operator.isAlive());
@@ -77,6 +82,14 @@ final class Aftermath {
         }
         if (venue.plan.settings().cold().exists()) {
             venue.await("the cold tier has it", LIMIT_NS, venue.chronicle::isOffloaded);
+        }
+    }
+
+    /** Damage to a node's memory may come to light only now. The node is then started again, as by systemd. */
+    private void keepRunning(Member member) {
+        member.start();
+        if (member.holder.isFaulty()) {
+            venue.world.after(RESTART_NS, () -> keepRunning(member));
         }
     }
 

@@ -5,6 +5,7 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.Counter;
+import io.kestrel.server.DamagedMemoryException;
 import io.kestrel.server.Node;
 import io.kestrel.server.StartMode;
 import io.kestrel.sim.check.Holder;
@@ -94,7 +95,7 @@ final class Member {
         defects.clear();
         memory = null;
         program = machine.start(toString());
-        program.mayDieOf(this::isDiskFailure);
+        program.mayDieOf(this::isExcused);
         Disk disk = drive.mount(program);
         Store store = venue.plan.settings().cold().exists() ? venue.bucket.connect(program) : null;
         if (program.execute(() -> node = new Node(
@@ -255,7 +256,12 @@ final class Member {
         node = null;
     }
 
-    private boolean isDiskFailure(Throwable failure) {
+    /** A node may stop only for a fault of its own disk, or of its own memory. */
+    private boolean isExcused(Throwable failure) {
+        if (failure instanceof DamagedMemoryException && memory != null && memory.isDamaged()) {
+            world.mark(Mark.STOPPED_BY_MEMORY);
+            return true;
+        }
         if (!Drive.caused(failure)) {
             return false;
         }

@@ -69,8 +69,8 @@ final class MemoryDamage implements Drive.Watcher {
         flips.add(new Flip(position, sound, flipped));
     }
 
-    boolean hasStruck() {
-        return !flips.isEmpty();
+    boolean isDamaged() {
+        return flips.stream().anyMatch(flip -> flip.position >= floor());
     }
 
     /** A flipped bit that is written counts as damage to the disk, so the checker is shown the sound write first. */

@@ -24,7 +24,7 @@ final class Standing {
     /** It was seen to hold that when it first served. Like any other node, it may be overtaken by recycling afterwards. */
     private boolean hasPaid;
 
-    private boolean startedRecovering;
+    private boolean isRecovering;
     private boolean isReached;
 
     /** Its disk was damaged after its last process had been killed, so nothing that that process did counts now. */
@@ -38,6 +38,9 @@ final class Standing {
 
     /** For each epoch whose leader knows that this host is superseded, the time on its first heartbeat to this host. */
     private final Map<Integer, Long> toldNs = new HashMap<>();
+
+    /** It has just reported that it is recovering, which its periodically refreshed state may not say yet. */
+    private boolean claimIsOutdated;
 
     private int recoveries;
     private int recoveredInEpoch;
@@ -77,6 +80,7 @@ final class Standing {
         isReached = false;
         hasPaid = false;
         isForfeit = false;
+        claimIsOutdated = false;
         witnessWasUnlinked = false;
         owedEnd = venue.chronicle.end();
     }
@@ -84,8 +88,8 @@ final class Standing {
     /** A node removes a witness that does not bear out its disk, so one that is still there has been accepted. */
     void onStarted() {
         isSuperseded &= member.hasWitness();
-        startedRecovering = isSuperseded || !member.hasWitness();
-        owedEnd = startedRecovering ? owedEnd : 0;
+        isRecovering = isSuperseded || !member.hasWitness();
+        owedEnd = isRecovering ? owedEnd : 0;
         if (isSuperseded) {
             venue.world.mark(Mark.SUPERSEDED_HOST_CLAIMED_STANDING);
         }
@@ -108,14 +112,17 @@ final class Standing {
 
     /** It says that it is recovering. */
     void onDisclaimed() {
-        isReached = false;
         onReportedRecovering();
+        isRecovering |= isReached;
+        isReached = false;
+        claimIsOutdated = false;
     }
 
     void onReportedRecovering() {
         if (isSuperseded && !isForfeit) {
             venue.world.mark(Mark.SUPERSEDED_HOST_WAS_TOLD);
             isSuperseded = false;
+            claimIsOutdated = true;
         }
     }
 
@@ -135,7 +142,7 @@ final class Standing {
 
     /** It says that it is in good standing. Returns whether that is news. */
     boolean onClaimed() {
-        if (isReached || isForfeit || isSuperseded) {
+        if (isReached || isForfeit || isSuperseded || claimIsOutdated) {
             return false;
         }
         if (!hasPaid && !venue.chronicle.reaches(holder, owedEnd)) {
@@ -157,6 +164,7 @@ final class Standing {
             throw new Violation("%s sent %s before it had caught up to %d", member, what, owedEnd);
         }
         hasPaid = !isForfeit;
+        claimIsOutdated = false;
         if (!member.hasWitness() && !witnessWasUnlinked) {
             throw new Violation("%s sent %s while recovering", member, what);
         }
@@ -168,8 +176,8 @@ final class Standing {
     }
 
     private void countRecovery() {
-        if (startedRecovering && !isForfeit) {
-            startedRecovering = false;
+        if (isRecovering && !isForfeit) {
+            isRecovering = false;
             recoveries++;
             recoveredInEpoch = venue.elections.latestEpoch();
         }

@@ -6,6 +6,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.log.Counter;
 import io.kestrel.server.Relay;
 import io.kestrel.sim.check.Chronicle;
+import io.kestrel.sim.check.Clocks;
 import io.kestrel.sim.check.Elections;
 import io.kestrel.sim.check.History;
 import io.kestrel.sim.check.Holder;
@@ -74,6 +75,7 @@ final class Venue {
         this.chronicle = new Chronicle(
                 disks,
                 new Vault(bucket, plan.settings().segmentBytes()),
+                new Clocks(members.stream().map(member -> member.machine).toList()),
                 plan.settings().segmentBytes(),
                 plan::keptFrom);
         this.history = new History(world, chronicle);

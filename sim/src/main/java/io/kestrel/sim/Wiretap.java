@@ -92,7 +92,9 @@ final class Wiretap {
     }
 
     private void onReport(Member sender) {
-        if (report.wrapAndApplyHeader(view, 0, header).standing() != 0) {
+        report.wrapAndApplyHeader(view, 0, header);
+        venue.elections.onReport(sender.id, report.epoch());
+        if (report.standing() != 0) {
             sender.standing.onServed("a report that counts");
             sender.standing.onFollowing(report.epoch(), report.echoNs());
         } else {

@@ -18,6 +18,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 public final class Chronicle {
     private final List<Holder> disks;
     private final Vault vault;
+    private final Clocks clocks;
     private final int segmentBytes;
     private final LongUnaryOperator keptFrom;
     private final List<StoredBatch> batches = new ArrayList<>();
@@ -27,9 +28,10 @@ public final class Chronicle {
     private Consumer<Entry> listener = entry -> {};
 
     /** @param keptFrom given the stream's end, the position from which the settings let nothing expire */
-    public Chronicle(List<Holder> disks, Vault vault, int segmentBytes, LongUnaryOperator keptFrom) {
+    public Chronicle(List<Holder> disks, Vault vault, Clocks clocks, int segmentBytes, LongUnaryOperator keptFrom) {
         this.disks = disks;
         this.vault = vault;
+        this.clocks = clocks;
         this.segmentBytes = segmentBytes;
         this.keptFrom = keptFrom;
     }
@@ -188,6 +190,7 @@ public final class Chronicle {
         if (batch.timeNs() < last.timeNs() || batch.epoch() < last.epoch()) {
             throw new Violation("the time or the epoch goes back at position %d", batch.position());
         }
+        clocks.requireReached(batch.timeNs(), batch.position());
         if (batch.messagesBefore() != entries.size()) {
             throw new Violation("the batch at %d miscounts the messages before it", batch.position());
         }

@@ -3,7 +3,9 @@ package io.kestrel.sim.check;
 import io.kestrel.sim.world.Violation;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks what nodes say to each other: one leader an epoch, one vote an epoch from each disk, and no leader without the
@@ -14,6 +16,7 @@ public final class Elections {
     private final Map<Integer, Integer> leaders = new HashMap<>();
     private final Map<Ballot, Integer> votes = new HashMap<>();
     private final Map<Candidacy, Map<Integer, Boolean>> standingOfVoters = new HashMap<>();
+    private final Map<Integer, Set<Integer>> reporters = new HashMap<>();
 
     private record Ballot(int voter, int epoch) {}
 
@@ -45,10 +48,17 @@ public final class Elections {
         voters(candidate, epoch).merge(voter, standing, Boolean::logicalOr);
     }
 
+    public void onReport(int follower, int epoch) {
+        reporters.computeIfAbsent(epoch, _ -> new HashSet<>()).add(follower);
+    }
+
     /** A leader tells a node the position by syncing which it gains good standing. */
     public void onAdmission(int leader, int epoch, long position, long commit) {
         if (position > commit && !wasUnanimous(leader, epoch)) {
             throw new Violation("node %d admits a node at position %d, which is not committed", leader, position);
+        }
+        if (position > commit && reporters.getOrDefault(epoch, Set.of()).size() < nodes - 1) {
+            throw new Violation("node %d admits a node in epoch %d before every voter has reported", leader, epoch);
         }
     }
 

@@ -19,6 +19,7 @@ public final class Machine {
 
     private long clockOffsetNs;
     private long wallOffsetNs;
+    private long furthestWallOffsetNs;
     private int nextPort = 20_000;
 
     Machine(World world, Fabric fabric, int index) {
@@ -51,7 +52,13 @@ public final class Machine {
     }
 
     public void jumpWallClock(long byNs) {
+        furthestWallOffsetNs = Math.max(furthestWallOffsetNs, wallOffsetNs);
         wallOffsetNs += byNs;
+    }
+
+    /** What its wall clock would say if it were now as far ahead as it has ever been. */
+    public long furthestWallTimeNs() {
+        return world.nowNs() + Math.max(furthestWallOffsetNs, wallOffsetNs);
     }
 
     public boolean hasRegion(String name) {
