@@ -184,6 +184,15 @@ final class Member {
         defects.add(defect);
     }
 
+    /** It stays faulty until it has synced more than any disk holds now, which shows that a leader has taken it back. */
+    void isFaultyUntilItHoldsMore() {
+        long longest = venue.members.stream()
+                .mapToLong(peer -> peer.state == null ? 0 : peer.state.durable())
+                .max()
+                .orElse(0);
+        damagedEnd = Math.max(damagedEnd, Math.max(longest, venue.chronicle.end()) + 1);
+    }
+
     /** Notices when a damaged node is back in good standing with its files repaired. */
     void checkHealing() {
         defects.removeIf(defect -> !defect.getAsBoolean());
@@ -237,10 +246,11 @@ final class Member {
         if (!isRunning() || state == null) {
             return this + " is down";
         }
-        return "%s is %s in epoch %d of leader %d: oldest %d, commit %d, durable %d, first lacking %d"
+        return "%s is %s with a %s disk in epoch %d of leader %d: oldest %d, commit %d, durable %d, first lacking %d"
                 .formatted(
                         this,
                         state.role(),
+                        state.disk(),
                         state.epoch(),
                         state.leader(),
                         state.oldest(),

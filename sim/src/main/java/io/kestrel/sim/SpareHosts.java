@@ -1,6 +1,7 @@
 package io.kestrel.sim;
 
 import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,7 +19,7 @@ final class SpareHosts {
      * @param recoveries how often the node had left recovery when this host was set aside
      * @param wasSuperseded another host had been admitted in its place already
      */
-    private record Spare(Folder disk, Map<String, byte[]> sharedMemory, int recoveries, boolean wasSuperseded) {}
+    private record Spare(Folder disk, Machine.Uptime uptime, int recoveries, boolean wasSuperseded) {}
 
     SpareHosts(Venue venue, Damage damage) {
         this.venue = venue;
@@ -34,7 +35,7 @@ final class SpareHosts {
         member.kill();
         Spare leaving = new Spare(
                 member.drive.folder(),
-                member.machine.sharedMemory(),
+                member.machine.uptime(),
                 member.standing.recoveries(),
                 member.standing.isSuperseded());
         Spare returning = spares.put(member, leaving);
@@ -47,7 +48,9 @@ final class SpareHosts {
         } else {
             venue.world.mark(Mark.OLD_HOST_RETURNED);
             member.drive.replace(returning.disk);
-            member.machine.restoreSharedMemory(returning.sharedMemory);
+            member.machine.resume(returning.uptime);
+            // Until a leader has taken it back, nobody can say whether it must recover.
+            member.isFaultyUntilItHoldsMore();
         }
     }
 }

@@ -22,6 +22,9 @@ public final class Machine {
     private long furthestWallOffsetNs;
     private int nextPort = 20_000;
 
+    /** What lasts until a host is rebooted: its shared memory, and the origin of its monotonic clock. */
+    public record Uptime(Map<String, byte[]> regions, long clockOffsetNs) {}
+
     Machine(World world, Fabric fabric, int index) {
         this.world = world;
         this.fabric = fabric;
@@ -65,13 +68,16 @@ public final class Machine {
         return regions.containsKey(name);
     }
 
-    /** The regions that it has now, which a later loss of power leaves alone. */
-    public Map<String, byte[]> sharedMemory() {
-        return new TreeMap<>(regions);
+    /** A later loss of power leaves the result alone. */
+    public Uptime uptime() {
+        return new Uptime(new TreeMap<>(regions), clockOffsetNs);
     }
 
-    public void restoreSharedMemory(Map<String, byte[]> earlier) {
-        regions.putAll(earlier);
+    /** Becomes a host that was set aside without a reboot. Nothing may be running. */
+    public void resume(Uptime uptime) {
+        regions.clear();
+        regions.putAll(uptime.regions);
+        clockOffsetNs = uptime.clockOffsetNs;
     }
 
     long nanoTime() {
