@@ -21,6 +21,8 @@ final class Mender {
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
     /** A small archive is not worth reading over and over. */
     private static final int MIN_ROUND_STRIDES = 1024;
+    /** One stride of memory is checked this often at the most, and never more often than one of the disk. */
+    private static final long MEMORY_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final Context node;
     private final Network network;
@@ -35,6 +37,8 @@ final class Mender {
     private final long scrubGapNs;
 
     private long scrubAt;
+    private long memoryAt;
+    private long memoryDueNs = Long.MIN_VALUE;
     private long settledEnd;
     private long scrubDueNs;
     private long roundStartedNs;
@@ -70,6 +74,7 @@ final class Mender {
     long poll(long durable, long nowNs) {
         if (nowNs >= scrubDueNs) {
             scrub(durable, nowNs);
+            scrubMemory(nowNs);
         }
         if (upstream == null && !segments.damaged().isEmpty()) {
             upstream = node.peerUpstream(network);
@@ -108,6 +113,20 @@ final class Mender {
             scrubDueNs = nowNs;
         }
         scrubAt += geometry.strideBytes();
+    }
+
+    /**
+     * Feeds send from memory unchecked, and the writer rewrites a damaged tail from it. On a quiet stream a flipped bit
+     * would stay there, so this reads the term buffers in rotation. The reader reports what does not verify.
+     */
+    private void scrubMemory(long nowNs) {
+        if (nowNs >= memoryDueNs) {
+            memoryDueNs = nowNs + MEMORY_GAP_NS;
+            boolean isInMemory = memoryAt >= terms.floor() && memoryAt < terms.commit();
+            memoryAt = isInMemory ? memoryAt : terms.floor();
+            reader.read(memoryAt, scrubbed);
+            memoryAt += geometry.strideBytes();
+        }
     }
 
     /** On a quiet stream the last stride may stay unfinished for days. */
