@@ -151,9 +151,11 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         }
     }
 
+    /** A node clears the mark against its disk before it makes a witness, so a marked ballot is an older one. */
     private boolean bearsOut(Witness.Testimony testimony) {
         LogEnd durable = testimony.durable();
-        return state.ballot().covers(testimony.ballot())
+        return state.disk() != DiskState.LOST
+                && state.ballot().covers(testimony.ballot())
                 && state.admissions().covers(testimony.admissions())
                 && state.history().id() == testimony.history()
                 && chain.position() >= durable.position()
