@@ -207,7 +207,7 @@ final class Member {
 
     /** The first position before {@code end} that it says it has, or that must be kept, but that its disk lacks. */
     long firstLacking(long end) {
-        return venue.chronicle.firstLacking(holder, state.oldest(), end);
+        return state == null ? 0 : venue.chronicle.firstLacking(holder, state.oldest(), end);
     }
 
     boolean isRunning() {
