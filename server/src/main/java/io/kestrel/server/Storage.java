@@ -151,12 +151,16 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         }
     }
 
-    /** A node clears the mark against its disk before it makes a witness, so a marked ballot is an older one. */
+    /**
+     * A node clears the mark against its disk before it makes a witness, so a marked ballot is an older one. A disk from
+     * a later admission than the witness's was written on another host, so the witness cannot say that it is current.
+     */
     private boolean bearsOut(Witness.Testimony testimony) {
         LogEnd durable = testimony.durable();
         return state.disk() != DiskState.LOST
                 && state.ballot().covers(testimony.ballot())
                 && state.admissions().covers(testimony.admissions())
+                && state.admissions().of(node.id()) == testimony.admissions().of(node.id())
                 && state.history().id() == testimony.history()
                 && chain.position() >= durable.position()
                 && ledger.epochs().before(durable.position()) == durable.epoch();

@@ -43,4 +43,28 @@ class StaleWitnessTest {
         stage.world.runFor(SECOND);
         stage.finish();
     }
+
+    /** The backup knows of the new host's admission, and the old witness asks for less than the backup has. */
+    @Test
+    void theOldHostReturnsAndIsGivenAStaleBackupOfTheNewOne() {
+        Stage stage = new Stage(3);
+        SpareHosts hosts = new SpareHosts(stage.venue, stage.damage);
+        Member leader = stage.leader();
+        Member moved = stage.followers().getFirst();
+        Member third = stage.followers().getLast();
+        hosts.swap(moved);
+        moved.start();
+        stage.await("the new host has caught up", () -> !moved.holder.isFaulty());
+        stage.damage.backUp(moved);
+        third.kill();
+        stage.awaitService();
+        leader.kill();
+
+        hosts.swap(moved);
+        stage.damage.restore(moved, false);
+        moved.start();
+        third.start();
+        stage.world.runFor(SECOND);
+        stage.finish();
+    }
 }
