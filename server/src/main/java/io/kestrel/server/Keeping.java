@@ -61,7 +61,8 @@ final class Keeping implements Retention.Custody {
         if (store != null) {
             workers.addAll(annex.librarians());
             workers.add(chore("disk-cold-check", _ -> coldTierCheck::advance));
-            workers.add(chore("disk-steward", _ -> new Steward(node, parts, retention, store, disk)::advance));
+            workers.add(chore(
+                    "disk-steward", network -> new Steward(node, network, parts, retention, store, disk)::advance));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
                 workers.add(chore(
                         "disk-porter-" + i,

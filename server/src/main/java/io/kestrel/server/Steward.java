@@ -2,6 +2,8 @@ package io.kestrel.server;
 
 import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.Hash;
+import io.kestrel.archive.Hasher;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Segments;
@@ -12,6 +14,7 @@ import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Memory;
+import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +39,7 @@ final class Steward {
     private final ColdReader cold;
     private final Catalog catalog;
     private final StreamReader reader;
+    private final Hasher hasher;
     private final UnsafeBuffer stride;
     private final int segmentBytes;
 
@@ -48,7 +52,7 @@ final class Steward {
 
     private long repaired = -1;
 
-    Steward(Context node, Notary.Parts parts, Retention retention, Store store, Disk disk) {
+    Steward(Context node, Network network, Notary.Parts parts, Retention retention, Store store, Disk disk) {
         Memory memory = node.host().memory();
         this.node = node;
 
@@ -60,6 +64,7 @@ final class Steward {
         this.cold = new ColdReader(store, node.geometry(), memory);
         this.catalog = new Catalog(disk, memory, node.geometry());
         this.reader = new StreamReader(parts.storage().terms, segments, node.geometry());
+        this.hasher = new Hasher(network::giveWay);
         this.stride = memory.allocate(node.geometry().strideBytes());
         this.segmentBytes = node.geometry().segmentBytes();
     }
@@ -192,7 +197,9 @@ final class Steward {
             return false;
         }
         Imprint ours = catalog.get(segment);
-        if (!index.imprint().equals(ours)) {
+        if (ours == null
+                ? !hasDigest(segment, index.imprint().digest())
+                : !index.imprint().equals(ours)) {
             parts.sealer().doubt(segment);
             if (ours != null) {
                 tier.onFailure(
@@ -202,6 +209,18 @@ final class Steward {
             return false;
         }
         return true;
+    }
+
+    /** Nodes that were wiped have no imprints from before their copies began, so there may be no peer to ask for one. */
+    private boolean hasDigest(long segment, Hash digest) {
+        hasher.reset();
+        for (long at = segment; at < segment + segmentBytes; at += stride.capacity()) {
+            if (reader.read(at, stride) != stride.capacity()) {
+                return false;
+            }
+            hasher.add(stride, stride.capacity());
+        }
+        return hasher.finish().equals(digest);
     }
 
     /** It races the repair from peers, and whichever comes first will do. */

@@ -4,6 +4,7 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.Imprint;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
@@ -41,6 +42,22 @@ class OffloadScenarioTest {
                 .isBetween(
                         stage.namesInStore(".index").size(),
                         stage.namesInStore(".index").size() + 2);
+        stage.finish();
+    }
+
+    /** Nodes that were wiped have no imprints from before their copies began, so none may be left to ask. */
+    @Test
+    void segmentsWhoseImprintsNoNodeHasAreStillCheckedAgainstTheStoreAndRecycled() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.await(
+                "ten segments are stored", () -> stage.namesInStore(".index").size() >= 10);
+        for (Member member : stage.venue.members) {
+            member.drive.folder().overwrite("0000000000000000.imprints", 0, new byte[8 * Imprint.BYTES]);
+            member.kill();
+            member.start();
+        }
+
+        stage.awaitSegments(30);
         stage.finish();
     }
 
