@@ -202,7 +202,7 @@
   </sbe:message>
 
   <!-- With a node's first port, without a session. The Inquiry is padded to the size of its answer. -->
-  <sbe:message name="Inquiry" id="40" blockLength="512">
+  <sbe:message name="Inquiry" id="40" blockLength="524">
     <field name="clusterId" id="1" type="int64"/>
     <field name="nonce" id="2" type="int64"/>
     <field name="keyId" id="3" type="int64"/>

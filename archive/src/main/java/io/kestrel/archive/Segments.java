@@ -35,7 +35,7 @@ public final class Segments implements Shelf {
     /** Those of the damaged strides that would pass their checksums. */
     private final NavigableSet<Long> forged = new ConcurrentSkipListSet<>();
 
-    private final boolean startWasRecorded;
+    private boolean startWasRecorded;
 
     private volatile long oldest;
     private volatile int resets;
@@ -289,6 +289,7 @@ public final class Segments implements Shelf {
     /** The oldest file may have been lost with the record, so all is claimed until the peers show what has expired. */
     synchronized void recordStart() {
         startFile.write(0);
+        startWasRecorded = true;
         oldest = 0;
     }
 

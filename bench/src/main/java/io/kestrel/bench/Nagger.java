@@ -82,6 +82,7 @@ final class Nagger implements Socket.Listener, AutoCloseable {
                 .received(position)
                 .window(WINDOW_BYTES)
                 .flow(1)
+                .history(0)
                 .wantsOffer(Wire.flag(position < 0));
         if (position >= 0) {
             int at = wire.extend(Inflow.GAP_BYTES);

@@ -148,7 +148,8 @@ class HostileTest {
                 .session(session.id())
                 .received(Long.MAX_VALUE - 1000)
                 .window(1 << 20)
-                .flow(1000);
+                .flow(1000)
+                .history(0);
         forger.send(session.client(), session.server(), session.seal());
         rig.world.runFor(20 * World.MS);
 

@@ -12,8 +12,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** What the nodes' answers say of the cluster. A recovering node speaks only for itself. */
 record Status(Cluster cluster, Operator.Answers answers) {
@@ -36,12 +34,16 @@ record Status(Cluster cluster, Operator.Answers answers) {
             state.ifPresent(known -> node.put("epoch", known.epoch())
                     .put("commit", known.commit())
                     .put("oldest", known.oldest())
+                    .put("disk", known.disk().name().toLowerCase(Locale.ROOT))
+                    .put("history", known.history())
                     .put("behind_bytes", known.behindBytes())
                     .put("catch_up_ms", known.catchUpNs() == 0 ? null : Math.ceilDiv(known.catchUpNs(), 1_000_000L)));
         }
         if (answers.leader().isEmpty()) {
-            awaited().forEach(json.putArray("waiting_for")::add);
-            json.put("advice", advice());
+            advice().awaited().forEach(json.putArray("waiting_for")::add);
+            json.put("advice", advice().withoutLeader());
+        } else {
+            advice().onMembers().ifPresent(advice -> json.put("advice", advice));
         }
         return json;
     }
@@ -49,8 +51,9 @@ record Status(Cluster cluster, Operator.Answers answers) {
     String headline() {
         return answers.leader()
                 .map(it -> "Node %d leads in epoch %d, and has committed up to position %d."
-                        .formatted(it.node(), it.epoch(), it.commit()))
-                .orElseGet(() -> "There is no leader. " + advice());
+                                .formatted(it.node(), it.epoch(), it.commit())
+                        + advice().onMembers().map(" "::concat).orElse(""))
+                .orElseGet(() -> "There is no leader. " + advice().withoutLeader());
     }
 
     String text() {
@@ -94,7 +97,12 @@ record Status(Cluster cluster, Operator.Answers answers) {
     private String progress(NodeState state) {
         boolean catchingUp = state.catchUpNs() > 0 || state.role() == NodeState.Role.RECOVERING;
         if (!catchingUp || state.behindBytes() <= 0) {
-            return state.role() == NodeState.Role.RECOVERING ? "not yet shown to be current" : "";
+            return switch (state.disk()) {
+                case LOST -> "its disk is empty or old";
+                case RESTORED -> "waits for --accept-loss";
+                case FORMATTED, INTACT ->
+                    state.role() == NodeState.Role.RECOVERING ? "not yet shown to be current" : "";
+            };
         }
         String left = state.catchUpNs() == 0
                 ? ""
@@ -102,41 +110,7 @@ record Status(Cluster cluster, Operator.Answers answers) {
         return String.format(Locale.ROOT, "catching up: %.1f MB behind%s", state.behindBytes() / 1e6, left);
     }
 
-    private List<Integer> awaited() {
-        return IntStream.range(0, cluster.size())
-                .filter(id -> answers.nodes().get(id).isEmpty())
-                .boxed()
-                .toList();
-    }
-
-    /** Service needs a majority in good standing, or every node. */
-    private String advice() {
-        int missing = cluster.size() / 2 + 1 - answers.inGoodStanding().size();
-        List<Integer> awaited = awaited();
-        if (missing <= 0) {
-            return "A majority is in good standing, so an election should end soon; if it does not, check that the"
-                    + " nodes can reach each other.";
-        }
-        if (awaited.isEmpty()) {
-            return "Every node is up, so a unanimous election should end soon; if it does not, check that the nodes"
-                    + " can reach each other, and that the founders' folders were made with `kestrel format`.";
-        }
-        String waits = "The cluster waits for " + names(awaited) + ": it needs " + missing
-                + " more in good standing, or every node. ";
-        List<Integer> recovering = IntStream.range(0, cluster.size())
-                .filter(id -> role(id).equals("recovering"))
-                .boxed()
-                .toList();
-        return recovering.isEmpty()
-                ? waits + "Restart what is down, each on its own data folder."
-                : waits + "Restart what is down, on an empty folder if its own is lost. If a host cannot come back, and"
-                        + " you are sure that the disk of " + names(recovering)
-                        + " is as it last wrote it, restart that"
-                        + " with `kestrel node --trust-disk`; if you are wrong, sequenced messages may be lost.";
-    }
-
-    private static String names(List<Integer> ids) {
-        return (ids.size() == 1 ? "node " : "nodes ")
-                + ids.stream().map(String::valueOf).collect(Collectors.joining(", "));
+    private Advice advice() {
+        return new Advice(cluster, answers);
     }
 }

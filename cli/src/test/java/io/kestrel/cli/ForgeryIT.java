@@ -169,9 +169,11 @@ class ForgeryIT implements Publisher.Listener {
         int epoch = leader.epoch() + 100;
         int sender = (leader.node() + 1) % 3;
         long to = cluster.cluster.peerAddress(leader.node());
-        Secret outsider = cluster.key().write().derive("peers", cluster.cluster.id());
-        Secret genuine =
-                KeyFile.read(cluster.folder.resolve(KeyFile.NODE)).root().derive("peers", cluster.cluster.id());
+        long members = cluster.cluster.membersChecksum();
+        Secret outsider = cluster.key().write().derive("peers", cluster.cluster.id(), members, 0);
+        Secret genuine = KeyFile.read(cluster.folder.resolve(KeyFile.NODE))
+                .root()
+                .derive("peers", cluster.cluster.id(), members, 0);
         List<Runnable> drafts = List.of(
                 () -> wire.begin(new CanvassEncoder()).sender(sender).epoch(epoch),
                 () -> wire.begin(new VoteEncoder()).sender(sender).epoch(epoch),

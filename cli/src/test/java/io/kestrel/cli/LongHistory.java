@@ -4,13 +4,18 @@ import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.Slots;
+import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.client.Cluster;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Appender;
 import io.kestrel.log.Chain;
+import io.kestrel.log.DiskState;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.log.os.HostMemory;
+import io.kestrel.server.Identity;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -25,6 +30,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Writes a sealed history of very many segments in little space: each stride is one message and then a hole. */
 final class LongHistory {
+    /** Its place in the ballot file, by docs/files.md. */
+    private static final int DISK_STATE = 3;
+
     static final long GAP_NS = 1_000_000;
 
     private static final int WRITTEN_BYTES = 4096;
@@ -56,6 +64,16 @@ final class LongHistory {
             writeSegment();
         }
         seal(segments);
+    }
+
+    /** A log in a folder that is otherwise as {@code format} left it would be taken for a restored copy. */
+    static void markAsUsed(Path folder) {
+        try (FolderDisk disk = new FolderDisk(folder)) {
+            Slots ballot = Identity.slots(disk, new HostMemory(folder));
+            long[] values = ballot.read();
+            values[DISK_STATE] = DiskState.INTACT.ordinal();
+            ballot.write(values);
+        }
     }
 
     /** Gives another node the same files, as links. */

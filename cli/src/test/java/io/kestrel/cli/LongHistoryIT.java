@@ -32,6 +32,7 @@ class LongHistoryIT {
             LongHistory history = new LongHistory(cluster.cluster, cluster.data(0), SEGMENTS);
             history.shareWith(cluster.data(1));
             history.shareWith(cluster.data(2));
+            cluster.ids().forEach(id -> LongHistory.markAsUsed(cluster.data(id)));
             cluster.ids().forEach(id -> startTimed(cluster, id));
             cluster.awaitHealthy();
             assertThat(cluster.metric("kestrel_archive_bytes_read_total")).isLessThan(3.0 * Tampering.SEGMENT);

@@ -42,6 +42,11 @@ public final class Admissions {
         return latest;
     }
 
+    /** The epoch in which that node was last given a number. */
+    int epochOf(int node) {
+        return (int) (numbers[node] >>> Integer.SIZE);
+    }
+
     /** Whether this knows of every admission that the other does. */
     public boolean covers(Admissions other) {
         for (int node = 0; node < MAX_NODES; node++) {

@@ -336,7 +336,9 @@ public final class Election {
         HardState merged = state.with(state.admissions().merge(heard));
         if (standing && !vouchedFor && heard.of(id) > state.admissions().of(id)) {
             member.onSuperseded();
-            startOver(merged.with(DiskState.LOST), nowNs);
+            // A number that a later leader did not know of was never completed, and says nothing against this disk.
+            boolean mayBeCompleted = heard.epochOf(id) >= member.logEnd().epoch();
+            startOver(mayBeCompleted ? merged.with(DiskState.LOST) : merged, nowNs);
         } else {
             save(merged);
         }

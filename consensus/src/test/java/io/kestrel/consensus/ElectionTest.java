@@ -198,6 +198,16 @@ class ElectionTest {
     }
 
     @Test
+    void moveThatWasRolledBackBeforeItCountedLeavesNoMarkOnTheDiskThatWentOn() {
+        LogEnd underLaterLeader = new LogEnd(5, 900);
+        Hall.Seat kept = hall.seat(true, underLaterLeader);
+        hall.seat(true, underLaterLeader, afterAdmissionOf(0).with(Ballot.blank(5)));
+
+        assertThat(hall.timeOut(kept)).contains("0 is superseded");
+        assertThat(kept.election.state().disk()).isEqualTo(DiskState.INTACT);
+    }
+
+    @Test
     void recoveringNodeThatFollowsALeaderCastsNoFurtherVoteInThatEpoch() {
         Hall.Seat voter = hall.seat(false, LogEnd.EMPTY, new Ballot(5, 2, 102), false);
         voter.election.onLeader(1, 0);

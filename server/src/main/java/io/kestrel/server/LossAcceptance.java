@@ -3,6 +3,7 @@ package io.kestrel.server;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.MajorityClock;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.server.Announcement.Founding;
@@ -28,16 +29,15 @@ final class LossAcceptance {
     private static final long WAIT_FOR_ABSENT_NS = TimeUnit.SECONDS.toNanos(10);
 
     /**
-     * A new history starts no lower than the nanoseconds since this date. No stream has averaged a byte a nanosecond since
+     * A new history starts at the count of nanoseconds since this date. No stream has averaged a byte a nanosecond since
      * then, so that is beyond every earlier history, even one of which no trace is left.
      */
     private static final long POSITION_ORIGIN_NS =
             TimeUnit.SECONDS.toNanos(Instant.parse("2027-01-01T00:00:00Z").getEpochSecond());
 
-    /** In case the clock is wrong: 17 TB, which is 18 hours at peak. */
-    private static final long MIN_JUMP_BYTES = 1L << 44;
+    /** For when the clock is evidently wrong: about a petabyte, which is 48 days at peak. */
+    private static final long BLIND_JUMP_BYTES = 1L << 50;
 
-    private static final long RANDOM_JUMP_BYTES = 1L << 36;
     private static final long MAX_POSITION_BY_CLOCK = Long.MAX_VALUE / 4;
     private static final long NOT_YET = Long.MAX_VALUE;
 
@@ -153,10 +153,15 @@ final class LossAcceptance {
         History old = election.state().history();
         LogEnd log = replica.logEnd();
         long known = Math.max(old.id(), old.positionOf(Math.max(endOnceReached, log.position())));
-        long byClock = Math.min(MAX_POSITION_BY_CLOCK, node.host().wallClock().nanoTime() - POSITION_ORIGIN_NS);
+        long wallNs = node.host().wallClock().nanoTime();
+        long byClock = wallNs - POSITION_ORIGIN_NS;
+        boolean clockIsSane = byClock > known
+                && byClock < MAX_POSITION_BY_CLOCK
+                && wallNs > replica.chain.timeNs() - MajorityClock.TOLERANCE_NS;
         long least =
-                Math.max(byClock, known + MIN_JUMP_BYTES) + node.host().random().nextLong(RANDOM_JUMP_BYTES);
-        long shift = node.geometry().segmentStart(least - log.position());
+                clockIsSane ? byClock : known + node.host().random().nextLong(BLIND_JUMP_BYTES, 2 * BLIND_JUMP_BYTES);
+        long shift = node.geometry().segmentStart(least - log.position())
+                + node.geometry().segmentBytes();
         History.Jump jump = new History.Jump(log.position(), replica.chain.messages(), log.position() + shift);
         History next = old.then(jump, log.epoch());
         if (next.jumps().size() > History.MAX_JUMPS) {

@@ -1,0 +1,308 @@
+package io.kestrel.checks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Connection;
+import io.kestrel.client.Failure;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.NodeState;
+import io.kestrel.client.Publisher;
+import io.kestrel.client.Settings;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.From;
+import io.kestrel.server.Node;
+import io.kestrel.server.Relay;
+import io.kestrel.server.StartMode;
+import io.kestrel.sim.world.Bucket;
+import io.kestrel.sim.world.Drive;
+import io.kestrel.sim.world.Fabric;
+import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.TraceLogging;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Impairment;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A simulated cluster that may lose more than the promises cover, which the simulator's own checker would not allow.
+ * One rule holds throughout: no position or message number is ever given to two different messages.
+ */
+final class Disaster {
+    static final int SEGMENT_BYTES = 16 << 10;
+
+    final World world;
+    final Bucket bucket;
+    final List<Site> sites;
+    final Machine outside;
+    final Cluster cluster;
+
+    private final Key nodeKey;
+    private final Machine relayHost;
+    private final Map<Long, String> byPosition = new HashMap<>();
+    private final Map<Long, String> byNumber = new HashMap<>();
+    private int payloads;
+
+    Disaster(long seed, int nodes, boolean hasColdTier) {
+        world = new World(seed, Boolean.getBoolean("sim.trace") ? System.err::println : null);
+        TraceLogging.sendTo(world);
+        Fabric fabric = new Fabric(world, 50 * World.US);
+        bucket = new Bucket(world, 0);
+        nodeKey = Key.found(42, world.random());
+        sites = IntStream.range(0, nodes)
+                .mapToObj(id -> new Site(id, fabric.addMachine()))
+                .toList();
+        outside = fabric.addMachine();
+        relayHost = fabric.addMachine();
+        List<Long> addresses =
+                sites.stream().map(site -> site.host.address(7000)).toList();
+        cluster = new Cluster(42, addresses, List.of(relayHost.address(8000)), settings(hasColdTier));
+        sites.forEach(Site::format);
+        sites.forEach(Site::start);
+        Program relay = relayHost.start("relay");
+        new Relay(
+                        relay.host(),
+                        cluster,
+                        key(Grant.Role.RELAY, 0),
+                        cluster.relays().getFirst(),
+                        List.of())
+                .workers()
+                .forEach(relay::run);
+        awaitHealthy();
+    }
+
+    /** One node's host and disk. */
+    final class Site {
+        final int id;
+        final Machine host;
+        final Drive drive = new Drive(world, 100 * World.US, 0);
+        /** Why it last stopped by itself; null if it has not. */
+        String lastWords;
+
+        private Program program;
+        private Node node;
+
+        Site(int id, Machine host) {
+            this.id = id;
+            this.host = host;
+        }
+
+        void format() {
+            Program format = host.start("format");
+            Node.format(cluster, id, drive.mount(format), format.host().memory());
+            format.kill();
+        }
+
+        void start() {
+            start(cluster, StartMode.NORMAL);
+        }
+
+        void start(Cluster file, StartMode mode) {
+            kill();
+            lastWords = null;
+            program = host.start("node " + id);
+            program.mayDieOf(failure -> {
+                lastWords = failure.getMessage();
+                return failure instanceof KestrelException;
+            });
+            program.execute(() -> {
+                var store = file.settings().cold().exists() ? bucket.connect(program) : null;
+                node = new Node(program.host(), file, nodeKey, id, drive.mount(program), store, mode);
+                node.workers().forEach(program::run);
+            });
+        }
+
+        void kill() {
+            if (program != null) {
+                program.kill();
+            }
+        }
+
+        /** After a reboot, with that folder. */
+        void comeBackWith(Folder folder) {
+            host.losePower();
+            drive.replace(folder.copy());
+        }
+
+        void wipe() {
+            comeBackWith(new Folder(world));
+        }
+
+        Folder backUp() {
+            return drive.folder().copy();
+        }
+
+        boolean runs() {
+            return program.isAlive();
+        }
+
+        NodeState state() {
+            return node.state();
+        }
+
+        boolean is(NodeState.Role role) {
+            return runs() && state().role() == role;
+        }
+    }
+
+    /** A publisher, and what it was told. */
+    final class Writer implements Publisher.Listener {
+        final TreeMap<Long, String> acknowledged = new TreeMap<>();
+        final List<Failure> failures = new ArrayList<>();
+        final Publisher publisher;
+
+        private final Map<Long, String> offered = new HashMap<>();
+        private int unanswered;
+
+        Writer(int client) {
+            Program program = outside.start("publisher " + client);
+            Network network = program.host().networks().get();
+            Connection.Options options = new Connection.Options(Via.UDP, 5 * World.SECOND, 128 << 10);
+            Connection connection =
+                    new Connection(program.host(), network, cluster, key(Grant.Role.PUBLISH, client), options);
+            publisher = connection.publisher(client, this);
+            Rig.run(program, network, connection::poll);
+        }
+
+        /** Offers that many new messages, unless it is ended first, and waits for their outcomes. */
+        Writer publish(int count) {
+            for (int i = 0; i < count; i++) {
+                String payload = ++payloads + " ".repeat(world.random().nextInt(600));
+                await("a message is taken", () -> offer(payload));
+            }
+            await("every message has an outcome", () -> unanswered == 0);
+            return this;
+        }
+
+        @Override
+        public void onSequenced(long seq, long position, boolean duplicate) {
+            unanswered--;
+            acknowledged.put(position, offered.get(seq));
+            requireUnique(byPosition, position, offered.get(seq));
+        }
+
+        @Override
+        public void onFailed(long seq, Failure failure) {
+            unanswered--;
+            failures.add(failure);
+        }
+
+        private boolean offer(String payload) {
+            offered.put(publisher.nextSeq(), payload.strip());
+            byte[] bytes = payload.getBytes(StandardCharsets.US_ASCII);
+            Publisher.Offer offer = publisher.offer(new UnsafeBuffer(bytes), 0, bytes.length);
+            unanswered += offer == Publisher.Offer.ACCEPTED ? 1 : 0;
+            return offer == Publisher.Offer.ACCEPTED || offer == Publisher.Offer.ENDED;
+        }
+    }
+
+    /** A subscriber, and what it was given. */
+    final class Reader {
+        final TreeMap<Long, String> delivered = new TreeMap<>();
+        final Program program;
+        long lastNumber;
+        String error;
+
+        /** With no feeds it reads from the relay, or through shared memory if its host has any. */
+        Reader(Machine host, From from, List<Long> feeds) {
+            program = host.start("subscriber");
+            program.mayDieOf(failure -> {
+                error = failure.getMessage();
+                return failure instanceof KestrelException;
+            });
+            Subscriber.Options options = new Subscriber.Options(Via.AUTO, feeds);
+            Rig.subscribe(program, cluster, key(Grant.Role.SUBSCRIBE, 0), from, options, message -> {
+                String payload = new String(message.bytes(), StandardCharsets.US_ASCII).strip();
+                lastNumber = message.number();
+                delivered.put(message.position(), payload);
+                requireUnique(byPosition, message.position(), payload);
+                requireUnique(byNumber, message.number(), payload);
+            });
+        }
+
+        /** Until it has been given the message at that position, or an error. */
+        Reader awaitOrError(long position) {
+            await("a subscriber gets to " + position, () -> error != null || delivered.containsKey(position));
+            return this;
+        }
+    }
+
+    Writer writer(int client) {
+        return new Writer(client);
+    }
+
+    Reader reader(From from) {
+        return new Reader(outside, from, List.of());
+    }
+
+    /** One through the relay, one through its shared memory, and one for each node. */
+    List<Reader> readersOnEveryPath(From from) {
+        List<Reader> readers = new ArrayList<>(List.of(reader(from), new Reader(relayHost, from, List.of())));
+        sites.forEach(site -> readers.add(new Reader(outside, from, List.of(cluster.feedAddress(site.id)))));
+        return readers;
+    }
+
+    boolean hasLeader() {
+        return sites.stream().anyMatch(site -> site.is(NodeState.Role.LEADER));
+    }
+
+    void awaitHealthy() {
+        await(
+                "all that run are in good standing",
+                () -> hasLeader() && sites.stream().noneMatch(site -> site.is(NodeState.Role.RECOVERING)));
+    }
+
+    void requireNoLeaderForAWhile() {
+        assertThat(world.runUntil(this::hasLeader, 3 * World.SECOND))
+                .as("somebody leads")
+                .isFalse();
+    }
+
+    void await(String what, BooleanSupplier condition) {
+        assertThat(world.runUntil(condition, 20 * World.SECOND)).as(what).isTrue();
+    }
+
+    private Key key(Grant.Role role, int client) {
+        return nodeKey.issue(new Grant(world.random().nextLong(), role, client, client));
+    }
+
+    private static void requireUnique(Map<Long, String> seen, long place, String payload) {
+        assertThat(seen.computeIfAbsent(place, _ -> payload))
+                .as("the message at %d", place)
+                .isEqualTo(payload);
+    }
+
+    private static Settings settings(boolean hasColdTier) {
+        return new Settings(
+                SEGMENT_BYTES,
+                4,
+                1500,
+                30 * World.MS,
+                1,
+                0,
+                SEGMENT_BYTES,
+                256,
+                Long.MAX_VALUE,
+                hasColdTier ? 16L * SEGMENT_BYTES : Long.MAX_VALUE,
+                false,
+                1,
+                1 << 30,
+                1 << 20,
+                hasColdTier ? new Settings.Cold("bucket", "", 2) : Settings.Cold.NONE,
+                "",
+                Impairment.NONE);
+    }
+}

@@ -1,0 +1,114 @@
+package io.kestrel.cli;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.NodeState;
+import io.kestrel.log.DiskState;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What an operator should do about the nodes' answers. Whatever may lose messages is said to, and is offered last. */
+record Advice(Cluster cluster, Operator.Answers answers) {
+    private static final String ACCEPT_LOSS = "start every node that you have, one of them with `kestrel node"
+            + " --accept-loss`; whatever only the lost disks held is then lost for good.";
+
+    /** The nodes that did not answer. */
+    List<Integer> awaited() {
+        return IntStream.range(0, cluster.size())
+                .filter(id -> answers.nodes().get(id).isEmpty())
+                .boxed()
+                .toList();
+    }
+
+    /** Present if some node's cluster file is not like this one, which matters even while there is a leader. */
+    Optional<String> onMembers() {
+        List<Integer> others = those(state -> state.members() != cluster.membersChecksum());
+        return others.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "The cluster file of " + names(others) + " lists other members than this one, and nodes whose"
+                                + " lists differ refuse each other. Give every node and client the same list, with as many members as"
+                                + " at first, and restart those whose file changes.");
+    }
+
+    /** Service needs a majority in good standing; or every node, and a majority of disks that are not known to be lost. */
+    String withoutLeader() {
+        return onMembers().or(this::onLoss).orElseGet(this::onWaiting);
+    }
+
+    private Optional<String> onLoss() {
+        List<Integer> restored = those(state -> state.disk() == DiskState.RESTORED);
+        boolean historyIsGone = awaited().isEmpty() && states().allMatch(state -> state.durable() < state.history());
+        if (lost().size() >= majority()) {
+            return Optional.of(
+                    "The disks of " + names(lost()) + " are empty or old, and they are a majority, so acknowledged"
+                            + " messages may be missing and nothing starts by itself. Put back their own folders if you can."
+                            + (states().allMatch(state -> state.epoch() == 0)
+                                    ? " If this is a new cluster, stop the nodes and `kestrel format` a new folder for each."
+                                    : "")
+                            + " Otherwise " + ACCEPT_LOSS);
+        }
+        if (!restored.isEmpty() || historyIsGone) {
+            return Optional.of(
+                    "The stream is known to go on beyond the copies that could lead, so nothing starts by itself."
+                            + " Put back the current folders if you can. Otherwise " + ACCEPT_LOSS);
+        }
+        return Optional.empty();
+    }
+
+    private String onWaiting() {
+        int missing = majority() - answers.inGoodStanding().size();
+        List<Integer> awaited = awaited();
+        if (missing <= 0 || awaited.isEmpty()) {
+            return (missing <= 0 ? "A majority is in good standing, so an" : "Every node is up, so a unanimous")
+                    + " election should end soon; if it does not, check that the nodes can reach each other.";
+        }
+        String waits = "The cluster waits for " + names(awaited) + ": it needs " + missing
+                + " more in good standing, or every node. ";
+        if (lost().size() + awaited.size() < majority()) {
+            return waits + "Restart what is down, on an empty folder if its own is lost." + onTrust(missing);
+        }
+        if (lost().isEmpty()) {
+            return waits + "Restart what is down, each on its own data folder." + onTrust(missing);
+        }
+        return waits + "The disk of " + names(lost()) + " is empty or old, so what is down may hold the only copy of"
+                + " acknowledged messages: restart it on its own data folder, and do not empty that. If it is gone, "
+                + ACCEPT_LOSS;
+    }
+
+    /** Only a disk against which nothing is known can be vouched for. */
+    private String onTrust(int missing) {
+        List<Integer> unproven =
+                those(state -> state.role() == NodeState.Role.RECOVERING && state.disk() == DiskState.INTACT);
+        return unproven.size() < missing
+                ? ""
+                : " If a host cannot come back, and you are sure that the disk of " + names(unproven)
+                        + " is as it last wrote"
+                        + " it, restart that with `kestrel node --trust-disk`; if you are wrong, sequenced messages may be lost.";
+    }
+
+    private List<Integer> lost() {
+        boolean hasStream = states().anyMatch(state -> state.durable() > 0);
+        return those(state -> !state.disk().isCredible(hasStream));
+    }
+
+    private int majority() {
+        return cluster.size() / 2 + 1;
+    }
+
+    private List<Integer> those(Predicate<NodeState> condition) {
+        return states().filter(condition).map(NodeState::node).toList();
+    }
+
+    private Stream<NodeState> states() {
+        return answers.nodes().stream().flatMap(Optional::stream);
+    }
+
+    private static String names(List<Integer> ids) {
+        return (ids.size() == 1 ? "node " : "nodes ")
+                + ids.stream().map(String::valueOf).collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,151 @@
+package io.kestrel.cli;
+
+import static io.kestrel.cli.Archives.SMALL_DISK;
+import static io.kestrel.cli.Archives.publish;
+import static io.kestrel.cli.Archives.verify;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Gateway;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.Via;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.transport.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an operator will do beyond a minority of faults, with real processes. {@code AcceptLossTest} has the rarer cases. */
+class DisasterIT {
+    @TempDir
+    Path cold;
+
+    @Test
+    void majorityOfEmptyDisksWaitsForTheOperatorAndThenNobodyIsMisled() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                Kestrel kestrel = cluster.connect(Via.AUTO)) {
+            long kept = cluster.publish(1, "kept\n");
+            cluster.await(
+                    "node 2 has it",
+                    all -> all.nodes().get(2).filter(it -> it.durable() > kept).isPresent());
+            cluster.kill(List.of(2));
+            Gateway gateway = kestrel.gateway(1);
+            long lost = ((Outcome.Sequenced) gateway.publish(new byte[] {'x'})).position();
+            Run live = cluster.run("sub", "--json", "--from=start");
+            live.awaitJson(2);
+            cluster.kill(List.of(0, 1));
+            Path aside = Files.move(cluster.data(0), cluster.folder.resolve("aside"));
+            IoUtil.delete(cluster.data(1).toFile(), false);
+            List.of(1, 2).forEach(cluster::start);
+            assertThat(adviceOnceUp(cluster, 2))
+                    .contains("only copy", "do not empty")
+                    .doesNotContain("--trust-disk");
+            cluster.start(0);
+            assertThat(adviceOnceUp(cluster, 3)).contains("nodes 0, 1 are empty or old", "--accept-loss");
+
+            cluster.kill(List.of(0));
+            Run accepting = cluster.start(0, "--accept-loss");
+            cluster.awaitHealthy();
+
+            assertThat(accepting.stderr()).contains("The loss is accepted", "has 1 messages");
+            live.failsWith(1, "was lost");
+            cluster.run("sub", "--from", lost).failsWith(1, "was lost");
+            assertThat(gateway.publish(new byte[] {'y'}))
+                    .isInstanceOfSatisfying(
+                            Outcome.Refused.class,
+                            refused -> assertThat(refused.reason()).contains("has lost"));
+            assertThat(cluster.pub("z\n", "--client=1", "--seq=3")
+                            .failsWith(1, "has lost")
+                            .stdout())
+                    .contains("refused");
+            long next = cluster.publish(1, "new\n");
+            assertThat(next).isGreaterThan(1L << 44);
+            assertThat(cluster.replay()).extracting(Entry::position).containsExactly(kept, next);
+            assertThat(cluster.replay("--via=udp")).extracting(Entry::payload).containsExactly("kept", "new");
+            assertThat(kestrel.messageCount()).isGreaterThan(1L << 44);
+            verify(cluster);
+
+            cluster.kill(List.of(0));
+            cluster.run("node", "--id=0", "--data", aside).failsWith(1, "new history", "keep this folder");
+        }
+    }
+
+    @Test
+    void coldTierAloneIsEnoughToGoOnFromButNotToFormatOver() {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + cold, SMALL_DISK)) {
+            List<JsonNode> acks = publish(cluster, 1, 14);
+            Run.until(
+                    "14 segments are stored", () -> cluster.metric("kestrel_cold_end") >= 3.0 * 14 * Tampering.SEGMENT);
+            cluster.kill(cluster.ids());
+            cluster.ids().forEach(id -> IoUtil.delete(cluster.data(id).toFile(), false));
+            cluster.ids().forEach(cluster::forgetWitness);
+
+            cluster.run("format", "--id=0", "--data", cluster.data(0)).failsWith(1, "cold tier holds", "--accept-loss");
+            List.of(0, 2).forEach(cluster::start);
+            cluster.start(1, "--accept-loss");
+            cluster.awaitHealthy();
+
+            List<Long> expected = Stream.concat(
+                            acks.stream().filter(ack -> ack.get("position").asLong() < 14L * Tampering.SEGMENT),
+                            publish(cluster, 2, 14).stream())
+                    .map(ack -> ack.get("position").asLong())
+                    .toList();
+            assertThat(cluster.replay()).extracting(Entry::position).isEqualTo(expected);
+            assertThat(verify(cluster).get("start").asLong()).isZero();
+        }
+    }
+
+    @Test
+    void nodeWithAnotherListOfMembersIsRefusedAndEveryoneSaysWhy() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            String last = '"' + Address.toString(cluster.cluster.peerAddress(2)) + '"';
+            int port = ProcessCluster.freePorts(2 * Cluster.PORTS);
+            String more = ", \"127.0.0.1:%d\", \"127.0.0.1:%d\"".formatted(port, port + Cluster.PORTS);
+            Path five = Files.writeString(
+                    cluster.folder.resolve("five.toml"),
+                    Files.readString(cluster.file).replace(last, last + more));
+
+            Run added = cluster.run("node", "--cluster", five, "--id=3", "--data", cluster.data(3));
+            Run.until(
+                    "both sides say so",
+                    () -> added.stderr().contains("other members")
+                            && cluster.node(0).stderr().contains("other members"));
+            assertThat(cluster.run("status", "--cluster", five).succeeds().stdout())
+                    .contains("lists other members");
+            cluster.kill(List.of(1));
+            cluster.run("node", "--cluster", five, "--id=1", "--data", cluster.data(1))
+                    .failsWith(1, "3 members", "lists 5");
+        }
+    }
+
+    @Test
+    void witnessThatIsRemovedIsReportedAndMadeAgain() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            cluster.forgetWitness(1);
+            Run.until("it is back", () -> Hosts.of(cluster.cluster).memory().exists(Cluster.witnessName(1)));
+            cluster.publish(1, "after\n");
+            assertThat(cluster.node(1).stderr()).contains("witness was removed");
+
+            cluster.kill(List.of(1, 2));
+            cluster.start(1);
+
+            cluster.leader();
+            cluster.publish(1, "with a bare majority\n");
+        }
+    }
+
+    private static String adviceOnceUp(ProcessCluster cluster, int nodes) {
+        cluster.await(
+                nodes + " nodes",
+                all -> all.nodes().stream().filter(Optional::isPresent).count() == nodes);
+        return cluster.status().get("advice").asText();
+    }
+}
