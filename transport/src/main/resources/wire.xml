@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Every datagram is the header, one of these blocks, any trailing bytes, and a 16-byte tag. See docs/wire.md. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.kestrel.transport.wire"
-                   id="19283" version="2" byteOrder="littleEndian">
+                   id="19283" version="3" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -75,6 +75,7 @@
     <field name="flow" id="4" type="int32"/>
     <field name="wantsOffer" id="5" type="int8"/>
     <field name="borrows" id="6" type="int8"/>
+    <field name="timeNs" id="7" type="int64"/>
   </sbe:message>
   <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent">
     <field name="session" id="1" type="int64"/>
@@ -85,12 +86,16 @@
     <field name="flow" id="6" type="int32"/>
     <field name="spreadUs" id="7" type="int32"/>
     <field name="flags" id="8" type="int8"/>
+    <field name="knownCommit" id="9" type="int64"/>
+    <field name="timeNs" id="10" type="int64"/>
+    <field name="echoNs" id="11" type="int64"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>
     <field name="position" id="2" type="int64"/>
     <field name="flow" id="3" type="int32"/>
     <field name="fromArchive" id="4" type="int32"/>
+    <field name="committedNs" id="5" type="int64"/>
   </sbe:message>
   <sbe:message name="Loan" id="25" description="A Supply from the archive whose bytes are in shared memory">
     <field name="session" id="1" type="int64"/>
@@ -99,6 +104,7 @@
     <field name="flow" id="4" type="int32"/>
     <field name="slot" id="5" type="int32"/>
     <field name="length" id="6" type="int32"/>
+    <field name="committedNs" id="7" type="int64"/>
   </sbe:message>
 
   <!-- Between nodes. Each starts with the sender and its epoch. -->

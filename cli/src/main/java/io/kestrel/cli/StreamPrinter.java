@@ -16,6 +16,7 @@ final class StreamPrinter implements Subscriber.Handler {
     private final boolean json;
     private final IntHashSet clients = new IntHashSet();
     private final long endTimeNs;
+    private Subscriber subscriber;
     private long endPosition;
     private long firstPosition = -1;
     private long firstTimeNs;
@@ -29,6 +30,12 @@ final class StreamPrinter implements Subscriber.Handler {
         this.clients.addAll(clients);
         this.endTimeNs = to != null && to.kind() == From.Kind.TIME ? to.value() : Long.MAX_VALUE;
         this.endPosition = to != null && to.kind() == From.Kind.POSITION ? to.value() : Long.MAX_VALUE;
+    }
+
+    /** Polls the subscriber, and prints what it delivers. */
+    int poll(Subscriber polled) {
+        subscriber = polled;
+        return polled.poll(this);
     }
 
     void stopBefore(long position) {
@@ -78,12 +85,17 @@ final class StreamPrinter implements Subscriber.Handler {
 
     @Override
     public void onFellBehind(long position) {
-        printEvent("fell-behind", position);
+        long lagBytes = subscriber.lagBytes();
+        long lagMs = TimeUnit.NANOSECONDS.toMillis(subscriber.lagNs());
+        String lag = json
+                ? ",\"behind_bytes\":" + lagBytes + ",\"behind_ms\":" + lagMs
+                : ", by at least " + lagBytes + " bytes and " + lagMs + " ms";
+        printEvent("fell-behind", position, lag);
     }
 
     @Override
     public void onCaughtUp(long position) {
-        printEvent("caught-up", position);
+        printEvent("caught-up", position, "");
     }
 
     private void printJson(Message message) {
@@ -112,12 +124,12 @@ final class StreamPrinter implements Subscriber.Handler {
         }
     }
 
-    private void printEvent(String event, long position) {
+    private void printEvent(String event, long position, String details) {
         if (json) {
-            out.ascii("{\"event\":\"" + event + "\",\"position\":" + position + "}")
+            out.ascii("{\"event\":\"" + event + "\",\"position\":" + position + details + "}")
                     .endLine();
         } else {
-            Errors.say(event.replace('-', ' ') + " at position " + position);
+            Errors.say(event.replace('-', ' ') + " at position " + position + details);
         }
     }
 }

@@ -146,7 +146,7 @@ final class SubCommand implements Runnable {
             if (progress.isDue()) {
                 printer.show(progress);
             }
-            if (subscriber.poll(printer) > 0) {
+            if (printer.poll(subscriber) > 0) {
                 continue;
             }
             out.flush();

@@ -13,18 +13,23 @@ final class Cursor {
     private final Batch batch;
     private final From from;
     private final Message message;
+    private final Backlog backlog;
 
     /** Everything before this has been handled or was not wanted. */
     private long position;
 
     private boolean inBatch;
+    /** The batch's current frame is a message that has been counted, and waits while the handler is told it is late. */
+    private boolean heldBack;
+
     private boolean live;
     private boolean behind;
     private long liveAt = Long.MAX_VALUE;
     private boolean closed;
 
     /** {@code batch} is the view that the subscriber's chain moves to each batch that it has verified. */
-    Cursor(Batch batch, From from) {
+    Cursor(Batch batch, From from, Backlog backlog) {
+        this.backlog = backlog;
         this.batch = batch;
         this.from = from;
         this.message = new Message(batch);
@@ -69,10 +74,15 @@ final class Cursor {
     void deliver(Handler handler) {
         Batch frames = batch;
         boolean tooEarly = from.kind() == From.Kind.TIME && frames.timeNs() < from.value();
-        while (!closed && frames.nextFrame()) {
+        while (!closed && (heldBack || frames.nextFrame())) {
             if (frames.type() == Frame.MESSAGE) {
-                message.number++;
+                message.number += heldBack ? 0 : 1;
                 if (frames.framePosition() >= position && !tooEarly) {
+                    heldBack = live && backlog.isStale(frames.position());
+                    if (heldBack) {
+                        fallBehind(handler);
+                        continue;
+                    }
                     position = frames.frameEnd();
                     handler.onMessage(message);
                 }
@@ -93,13 +103,16 @@ final class Cursor {
         }
     }
 
-    /** It is live once it has read, from memory, all that was committed when it came back to memory. */
-    void noteProgress(Handler handler, long commit) {
+    /**
+     * It is live once it has read, from memory, all that was committed when it came back to memory, and is
+     * {@linkplain Backlog#isLevel level}.
+     */
+    void noteProgress(Handler handler, long commit, long endAskedNs) {
         if (live || closed) {
             return;
         }
         liveAt = Math.min(liveAt, commit);
-        if (position >= liveAt) {
+        if (position >= liveAt && backlog.isLevel(position, endAskedNs)) {
             live = true;
             if (behind) {
                 behind = false;

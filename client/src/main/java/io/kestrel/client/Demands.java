@@ -49,7 +49,7 @@ final class Demands {
 
     /** Asks for the stream up to that limit. */
     void send(Source active, int flow, long limit, boolean wantsOffer, long nowNs) {
-        begin(active, flow, wantsOffer)
+        begin(active, flow, wantsOffer, nowNs)
                 .received(inflow.received())
                 .window((int) Math.max(0, limit - inflow.received()))
                 .borrows(Wire.flag(borrower != null && borrower.borrowsFrom(active, nowNs)));
@@ -61,12 +61,16 @@ final class Demands {
     }
 
     /** Asks only what the source has to offer. */
-    void sendWithoutFlow(Source source, int flow) {
-        begin(source, flow, true).received(-1).window(0).borrows(Wire.flag(false));
+    void sendWithoutFlow(Source source, int flow, long nowNs) {
+        begin(source, flow, true, nowNs).received(-1).window(0).borrows(Wire.flag(false));
         source.session.send(wire, socket);
     }
 
-    private DemandEncoder begin(Source source, int flow, boolean wantsOffer) {
-        return wire.begin(demand).session(source.session.id()).flow(flow).wantsOffer(Wire.flag(wantsOffer));
+    private DemandEncoder begin(Source source, int flow, boolean wantsOffer, long nowNs) {
+        return wire.begin(demand)
+                .session(source.session.id())
+                .flow(flow)
+                .wantsOffer(Wire.flag(wantsOffer))
+                .timeNs(nowNs);
     }
 }

@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
  * @param cold where segments go before the disk is full
  * @param sharedMemory the folder under which shared memory is kept
  * @param impairment trouble that every process injects into its links, for tests
+ * @param behindAfterNs how long a live subscriber's next message may wait before it is told that it has fallen behind
  */
 public record Settings(
         int segmentBytes,
@@ -43,7 +44,9 @@ public record Settings(
         long scrubBytesPerSecond,
         Cold cold,
         String sharedMemory,
-        Impairment impairment) {
+        Impairment impairment,
+        long behindAfterNs) {
+    private static final long DEFAULT_BEHIND_AFTER_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int IP_AND_UDP_HEADER_BYTES = 28;
 
     /**
@@ -59,6 +62,46 @@ public record Settings(
         public boolean exists() {
             return !store.isEmpty();
         }
+    }
+
+    /** With the default for {@code behindAfterNs}. */
+    public Settings(
+            int segmentBytes,
+            int terms,
+            int mtu,
+            long electionTimeoutNs,
+            int lanes,
+            long spinNs,
+            int sessionWindowBytes,
+            int maxSessions,
+            long retentionNs,
+            long diskBudgetBytes,
+            boolean expireBySize,
+            int spareSegments,
+            long replayBytesPerSecond,
+            long scrubBytesPerSecond,
+            Cold cold,
+            String sharedMemory,
+            Impairment impairment) {
+        this(
+                segmentBytes,
+                terms,
+                mtu,
+                electionTimeoutNs,
+                lanes,
+                spinNs,
+                sessionWindowBytes,
+                maxSessions,
+                retentionNs,
+                diskBudgetBytes,
+                expireBySize,
+                spareSegments,
+                replayBytesPerSecond,
+                scrubBytesPerSecond,
+                cold,
+                sharedMemory,
+                impairment,
+                DEFAULT_BEHIND_AFTER_NS);
     }
 
     /** Safe values for a host with that many cores. */

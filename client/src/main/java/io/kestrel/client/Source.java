@@ -32,11 +32,15 @@ final class Source {
 
     final long address;
     final Handshake handshake;
+    final RemoteClock clock = new RemoteClock();
     Session session;
     long heardNs;
     long serial;
     long oldest;
     long commit;
+    /** When the question was sent that its last offer answered. */
+    long offerAskedNs = Long.MIN_VALUE;
+
     int flags;
     /** The position that it last failed to read. */
     long stuckAt = -1;
@@ -102,6 +106,8 @@ final class Source {
         oldest = offer.oldest();
         commit = offer.commit();
         flags = offer.flags();
+        offerAskedNs = offer.echoNs();
+        clock.onAnswer(offer.echoNs(), offer.timeNs(), nowNs);
     }
 
     /** Tells it to forget this reader. */
@@ -115,6 +121,11 @@ final class Source {
 
     private boolean isSilentFor(long durationNs, long nowNs) {
         return askedSinceNs != Long.MAX_VALUE && nowNs - askedSinceNs >= durationNs;
+    }
+
+    /** Until an offer has come in this session, the times in its datagrams cannot be understood. */
+    boolean hasOffered() {
+        return serial != 0;
     }
 
     boolean has(int flag) {

@@ -41,10 +41,14 @@ public final class Subscriber implements AutoCloseable {
     public interface Handler {
         void onMessage(Message message);
 
-        /** What comes next has left memory, and will be read from the archive. */
+        /**
+         * The subscriber was live, and its next message has been committed for longer than {@code behind_after}, or has
+         * left memory and will come from the archive. This comes before that message, and nothing is skipped.
+         * {@link Subscriber#lagBytes} and {@link Subscriber#lagNs} say how far behind it is.
+         */
         default void onFellBehind(long position) {}
 
-        /** After falling behind, the subscriber is live again. */
+        /** After falling behind, the subscriber has read all there is, or is within half of {@code behind_after}. */
         default void onCaughtUp(long position) {}
     }
 
@@ -66,6 +70,7 @@ public final class Subscriber implements AutoCloseable {
     private final LocalStream local;
     private final Ring ring;
     private final Chain chain;
+    private final Backlog backlog;
     private final Cursor cursor;
 
     private Upstream upstream;
@@ -95,7 +100,8 @@ public final class Subscriber implements AutoCloseable {
         this.local = new LocalStream(host.memory(), via == Via.UDP ? List.of() : feeds.mapped(), geometry);
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.chain = new Chain(geometry);
-        this.cursor = new Cursor(chain.batch(), from);
+        this.backlog = new Backlog(clock, cluster.settings().behindAfterNs());
+        this.cursor = new Cursor(chain.batch(), from, backlog);
     }
 
     /**
@@ -117,6 +123,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private int cycle(Handler handler, long nowNs) {
+        backlog.onPoll();
         int work;
         if (!located) {
             work = locate(nowNs);
@@ -138,6 +145,33 @@ public final class Subscriber implements AutoCloseable {
     /** Every message before this has been delivered. A new subscriber can resume here. */
     public long position() {
         return cursor.position();
+    }
+
+    /**
+     * How many bytes of the stream are known to be committed beyond {@link #position}. Over UDP that is as the source
+     * last said, so it may be too low just after a pause. For the thread that polls, which may ask from its handler.
+     */
+    public long lagBytes() {
+        return located ? backlog.bytes(position()) : 0;
+    }
+
+    /**
+     * For how long the bytes at {@link #position} have been committed, or 0 if nothing is known to be waiting. No wall
+     * clock is involved. The answer is never too high. It may be low by an eighth for each hop, and a node knows only
+     * of the last half hour, and of nothing before it started. For the thread that polls, which may ask from its
+     * handler; it takes up to a microsecond.
+     */
+    public long lagNs() {
+        return located ? backlog.ageNs(position()) : 0;
+    }
+
+    /** Whether it has been level, and has not fallen behind since. */
+    boolean isLive() {
+        return cursor.isLive();
+    }
+
+    Backlog backlog() {
+        return backlog;
     }
 
     /** Once it has read a batch: the {@link Message#number} of the last message before {@link #position}. */
@@ -169,6 +203,7 @@ public final class Subscriber implements AutoCloseable {
     public void close() {
         if (!cursor.isClosed()) {
             cursor.close();
+            backlog.leaveSource(position());
             locator.close();
             local.close();
             if (upstream != null) {
@@ -206,9 +241,13 @@ public final class Subscriber implements AutoCloseable {
         TermBuffers terms = local.terms();
         long start = chain.position();
         long commit = terms.commit();
+        long endAskedNs = cursor.isLive() || terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE;
+        backlog.readFrom(terms.commitTimes());
         if (commit <= start) {
             if (!local.isTended(nowNs) && nowNs - busyNs >= standstillNs) {
                 leaveMemory(nowNs);
+            } else {
+                cursor.noteProgress(handler, commit, endAskedNs);
             }
             return 0;
         }
@@ -225,7 +264,7 @@ public final class Subscriber implements AutoCloseable {
                 return 1;
             }
         }
-        cursor.noteProgress(handler, commit);
+        cursor.noteProgress(handler, commit, endAskedNs);
         return 1;
     }
 
@@ -246,6 +285,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private void leaveMemory(long nowNs) {
+        backlog.leaveSource(position());
         local.close();
         if (!local.tryAttach(chain.position(), nowNs)) {
             upstream().follow(ring, chain.position(), nowNs);
@@ -257,6 +297,7 @@ public final class Subscriber implements AutoCloseable {
             stopUpstream();
             return 1;
         }
+        backlog.readFrom(upstream.commitTimes());
         long start = chain.position();
         int work = upstream.poll(start + ring.capacity(), nowNs);
         while (!cursor.isClosed() && chain.position() - start < POLL_BYTES && chain.position() < upstream.received()) {
@@ -276,7 +317,7 @@ public final class Subscriber implements AutoCloseable {
             work++;
         }
         if (!cursor.isClosed() && upstream.isCurrent() && !upstream.cameFromArchive(chain.position() - 1)) {
-            cursor.noteProgress(handler, upstream.commit());
+            cursor.noteProgress(handler, upstream.commit(), upstream.endAskedNs());
         }
         if (!cursor.isClosed() && work == 0 && upstream.expiredBefore() >= 0) {
             throw Locator.expired(upstream.expiredBefore());

@@ -15,12 +15,13 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.agrona.concurrent.NanoClock;
 
 /**
- * The stream, in order and with no gap or repeat, for one thread to read. Reading slowly never slows a publisher: what
- * has left memory comes from the archive instead, and {@link #isBehind} says so.
+ * The stream, in order and with no gap or repeat, for one thread to read. Reading slowly never slows a publisher:
+ * {@link #isBehind} says when the messages are stale, and what has left memory comes from the archive instead.
  *
  * <pre>{@code
  * try (Subscription orders = kestrel.subscribe(From.position(saved))) {
@@ -44,12 +45,18 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     /** Keeps {@link #close} from unmapping what the reader is using. */
     private final ReentrantLock reading = new ReentrantLock();
 
+    /** The subscriber's own verdict is not enough, since messages also wait in {@link #ready}. */
+    private final Backlog backlog;
+
+    private boolean live;
     private volatile boolean behind;
     private volatile boolean closed;
 
     Subscription(Host host, Cluster cluster, Key key, From from, Kestrel.Options options) {
         this.clock = host.clock();
         this.timeoutNs = options.timeoutNs();
+        this.backlog = new Backlog(clock, cluster.settings().behindAfterNs());
+        this.live = from.kind() == From.Kind.LIVE;
         this.network = host.networks().get();
         this.memory = new LentMemory(host.memory());
         try {
@@ -70,7 +77,11 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         reading.lock();
         try {
             pollUntil(() -> !ready.isEmpty(), TimeUnit.NANOSECONDS.convert(patience));
-            return closed ? Optional.empty() : Optional.ofNullable(ready.poll());
+            if (closed || ready.isEmpty()) {
+                return Optional.empty();
+            }
+            judgeAge(ready.peek().position());
+            return Optional.of(ready.poll());
         } finally {
             reading.unlock();
         }
@@ -85,9 +96,29 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
                 .iterator();
     }
 
-    /** Whether it was live, fell behind, and has not yet caught up. */
+    /**
+     * Whether it was live, fell behind, and has not yet caught up. It falls behind when {@link #next} returns a message
+     * that has been committed for longer than {@code behind_after}, or that has left memory. It has caught up when
+     * {@code next} finds nothing more, or returns a message of less than half that age. Any thread may ask.
+     */
     public boolean isBehind() {
         return behind;
+    }
+
+    /**
+     * How many bytes are known to be committed beyond the last message returned, as in {@link Subscriber#lagBytes}. For
+     * the thread that reads: any other would wait until {@link #next} returns.
+     */
+    public long lagBytes() {
+        return measure(subscriber.backlog()::bytes);
+    }
+
+    /**
+     * For how long the next message has been committed, or zero if none is known to be waiting. It has the limits of
+     * {@link Subscriber#lagNs}. For the thread that reads: any other would wait until {@link #next} returns.
+     */
+    public Duration lag() {
+        return Duration.ofNanos(measure(subscriber.backlog()::ageNs));
     }
 
     /** Any thread may close it, which ends the reader's wait. */
@@ -142,10 +173,41 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         }
     }
 
+    private long measure(LongUnaryOperator fromPosition) {
+        reading.lock();
+        try {
+            return fromPosition.applyAsLong(
+                    ready.isEmpty() ? subscriber.position() : ready.peek().position());
+        } finally {
+            reading.unlock();
+        }
+    }
+
+    private void judgeAge(long position) {
+        backlog.readFrom(subscriber.backlog().times());
+        backlog.onPoll();
+        if (live && backlog.isStale(position)) {
+            setLive(false);
+        } else if (!live && subscriber.isLive() && backlog.isRecent(position)) {
+            setLive(true);
+        }
+    }
+
+    private void setLive(boolean isLive) {
+        live = isLive;
+        behind = !isLive;
+    }
+
     private void pollUntil(BooleanSupplier condition, long patienceNs) {
         long startNs = clock.nanoTime();
         while (!closed && !condition.getAsBoolean()) {
             if (subscriber.poll(collector) == 0) {
+                if (!live
+                        && ready.isEmpty()
+                        && subscriber.isLive()
+                        && subscriber.backlog().bytes(subscriber.position()) == 0) {
+                    setLive(true);
+                }
                 if (subscriber.rejection().orElse(null) == Rejection.REVOKED) {
                     throw turnedAway(Rejection.REVOKED);
                 }
@@ -174,12 +236,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
 
         @Override
         public void onFellBehind(long position) {
-            behind = true;
-        }
-
-        @Override
-        public void onCaughtUp(long position) {
-            behind = false;
+            setLive(false);
         }
     }
 }

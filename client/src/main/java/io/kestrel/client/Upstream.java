@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.log.CommitTimes;
 import io.kestrel.log.From;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
@@ -41,6 +42,7 @@ public final class Upstream implements AutoCloseable {
     private final Demands demands;
     private final Search search = new Search();
     private final Inflow inflow = new Inflow();
+    private final CommitTimes commitTimes = new CommitTimes();
     private final Socket.Listener receiver = this::onDatagram;
     private final SupplyDecoder supply = new SupplyDecoder();
     private final LoanDecoder loan = new LoanDecoder();
@@ -133,6 +135,16 @@ public final class Upstream implements AutoCloseable {
     /** The source's commit position, as of a moment ago. */
     public long commit() {
         return scout.active().commit;
+    }
+
+    /** When what has been received was committed, by this host's clock, and how far the stream is known to go. */
+    public CommitTimes commitTimes() {
+        return commitTimes;
+    }
+
+    /** When the source was last asked how far the stream goes, of the times that it has answered. */
+    long endAskedNs() {
+        return scout.active().offerAskedNs;
     }
 
     /** Whether the source is answering and in touch with a leader. */
@@ -252,7 +264,7 @@ public final class Upstream implements AutoCloseable {
         if (source == scout.active() && ring != null) {
             demands.send(source, flow, limit, true, nowNs);
         } else {
-            demands.sendWithoutFlow(source, flow);
+            demands.sendWithoutFlow(source, flow, nowNs);
         }
         if (source == scout.active() && search.isOn()) {
             search.send(source.session, flow, wire, socket);
@@ -289,24 +301,34 @@ public final class Upstream implements AutoCloseable {
     }
 
     private void onSupply(Source source) {
-        if (source == scout.active() && ring != null && wire.read(supply) && supply.flow() == flow) {
+        if (isFlowingFrom(source) && wire.read(supply) && supply.flow() == flow) {
             int bytes = wire.restBytes();
             if (inflow.accept(supply.position(), wire.in(), wire.restOffset(), bytes, ring, limit, nowNs)) {
+                recordCommit(source, supply.position() + bytes, supply.committedNs());
                 onSupplied(source, supply.fromArchive() != 0 ? supply.position() + bytes : 0);
             }
         }
     }
 
     private void onLoan(Source source) {
-        if (source == scout.active() && ring != null && borrower != null && wire.read(loan) && loan.flow() == flow) {
+        if (isFlowingFrom(source) && borrower != null && wire.read(loan) && loan.flow() == flow) {
             long sound = inflow.received();
             if (borrower.take(loan, inflow, ring, limit, nowNs)) {
+                recordCommit(source, loan.position() + loan.length(), loan.committedNs());
                 onSupplied(source, loan.position() + loan.length());
             } else {
                 inflow.restartAt(sound);
                 newFlow();
             }
         }
+    }
+
+    private boolean isFlowingFrom(Source source) {
+        return source == scout.active() && ring != null && source.hasOffered();
+    }
+
+    private void recordCommit(Source source, long end, long remoteNs) {
+        commitTimes.record(end, source.clock.toLocalNs(remoteNs));
     }
 
     private void onSupplied(Source source, long archivedEnd) {
@@ -323,6 +345,7 @@ public final class Upstream implements AutoCloseable {
             reviewDueNs = Long.MIN_VALUE;
         }
         source.onOffer(offer, nowNs);
+        recordCommit(source, offer.knownCommit(), offer.timeNs());
         if (source == scout.active() && offer.flow() == flow && ring != null) {
             if (source.has(Feeds.STUCK)) {
                 source.onStuck(needed(), nowNs);

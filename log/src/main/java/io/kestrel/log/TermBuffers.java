@@ -11,21 +11,24 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class TermBuffers {
     private static final int HEADER_BYTES = 4096;
-    private static final long MAGIC_AND_VERSION = 0x4B45_5354_5452_0001L;
+    private static final long MAGIC_AND_VERSION = 0x4B45_5354_5452_0002L;
     private static final int MAGIC = 0;
     private static final int TERM_BYTES = 8;
     private static final int FLOOR = 128;
     private static final int COMMIT = 256;
     private static final int CURRENT_UNTIL = 384;
     private static final int SERVED_UNTIL = 392;
+    private static final int COMMIT_TIMES = HEADER_BYTES - CommitTimes.BYTES;
 
     private final UnsafeBuffer header;
     private final Ring ring;
+    private final CommitTimes commitTimes;
     private final int termBytes;
 
     private TermBuffers(UnsafeBuffer region, int termBytes) {
         this.header = new UnsafeBuffer(region, 0, HEADER_BYTES);
         this.ring = new Ring(new UnsafeBuffer(region, HEADER_BYTES, region.capacity() - HEADER_BYTES));
+        this.commitTimes = new CommitTimes(new UnsafeBuffer(region, COMMIT_TIMES, CommitTimes.BYTES));
         this.termBytes = termBytes;
     }
 
@@ -53,6 +56,11 @@ public final class TermBuffers {
 
     public Ring ring() {
         return ring;
+    }
+
+    /** The writer records a commit here before it calls {@link #publish}. */
+    public CommitTimes commitTimes() {
+        return commitTimes;
     }
 
     /** The oldest position that is still here. */

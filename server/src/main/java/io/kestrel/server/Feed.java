@@ -60,6 +60,7 @@ final class Feed implements Worker {
     final Socket socket;
     final Counters counters;
     final TermBuffers terms;
+    final CommitTimeCache commitTimes;
     final StreamReader reader;
     final Replays replays;
     final Stragglers stragglers;
@@ -108,6 +109,7 @@ final class Feed implements Worker {
         this.librarian = librarian;
         this.counters = counters;
         this.terms = station.terms;
+        this.commitTimes = new CommitTimeCache(terms.commitTimes());
         this.nowNs = clock.nanoTime();
         this.sweepDueNs = nowNs;
         this.wire = new Wire(settings.datagramBytes());
@@ -213,7 +215,7 @@ final class Feed implements Worker {
         if (type == DemandDecoder.TEMPLATE_ID && wire.read(demand)) {
             outlet.onDemand(demand, nowNs);
             if (demand.wantsOffer() != 0) {
-                sendOffer(outlet);
+                sendOffer(outlet, demand.timeNs());
             }
             return true;
         }
@@ -254,7 +256,7 @@ final class Feed implements Worker {
         return session.grant().role() == Grant.Role.NODE ? reader.oldest() : librarian.oldest();
     }
 
-    private void sendOffer(Outlet outlet) {
+    private void sendOffer(Outlet outlet, long echoNs) {
         int flags = (terms.isCurrent(nowNs) ? Feeds.CURRENT : 0)
                 | (leads() ? Feeds.LEADING : 0)
                 | (outlet.isStuck() ? Feeds.STUCK : 0)
@@ -268,7 +270,10 @@ final class Feed implements Worker {
                 .serial(++serial)
                 .flow(outlet.flow)
                 .spreadUs(outlets.spreadUs())
-                .flags((byte) flags);
+                .flags((byte) flags)
+                .knownCommit(terms.commitTimes().end())
+                .timeNs(clock.nanoTime())
+                .echoNs(echoNs);
         outlet.session.send(wire, socket);
     }
 

@@ -4,6 +4,7 @@ import io.kestrel.client.Settings;
 import io.kestrel.client.Upstream;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Chain;
+import io.kestrel.log.CommitTimes;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
@@ -32,6 +33,7 @@ final class Mirror implements Worker {
     private final Feed feed;
     private final Geometry geometry;
     private final Chain chain;
+    private final CommitTimeCache commitTimes;
     private final int windowBytes;
     private final long leaseNs;
 
@@ -55,6 +57,7 @@ final class Mirror implements Worker {
         this.feed = feed;
         this.geometry = settings.geometry();
         this.chain = new Chain(geometry);
+        this.commitTimes = new CommitTimeCache(upstream.commitTimes());
         this.windowBytes = Math.min(MAX_WINDOW_BYTES, geometry.segmentBytes() / 2);
         this.leaseNs = SharedStream.leaseNs(settings);
         upstream.seek(From.LIVE, clock.nanoTime());
@@ -112,6 +115,13 @@ final class Mirror implements Worker {
                         ring.buffer(), ring.offset(chain.position()), upstream.received() - chain.position()))
                 == Chain.Link.JOINED) {
             ledger.apply(chain.batch());
+            // The upstream's time and not the present one, so that readers see the delay of a relay that trails.
+            terms.commitTimes()
+                    .record(chain.position(), commitTimes.covering(chain.batch().position()).timeNs);
+        }
+        CommitTimes known = upstream.commitTimes();
+        if (known.end() > terms.commitTimes().end()) {
+            terms.commitTimes().record(known.end(), known.newestNs());
         }
         if (chain.position() > before) {
             terms.publish(chain.position());

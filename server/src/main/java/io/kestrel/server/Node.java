@@ -139,7 +139,7 @@ public final class Node implements AutoCloseable {
                 counters,
                 coreNetwork::wake);
         resources.add(writer::close);
-        Replica replica = new Replica(storage, writer, counters, writerNetwork::wake, () -> {
+        Replica replica = new Replica(node.host().clock(), storage, writer, counters, writerNetwork::wake, () -> {
             for (Feed feed : feeds) {
                 feed.onPublished();
             }

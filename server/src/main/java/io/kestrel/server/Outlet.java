@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Budget;
@@ -160,8 +161,10 @@ final class Outlet implements Outflow.Source {
         if (!isPeer && !feed.absence.isOver()) {
             return 0;
         }
-        Wire wire = beginSupply(position, false);
-        int bytes = Math.min(maxBytes, wire.room());
+        CommitTimes.Sample committed = feed.commitTimes.covering(position);
+        Wire wire = beginSupply(position, false, committed.timeNs);
+        // A datagram has one commit time, so old bytes and new ones do not share it.
+        int bytes = (int) Math.min(Math.min(maxBytes, wire.room()), committed.end - position);
         // In this order: the ledger knows of a revocation before anything after it is published.
         if (position + bytes > feed.terms.commit() || feed.outlets.isRevoked(session.grant())) {
             return 0;
@@ -233,13 +236,15 @@ final class Outlet implements Outflow.Source {
                 .stamp(feed.replays.lender().stamp(slot.index))
                 .flow(flow)
                 .slot(slot.index)
-                .length(bytes);
+                .length(bytes)
+                .committedNs(feed.commitTimes.covering(position + bytes - 1).timeNs);
         session.send(feed.wire, feed.socket);
     }
 
     private void supply(StrideCache.Slot slot, long stride, int from, int to) {
+        long committedNs = feed.commitTimes.covering(stride + to - 1).timeNs;
         for (int at = from; at < to; ) {
-            Wire wire = beginSupply(stride + at, true);
+            Wire wire = beginSupply(stride + at, true, committedNs);
             int bytes = Math.min(to - at, wire.room());
             wire.out().putBytes(wire.extend(bytes), slot.bytes, at, bytes);
             session.send(wire, feed.socket);
@@ -247,13 +252,14 @@ final class Outlet implements Outflow.Source {
         }
     }
 
-    private Wire beginSupply(long position, boolean fromArchive) {
+    private Wire beginSupply(long position, boolean fromArchive, long committedNs) {
         feed.wire
                 .begin(feed.supply)
                 .session(session.id())
                 .position(position)
                 .flow(flow)
-                .fromArchive(Wire.flag(fromArchive));
+                .fromArchive(Wire.flag(fromArchive))
+                .committedNs(committedNs);
         return feed.wire;
     }
 }

@@ -9,6 +9,7 @@ import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.TermBuffers;
+import org.agrona.concurrent.NanoClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,7 @@ final class Replica {
     final Chain chain;
     final Ledger ledger;
 
+    private final NanoClock clock;
     private final Storage storage;
     private final DiskWriter writer;
     private final Counters counters;
@@ -38,10 +40,17 @@ final class Replica {
     private long durable;
     private long published;
 
-    Replica(Storage storage, DiskWriter writer, Counters counters, Runnable wakeWriter, Runnable onPublished) {
+    Replica(
+            NanoClock clock,
+            Storage storage,
+            DiskWriter writer,
+            Counters counters,
+            Runnable wakeWriter,
+            Runnable onPublished) {
         this.terms = storage.terms;
         this.chain = storage.chain;
         this.ledger = storage.ledger;
+        this.clock = clock;
         this.storage = storage;
         this.writer = writer;
         this.counters = counters;
@@ -140,6 +149,7 @@ final class Replica {
         // A fresh copy knows of no revocation until it has its first checkpoint.
         if (standing && commit() > published && ledger.epochs().last() != 0) {
             published = commit();
+            terms.commitTimes().record(published, clock.nanoTime());
             terms.publish(published);
             onPublished.run();
         }

@@ -34,7 +34,7 @@ final class EmptyNode implements AutoCloseable {
         this.storage = new Storage(context, disk, false);
         DiskWriter writer =
                 new DiskWriter(storage.segments, storage.terms.ring(), 0, memory, host.clock(), counters, () -> {});
-        this.replica = new Replica(storage, writer, counters, () -> {}, () -> onPublished.run());
+        this.replica = new Replica(() -> 0, storage, writer, counters, () -> {}, () -> onPublished.run());
     }
 
     @Override

@@ -37,6 +37,7 @@ final class SettingsTable {
         all.put("spin", Quantities.formatDuration(settings.spinNs()));
         all.put("session_window", Quantities.formatBytes(settings.sessionWindowBytes()));
         all.put("max_sessions", String.valueOf(settings.maxSessions()));
+        all.put("behind_after", Quantities.formatDuration(settings.behindAfterNs()));
         all.put("retention", Quantities.formatDuration(settings.retentionNs()));
         all.put("disk_budget", budgetBytes == Long.MAX_VALUE ? UNLIMITED : Quantities.formatBytes(budgetBytes));
         all.put("expire_by_size", String.valueOf(settings.expireBySize()));
@@ -106,7 +107,8 @@ final class SettingsTable {
                         read("reordering", Quantities::share),
                         duration("delay", 0, MINUTE_NS),
                         duration("jitter", 0, MINUTE_NS),
-                        values.get("isolation_switch")));
+                        values.get("isolation_switch")),
+                duration("behind_after", 100 * MILLISECOND_NS, 10 * MINUTE_NS));
     }
 
     private long size(String name, long min, long max) {

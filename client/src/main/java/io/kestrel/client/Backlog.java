@@ -1,0 +1,123 @@
+package io.kestrel.client;
+
+import io.kestrel.log.CommitTimes;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * How much is waiting for a reader and for how long, and whether that makes it behind or level. It is behind when its
+ * next message has waited for {@code behind_after}, and level again only within half of that, so it does not flap.
+ * All times are this host's monotonic ones: no wall clock and no message's timestamp is used.
+ */
+final class Backlog {
+    /** Reading the clock costs about as much as handing a message over, so a very fast reader does it less often. */
+    private static final int FAST_MESSAGES = 256;
+
+    private static final long FAST_WITHIN_NS = 1_000_000;
+    private static final int FAST_MESSAGES_PER_CHECK = 16;
+    private static final int LOOKUPS_PER_LIMIT = 8;
+
+    private final NanoClock clock;
+    private final long limitNs;
+    private final CommitTimes.Sample sample = new CommitTimes.Sample();
+    /** What an earlier source knew, for as long as there is no other. */
+    private final CommitTimes remembered = new CommitTimes();
+
+    private CommitTimes times = remembered;
+    private long lookupDueNs = Long.MIN_VALUE;
+
+    private int messagesPerCheck = 1;
+    private int unchecked;
+    private boolean isCheckDue;
+    private int roundMessages;
+    private long roundStartNs;
+
+    private long lastPosition = -1;
+    private long movedNs;
+
+    Backlog(NanoClock clock, long limitNs) {
+        this.clock = clock;
+        this.limitNs = limitNs;
+    }
+
+    /** The reader takes its bytes from the owner of these times. */
+    void readFrom(CommitTimes source) {
+        times = source;
+    }
+
+    /** Any time may have passed since the last message, so the next one is checked however fast the reader is. */
+    void onPoll() {
+        isCheckDue = true;
+    }
+
+    /** The reader is about to close its source, whose memory must not be touched after that. */
+    void leaveSource(long position) {
+        if (times.find(position, sample)) {
+            remembered.record(sample.end, sample.timeNs);
+        }
+        remembered.record(times.end(), times.newestNs());
+        times = remembered;
+    }
+
+    /** The times of the present source. */
+    CommitTimes times() {
+        return times;
+    }
+
+    long bytes(long position) {
+        return Math.max(0, Math.max(times.end(), remembered.end()) - position);
+    }
+
+    /** For how long the bytes at that position have been committed, or 0 if they are not known to be. */
+    long ageNs(long position) {
+        long nowNs = clock.nanoTime();
+        return Math.max(ageNs(times, position, nowNs), ageNs(remembered, position, nowNs));
+    }
+
+    /** For each message of a live reader, in order: whether it has waited too long. */
+    boolean isStale(long position) {
+        if (++unchecked < messagesPerCheck && !isCheckDue) {
+            return false;
+        }
+        long nowNs = clock.nanoTime();
+        pace(nowNs);
+        if (nowNs < lookupDueNs) {
+            return false;
+        }
+        // Later messages are no older than this one, so none can be stale before this one would be.
+        long leftNs = limitNs - ageNs(times, position, nowNs);
+        lookupDueNs = nowNs + Math.min(leftNs, limitNs / LOOKUPS_PER_LIMIT);
+        return leftNs < 0;
+    }
+
+    /**
+     * Whether a reader that has got that far is level: what it read last was recent, or there is nothing more. A source
+     * can show the second only if it was asked, at {@code endAskedNs}, not long before the reader's last progress.
+     */
+    boolean isLevel(long position, long endAskedNs) {
+        long nowNs = clock.nanoTime();
+        movedNs = position != lastPosition ? nowNs : movedNs;
+        lastPosition = position;
+        return (position >= times.end() && endAskedNs > movedNs - limitNs / 2) || isRecent(position - 1);
+    }
+
+    /** Whether a message has waited so little that the reader which takes it is level. */
+    boolean isRecent(long position) {
+        return times.find(position, sample) && clock.nanoTime() - sample.timeNs < limitNs / 2;
+    }
+
+    private long ageNs(CommitTimes known, long position, long nowNs) {
+        return known.find(position, sample) ? Math.max(0, nowNs - sample.timeNs) : 0;
+    }
+
+    private void pace(long nowNs) {
+        roundMessages += unchecked;
+        unchecked = 0;
+        isCheckDue = false;
+        boolean isSlow = nowNs - roundStartNs >= FAST_WITHIN_NS;
+        if (isSlow || roundMessages >= FAST_MESSAGES) {
+            messagesPerCheck = isSlow ? 1 : FAST_MESSAGES_PER_CHECK;
+            roundMessages = 0;
+            roundStartNs = nowNs;
+        }
+    }
+}

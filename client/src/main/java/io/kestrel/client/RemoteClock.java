@@ -1,0 +1,22 @@
+package io.kestrel.client;
+
+/**
+ * Turns a reading of a source's monotonic clock into one of this host's, as in Cristian's algorithm. The source read
+ * its clock after a question was sent and before the answer was read, which bounds the offset on both sides.
+ *
+ * <p>The estimate is the best lower bound so far, so an answer that waited in a queue does not spoil it, and nothing
+ * looks older than it is. It is lowered only when an upper bound proves it wrong, as after drift or a reboot.
+ */
+final class RemoteClock {
+    /** The source's clock less this host's. */
+    private long offsetNs = Long.MIN_VALUE;
+
+    void onAnswer(long askedNs, long remoteNs, long nowNs) {
+        offsetNs = Math.max(remoteNs - nowNs, Math.min(offsetNs, remoteNs - askedNs));
+    }
+
+    /** Only after an answer. */
+    long toLocalNs(long remoteNs) {
+        return remoteNs - offsetNs;
+    }
+}

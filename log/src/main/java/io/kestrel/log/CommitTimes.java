@@ -1,0 +1,102 @@
+package io.kestrel.log;
+
+import java.lang.invoke.VarHandle;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * When the stream was committed, by this host's monotonic clock. Each sample says "all before this position was
+ * committed by this time", so an age that is read from here may be too low, but is never too high.
+ *
+ * <p>The samples are kept as in a round-robin database: in rings of 32 slots, where a slot of the first ring covers 17 ms
+ * and one of each later ring four times as long. An age of up to half an hour is thus low by at most 17 ms or an eighth.
+ *
+ * <p>One thread writes, and any thread or process may read without a lock. A slot's two words only grow, and the time is
+ * written first and read last, so a torn read pairs a position with a later time, which is still true.
+ */
+public final class CommitTimes {
+    private static final int FIRST_RING_SHIFT = 24;
+    private static final int RINGS = 7;
+    private static final int SLOTS = 32;
+    private static final int POSITION = 0;
+    private static final int TIME = 8;
+    private static final int SAMPLE_BYTES = 16;
+    /** The newest sample comes first, and the rings after it. */
+    private static final int NEWEST = 0;
+
+    /** Commits that are closer together than this may be given the same time. */
+    public static final long RESOLUTION_NS = 1L << FIRST_RING_SHIFT;
+
+    public static final int BYTES = (1 + RINGS * SLOTS) * SAMPLE_BYTES;
+
+    /** A sample, which its owner uses again and again. */
+    public static final class Sample {
+        public long end;
+        public long timeNs;
+    }
+
+    private final UnsafeBuffer samples;
+
+    /** For one process alone. */
+    public CommitTimes() {
+        this(new UnsafeBuffer(new byte[BYTES]));
+    }
+
+    /** The memory starts as zeros. */
+    CommitTimes(UnsafeBuffer samples) {
+        this.samples = samples;
+    }
+
+    /** All before {@code end} was committed by that time. Samples may be recorded in any order. */
+    public void record(long end, long timeNs) {
+        if (end <= 0) {
+            return;
+        }
+        for (int ring = 0; ring < RINGS; ring++) {
+            int slot = (int) (timeNs >> (FIRST_RING_SHIFT + 2 * ring)) & (SLOTS - 1);
+            merge((1 + ring * SLOTS + slot) * SAMPLE_BYTES, end, timeNs);
+        }
+        merge(NEWEST, end, timeNs);
+    }
+
+    /** How far the stream is known to be committed. On a relay that trails, this is beyond what the relay has. */
+    public long end() {
+        return endAt(NEWEST);
+    }
+
+    /** A time by which all before the last {@link #end} was committed. */
+    public long newestNs() {
+        return samples.getLong(NEWEST + TIME);
+    }
+
+    /**
+     * Finds the earliest sample that covers the position, and returns false if none does. This reads every slot, which
+     * is too slow to do for every message.
+     */
+    public boolean find(long position, Sample into) {
+        boolean found = false;
+        for (int at = 0; at < BYTES; at += SAMPLE_BYTES) {
+            long end = endAt(at);
+            long timeNs = samples.getLong(at + TIME);
+            if (end > Math.max(0, position) && (!found || timeNs < into.timeNs)) {
+                into.end = end;
+                into.timeNs = timeNs;
+                found = true;
+            }
+        }
+        return found;
+    }
+
+    private long endAt(int at) {
+        long end = samples.getLong(at + POSITION);
+        VarHandle.acquireFence();
+        return end;
+    }
+
+    /** Of two true samples, the higher position with the later time is a true one too. */
+    private void merge(int at, long end, long timeNs) {
+        long oldEnd = samples.getLong(at + POSITION);
+        samples.putLong(at + TIME, oldEnd == 0 ? timeNs : Math.max(timeNs, samples.getLong(at + TIME)));
+        VarHandle.releaseFence();
+        samples.putLong(at + POSITION, Math.max(end, oldEnd));
+    }
+}
