@@ -1,5 +1,6 @@
 package io.kestrel.bench;
 
+import io.kestrel.client.os.HostNames;
 import io.kestrel.transport.Address;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,7 +23,11 @@ record MetricsPage(Map<String, Double> samples) {
     private static final int TIMEOUT_MS = 5000;
     private static final Pattern SAMPLE = Pattern.compile("^kestrel_(.+) (\\S+)$", Pattern.MULTILINE);
 
-    static MetricsPage read(long address) {
+    static MetricsPage read(long named) {
+        long address = HostNames.SYSTEM.current(named);
+        if (!Address.isResolved(address)) {
+            return NONE;
+        }
         try {
             URLConnection page = URI.create("http://" + Address.toString(address) + "/metrics")
                     .toURL()

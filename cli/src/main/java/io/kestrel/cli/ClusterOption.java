@@ -3,11 +3,16 @@ package io.kestrel.cli;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.ClusterFile;
+import io.kestrel.client.os.Endpoint;
+import io.kestrel.client.os.HostNames;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
 /** The mixin for {@code --cluster}. */
@@ -43,6 +48,32 @@ class ClusterOption {
             cluster = ClusterFile.read(file());
         }
         return cluster;
+    }
+
+    /**
+     * The feeds of the relays or nodes that a flag names. A name that does not resolve is only a warning, because the
+     * nodes stand in until it does.
+     */
+    final List<Long> feeds(List<Endpoint> named) {
+        List<Long> addresses = HostNames.SYSTEM.addresses(named);
+        for (int i = 0; i < named.size(); i++) {
+            if (!Address.isResolved(addresses.get(i))) {
+                Errors.say("'" + named.get(i).host() + "' does not resolve, and will be tried when it does.");
+            }
+        }
+        return addresses.stream().map(this::feedAt).toList();
+    }
+
+    /** A node is named by its first port, and a relay by its feed's. */
+    private long feedAt(long address) {
+        long current = HostNames.SYSTEM.current(address);
+        return IntStream.range(0, cluster().size())
+                .filter(id -> cluster.peerAddress(id) == address
+                        || (Address.isResolved(current)
+                                && HostNames.SYSTEM.current(cluster.peerAddress(id)) == current))
+                .mapToLong(cluster::feedAddress)
+                .findFirst()
+                .orElse(address);
     }
 
     /** Checks a node id that came with that flag. */

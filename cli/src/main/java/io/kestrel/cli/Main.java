@@ -5,6 +5,7 @@ import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.Quantities;
 import io.kestrel.log.From;
 import io.kestrel.server.audit.Head;
+import java.security.Security;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -50,6 +51,10 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        // By default the JDK keeps an address for 30 s and a failure for 10 s, and a host that returns would wait so
+        // long.
+        Security.setProperty("networkaddress.cache.ttl", "5");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         if (args.length > 0 && args[0].equals("node")) {
             HeadStart.begin();
         }

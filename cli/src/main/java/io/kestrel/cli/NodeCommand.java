@@ -7,6 +7,7 @@ import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.archive.os.SlowDisk;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
+import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.server.Identity;
 import io.kestrel.server.Node;
@@ -64,8 +65,8 @@ final class NodeCommand implements Runnable {
 
     @Override
     public void run() {
-        Cluster cluster = options.cluster();
-        long address = cluster.peerAddress(options.node("--id", id));
+        Cluster cluster = ClusterFile.forNode(options.cluster(), options.node("--id", id));
+        long address = cluster.peerAddress(id);
         Key key = options.nodeKey(keyFile);
         CompletableFuture<Void> stop = Termination.intercept();
         boolean wantsRehearsal = cluster.settings().spinNs() > 0;

@@ -69,14 +69,9 @@ final class RelayCommand implements Runnable {
     public void run() {
         Cluster cluster = options.cluster();
         long address = listen.resolve();
-        List<Long> feeds = upstreams.stream()
-                .map(Endpoint::resolve)
-                .map(at -> cluster.nodes().contains(at)
-                        ? cluster.feedAddress(cluster.nodes().indexOf(at))
-                        : at)
-                .toList();
+        List<Long> feeds = options.feeds(upstreams);
         CompletableFuture<Void> stop = Termination.intercept();
-        try (Relay relay = new Relay(Hosts.of(cluster), cluster, key(), address, feeds);
+        try (Relay relay = new Relay(Hosts.of(cluster, feeds), cluster, key(), address, feeds);
                 SoupServer soup = soupAddress == null ? null : serveSoup(cluster, address);
                 MetricsServer metrics = new MetricsServer(
                         address, Metrics.of(relay, () -> soup == null ? 0 : soup.sessions()), relay::isCurrent);

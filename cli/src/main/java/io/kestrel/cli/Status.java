@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
+import io.kestrel.client.os.HostNames;
 import io.kestrel.transport.Address;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,7 +33,8 @@ record Status(Cluster cluster, Operator.Answers answers) {
                     .put("role", role(id))
                     .put("durable", state.map(NodeState::durable).orElse(null))
                     .put("metrics", "http://" + address(id) + "/metrics")
-                    .put("address", address(id));
+                    .put("address", address(id))
+                    .put("resolves", resolves(id));
             state.ifPresent(known -> node.put("epoch", known.epoch())
                     .put("commit", known.commit())
                     .put("oldest", known.oldest())
@@ -66,7 +68,7 @@ record Status(Cluster cluster, Operator.Answers answers) {
                             address(id),
                             role(id),
                             durable,
-                            state.map(this::progress).orElse(""))
+                            state.map(this::progress).orElse(resolves(id) ? "" : "its name does not resolve"))
                     .stripTrailing());
         }
         return String.join("\n", lines);
@@ -81,7 +83,11 @@ record Status(Cluster cluster, Operator.Answers answers) {
     }
 
     private String address(int id) {
-        return Address.toString(cluster.peerAddress(id));
+        return cluster.members().get(id);
+    }
+
+    private boolean resolves(int id) {
+        return Address.isResolved(HostNames.SYSTEM.current(cluster.peerAddress(id)));
     }
 
     String role(int id) {

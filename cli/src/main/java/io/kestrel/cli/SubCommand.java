@@ -103,7 +103,7 @@ final class SubCommand implements Runnable {
             throw new UsageException("--to takes a position or a time; to stop at the end, use --to-end.");
         }
         Subscriber.Options sources = new Subscriber.Options(via, feeds());
-        Host host = Hosts.of(options.cluster());
+        Host host = Hosts.of(options.cluster(), sources.feeds());
         Stdout out = new Stdout();
         StreamPrinter printer = new StreamPrinter(out, output.json, clients, to);
         try (ProgressLine progress = new ProgressLine(true);
@@ -126,7 +126,7 @@ final class SubCommand implements Runnable {
             feeds.add(options.cluster().feedAddress(options.node("--node", node)));
         }
         if (relay != null) {
-            feeds.add(relay.resolve());
+            feeds.addAll(options.feeds(List.of(relay)));
         }
         return feeds;
     }

@@ -1,11 +1,36 @@
 package io.kestrel.transport;
 
-/** An IPv4 address and a port packed into a {@code long}, so that the message path allocates nothing. */
+/**
+ * An IPv4 address and a port packed into a {@code long}, so that the message path allocates nothing. One that was
+ * written as a host name also carries a number for that name, by which the socket finds the host if it moves. Its IP
+ * address is the one that the name had at first, or 0.0.0.0 if it had none.
+ */
 public final class Address {
+    public static final int MAX_NAMES = Short.MAX_VALUE;
+
+    private static final int NAME_SHIFT = 48;
+
     private Address() {}
 
     public static long of(int ip, int port) {
         return Integer.toUnsignedLong(ip) << 16 | port;
+    }
+
+    /** Names are numbered from 1, by each process for itself. */
+    public static long named(int nameNumber, int ip, int port) {
+        return (long) nameNumber << NAME_SHIFT | of(ip, port);
+    }
+
+    public static int nameNumber(long address) {
+        return (int) (address >>> NAME_SHIFT);
+    }
+
+    public static boolean isNamed(long address) {
+        return nameNumber(address) != 0;
+    }
+
+    public static boolean isResolved(long address) {
+        return ip(address) != 0;
     }
 
     public static int ip(long address) {
@@ -17,7 +42,7 @@ public final class Address {
     }
 
     public static long withPort(long address, int port) {
-        return of(ip(address), port);
+        return named(nameNumber(address), ip(address), port);
     }
 
     public static String host(long address) {

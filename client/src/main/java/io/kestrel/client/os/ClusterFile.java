@@ -6,11 +6,13 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
 import io.kestrel.transport.Address;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Reads and writes {@code cluster.toml}. Whatever is wrong with one is a {@link KestrelException}. */
 public final class ClusterFile {
@@ -18,20 +20,40 @@ public final class ClusterFile {
 
     private ClusterFile() {}
 
-    /** Host names are resolved now, and unset settings take this host's defaults. */
+    /**
+     * Unset settings take this host's defaults. A host name that does not resolve now is reached when it does, as
+     * {@link HostNames} describes, but at least one node must have an address.
+     */
     public static Cluster read(Path file) {
+        return read(file, HostNames.SYSTEM);
+    }
+
+    static Cluster read(Path file, HostNames names) {
         return Toml.read(file, "name one with --cluster, or make one with `kestrel dev` or `kestrel init`", table -> {
             Toml.allowOnly(table, "id", "nodes", "relays", "settings");
-            List<Long> nodes = addresses(table, "nodes");
-            List<Long> relays = addresses(table, "relays");
-            checkMembers(
-                    nodes.stream().map(Address::toString).toList(),
-                    relays.stream().map(Address::toString).toList());
+            List<Endpoint> nodeEndpoints = endpoints(table, "nodes");
+            List<Endpoint> relayEndpoints = endpoints(table, "relays");
+            checkSize(nodeEndpoints.size());
+            List<Long> all = names.addressesOfCluster(nodeEndpoints, relayEndpoints);
+            List<Long> nodes = all.subList(0, nodeEndpoints.size());
+            List<Long> relays = all.subList(nodeEndpoints.size(), all.size());
+            checkMembers(resolvedWherePossible(nodeEndpoints, nodes), resolvedWherePossible(relayEndpoints, relays));
             Settings settings = SettingsTable.parse(settings(table.path("settings")), defaults());
             List<String> members =
                     table.path("nodes").valueStream().map(JsonNode::asText).toList();
             return new Cluster(Toml.identifier(table, "id"), nodes, relays, settings, members);
         });
+    }
+
+    /**
+     * The cluster as that node needs it: with its own address fixed, since it listens there for as long as it runs.
+     *
+     * @throws KestrelException if that node's name does not resolve
+     */
+    public static Cluster forNode(Cluster cluster, int id) {
+        List<Long> nodes = new ArrayList<>(cluster.nodes());
+        nodes.set(id, HostNames.SYSTEM.require(nodes.get(id)));
+        return new Cluster(cluster.id(), nodes, cluster.relays(), cluster.settings(), cluster.members());
     }
 
     /** Checks all but the host names, which may be known only elsewhere, and then replaces the file. */
@@ -69,13 +91,19 @@ public final class ClusterFile {
         return texts.stream().map(Toml::quote).collect(Collectors.joining(", ", "[", "]"));
     }
 
-    private static List<Long> addresses(JsonNode table, String name) {
+    private static List<Endpoint> endpoints(JsonNode table, String name) {
         JsonNode array = table.path(name);
         if (!array.isArray() && !array.isMissingNode()) {
             throw new KestrelException(name + " must be a list; write it as [\"HOST:PORT\", ...].");
         }
-        return array.valueStream()
-                .map(text -> Endpoint.parse(text.asText()).resolve())
+        return array.valueStream().map(text -> Endpoint.parse(text.asText())).toList();
+    }
+
+    private static List<String> resolvedWherePossible(List<Endpoint> endpoints, List<Long> addresses) {
+        return IntStream.range(0, endpoints.size())
+                .mapToObj(i -> Address.isResolved(addresses.get(i))
+                        ? Address.toString(addresses.get(i))
+                        : endpoints.get(i).toString())
                 .toList();
     }
 
@@ -88,10 +116,14 @@ public final class ClusterFile {
         return given;
     }
 
-    private static void checkMembers(List<String> nodes, List<String> relays) {
-        if (nodes.size() != 3 && nodes.size() != 5) {
-            throw new KestrelException(nodes.size() + " nodes are named; name 3 or 5.");
+    private static void checkSize(int nodes) {
+        if (nodes != 3 && nodes != 5) {
+            throw new KestrelException(nodes + " nodes are named; name 3 or 5.");
         }
+    }
+
+    private static void checkMembers(List<String> nodes, List<String> relays) {
+        checkSize(nodes.size());
         Map<Endpoint, Endpoint> users = new HashMap<>();
         nodes.forEach(node -> claimPorts(Endpoint.parse(node), Cluster.PORTS, users));
         relays.forEach(relay -> claimPorts(Endpoint.parse(relay), 1, users));

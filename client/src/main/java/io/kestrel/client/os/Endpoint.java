@@ -6,6 +6,8 @@ import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -14,6 +16,7 @@ public record Endpoint(String host, int port) {
     static final int MAX_PORT = 65_535;
 
     private static final Pattern FORM = Pattern.compile("([\\w.-]+):(\\d{1,5})");
+    private static final Pattern LITERAL = Pattern.compile("[\\d.]+");
 
     public static Endpoint parse(String text) {
         Matcher parts = FORM.matcher(text);
@@ -24,19 +27,34 @@ public record Endpoint(String host, int port) {
         return new Endpoint(parts.group(1), port);
     }
 
-    /** Looks the host up, and returns an {@link Address}. */
+    /** Looks the host up, this once, and returns an {@link Address} to listen on. For others, see {@link HostNames}. */
     public long resolve() {
-        String complaint = "'" + host + "' has no IPv4 address; correct the name, or write the address itself.";
+        return Address.of(findIp(host).orElseThrow(() -> unresolved(host)), port);
+    }
+
+    /** Whether the host is written as an address, which needs no look-up. */
+    public boolean isLiteral() {
+        return LITERAL.matcher(host).matches();
+    }
+
+    static int lookUp(String host) {
+        return findIp(host).orElse(HostNames.NO_IP);
+    }
+
+    static KestrelException unresolved(String host) {
+        return new KestrelException(
+                "'" + host + "' has no IPv4 address; correct the name, or write the address itself.");
+    }
+
+    private static OptionalInt findIp(String host) {
         try {
-            for (InetAddress candidate : InetAddress.getAllByName(host)) {
-                if (candidate instanceof Inet4Address) {
-                    return Address.of(ByteBuffer.wrap(candidate.getAddress()).getInt(), port);
-                }
-            }
-        } catch (UnknownHostException e) {
-            throw new KestrelException(complaint, e);
+            return Arrays.stream(InetAddress.getAllByName(host))
+                    .filter(Inet4Address.class::isInstance)
+                    .mapToInt(found -> ByteBuffer.wrap(found.getAddress()).getInt())
+                    .findFirst();
+        } catch (UnknownHostException _) {
+            return OptionalInt.empty();
         }
-        throw new KestrelException(complaint);
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.concurrent.NanoClock;
@@ -25,10 +26,20 @@ public final class Hosts {
     private Hosts() {}
 
     public static Host of(Cluster cluster) {
+        return of(cluster, List.of());
+    }
+
+    /** For a process that also talks to addresses from {@link HostNames} which the cluster file does not have. */
+    public static Host of(Cluster cluster, List<Long> others) {
+        return of(cluster, others, HostNames.SYSTEM);
+    }
+
+    static Host of(Cluster cluster, List<Long> others, HostNames names) {
         SecureRandom random = new SecureRandom();
         NanoClock clock = System::nanoTime;
         Impairment impairment = cluster.settings().impairment();
-        Supplier<Network> links = links(sockets(cluster), impairment.isolationSwitch());
+        Supplier<Network> links =
+                links(resolving(sockets(cluster), cluster, others, names), impairment.isolationSwitch());
         Supplier<Network> networks = impairment.touchesDatagrams()
                 ? () -> new ImpairedNetwork(links.get(), impairment, clock, random.nextLong())
                 : links;
@@ -51,6 +62,24 @@ public final class Hosts {
         boolean local = Stream.concat(cluster.nodes().stream(), cluster.relays().stream())
                 .allMatch(address -> Address.ip(address) >>> 24 == 127);
         return local ? () -> onLoopback(new UdpNetwork()) : UdpNetwork::new;
+    }
+
+    /** With addresses alone, nothing is put in a datagram's way. */
+    private static Supplier<Network> resolving(
+            Supplier<Network> sockets, Cluster cluster, List<Long> others, HostNames names) {
+        boolean hasNames = Stream.of(cluster.nodes(), cluster.relays(), others)
+                .flatMap(List::stream)
+                .anyMatch(Address::isNamed);
+        if (!hasNames) {
+            return sockets;
+        }
+        return () -> {
+            Network network = sockets.get();
+            return new ForwardingNetwork(
+                    network,
+                    address -> new ResolvingSocket(
+                            network.open(Address.isNamed(address) ? names.require(address) : address), names));
+        };
     }
 
     private static Network onLoopback(Network network) {
