@@ -31,6 +31,7 @@ record ClientFaults(Scene scene, Rig rig, Trial trial) {
     }
 
     void runAwayFromStalledSubscribers() {
+        Stream.of(Via.SHM, Via.UDP).map(trial.audience::pause).toList().forEach(CompletableFuture::join);
         Settings settings = rig.cluster.settings();
         CompletableFuture<Long> release = new CompletableFuture<>();
         List<CompletableFuture<Void>> stalled = Stream.of(Via.SHM, Via.UDP)

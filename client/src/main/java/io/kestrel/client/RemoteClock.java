@@ -8,11 +8,17 @@ package io.kestrel.client;
  * looks older than it is. It is lowered only when an upper bound proves it wrong, as after drift or a reboot.
  */
 final class RemoteClock {
+    /** An estimate that is out by more than this was made for another clock, and is dropped. */
+    private static final long MAX_DRIFT_NS = 10_000_000;
+
     /** The source's clock less this host's. */
     private long offsetNs = Long.MIN_VALUE;
 
     void onAnswer(long askedNs, long remoteNs, long nowNs) {
-        offsetNs = Math.max(remoteNs - nowNs, Math.min(offsetNs, remoteNs - askedNs));
+        long leastNs = remoteNs - nowNs;
+        long mostNs = remoteNs - askedNs;
+        boolean hasJumped = offsetNs > mostNs + MAX_DRIFT_NS;
+        offsetNs = hasJumped ? leastNs : Math.max(leastNs, Math.min(offsetNs, mostNs));
     }
 
     /** Only after an answer. */

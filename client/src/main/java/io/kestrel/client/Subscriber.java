@@ -119,6 +119,10 @@ public final class Subscriber implements AutoCloseable {
             return cursor.isClosed() ? 0 : cycle(handler, clock.nanoTime());
         } finally {
             polling = false;
+            // The source may have changed, and the lag may be asked for before the next poll.
+            if (located && !cursor.isClosed()) {
+                backlog.readFrom(local.terms() != null ? local.terms().commitTimes() : upstream.commitTimes());
+            }
         }
     }
 
@@ -148,8 +152,8 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /**
-     * How many bytes of the stream are known to be committed beyond {@link #position}. Over UDP that is as the source
-     * last said, so it may be too low just after a pause. For the thread that polls, which may ask from its handler.
+     * How many bytes of the stream are known to be committed beyond {@link #position}. Over UDP that is as of the
+     * last poll, and may be too low just after a pause. For the thread that polls, which may ask from its handler.
      */
     public long lagBytes() {
         return located ? backlog.bytes(position()) : 0;
@@ -242,7 +246,6 @@ public final class Subscriber implements AutoCloseable {
         long start = chain.position();
         long commit = terms.commit();
         long endAskedNs = cursor.isLive() || terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE;
-        backlog.readFrom(terms.commitTimes());
         if (commit <= start) {
             if (!local.isTended(nowNs) && nowNs - busyNs >= standstillNs) {
                 leaveMemory(nowNs);
@@ -297,7 +300,6 @@ public final class Subscriber implements AutoCloseable {
             stopUpstream();
             return 1;
         }
-        backlog.readFrom(upstream.commitTimes());
         long start = chain.position();
         int work = upstream.poll(start + ring.capacity(), nowNs);
         while (!cursor.isClosed() && chain.position() - start < POLL_BYTES && chain.position() < upstream.received()) {

@@ -8,7 +8,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * committed by this time", so an age that is read from here may be too low, but is never too high.
  *
  * <p>The samples are kept as in a round-robin database: in rings of 32 slots, where a slot of the first ring covers 17 ms
- * and one of each later ring four times as long. An age of up to half an hour is thus low by at most 17 ms or an eighth.
+ * and one of each later ring four times as long. An age of up to half an hour is thus low by at most 17 ms or about an eighth.
  *
  * <p>One thread writes, and any thread or process may read without a lock. A slot's two words only grow, and the time is
  * written first and read last, so a torn read pairs a position with a later time, which is still true.

@@ -107,6 +107,7 @@ final class Member {
             program.tasks().stream()
                     .filter(task -> task.name().equals("core"))
                     .forEach(core -> core.afterEachCycle(this::observe));
+            venue.commits.watchNode(program);
         }
     }
 

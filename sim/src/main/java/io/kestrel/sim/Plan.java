@@ -24,6 +24,8 @@ record Plan(
         long diskLatencyNs,
         double interleaving) {
     private static final int MIN_BUDGET_SEGMENTS = 12;
+    /** As short as the faults of a random run are. */
+    private static final long BEHIND_AFTER_NS = 200 * MS;
 
     /** What becomes of old segments. */
     enum Retention {
@@ -69,7 +71,8 @@ record Plan(
                 segmentBytes / 4 * world.spread(400, 1500),
                 cold ? new Settings.Cold("bucket", "", 1 + world.random().nextInt(3)) : Settings.Cold.NONE,
                 "",
-                Impairment.NONE);
+                Impairment.NONE,
+                BEHIND_AFTER_NS);
         return new Plan(
                 world.chance(0.65) ? 3 : 5,
                 world.oneOf(List.of(0, 0, 1, 2)),
@@ -167,6 +170,7 @@ record Plan(
                 settings.scrubBytesPerSecond(),
                 settings.cold(),
                 settings.sharedMemory(),
-                settings.impairment());
+                settings.impairment(),
+                settings.behindAfterNs());
     }
 }

@@ -6,6 +6,7 @@ import io.kestrel.client.Via;
 import io.kestrel.log.From;
 import io.kestrel.sim.check.Entry;
 import io.kestrel.sim.check.Reading;
+import io.kestrel.sim.check.Timeliness;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.World;
@@ -18,11 +19,13 @@ import java.util.List;
 /** A process that subscribes. */
 final class Reader extends Actor {
     private final Reading check;
+    private final Timeliness timeliness;
     private final Subscriber subscriber;
 
     private Reader(Venue venue, Machine machine, From from, Subscriber.Options options) {
         super(venue, machine, "reader");
         this.check = new Reading(world, venue.chronicle, from, program.toString());
+        this.timeliness = new Timeliness(venue.commits, venue.plan.settings().behindAfterNs(), from, check);
         Key key = venue.key(Grant.Role.SUBSCRIBE, 0, 0);
         this.subscriber = new Subscriber(program.host(), network(), venue.cluster, key, from, options);
     }
@@ -71,7 +74,7 @@ final class Reader extends Actor {
     public int doWork() {
         try {
             long before = world.count(Mark.DELIVERED);
-            int work = subscriber.poll(check);
+            int work = subscriber.poll(timeliness);
             if (subscriber.isLocated()) {
                 check.onPosition(subscriber.position());
             }

@@ -6,6 +6,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.log.Counter;
 import io.kestrel.server.Relay;
 import io.kestrel.sim.check.Chronicle;
+import io.kestrel.sim.check.CommitHistory;
 import io.kestrel.sim.check.Elections;
 import io.kestrel.sim.check.History;
 import io.kestrel.sim.check.Holder;
@@ -44,6 +45,7 @@ final class Venue {
     final List<Reader> readers = new ArrayList<>();
     final Program[] relays;
     final Chronicle chronicle;
+    final CommitHistory commits;
     final History history;
     final Elections elections;
     final Wiretap wiretap;
@@ -58,6 +60,7 @@ final class Venue {
         this.fabric = new Fabric(world, plan.networkLatencyNs());
         this.bucket = new Bucket(world, plan.interleaving());
         this.nodeKey = Key.found(world.random().nextLong(), world.random());
+        this.commits = new CommitHistory(world);
         this.elections = new Elections(plan.nodes());
         this.relays = new Program[plan.relays()];
         IntStream.range(0, plan.nodes()).forEach(id -> members.add(new Member(this, id)));
@@ -96,6 +99,7 @@ final class Venue {
                 Key key = key(Grant.Role.RELAY, 0, 0);
                 Relay relay = new Relay(relays[i].host(), cluster, key, addresses.get(i), addresses.subList(0, i));
                 relay.workers().forEach(relays[i]::run);
+                commits.watchRelay(relays[i]);
             }
         }
     }

@@ -9,7 +9,9 @@ import io.kestrel.sim.check.Entry;
 import io.kestrel.sim.check.Holder;
 import io.kestrel.sim.check.Publishing;
 import io.kestrel.sim.check.Reading;
+import io.kestrel.sim.check.Timeliness;
 import io.kestrel.sim.world.Violation;
+import io.kestrel.sim.world.World;
 import org.junit.jupiter.api.Test;
 
 /** The checks themselves must be able to fail. */
@@ -54,6 +56,15 @@ class CheckerTest {
         check.onOffered(entry.seq(), entry.payload());
 
         assertThatThrownBy(() -> check.onFailed(entry.seq(), Failure.FULL)).hasMessageContaining("it was refused");
+    }
+
+    @Test
+    void aFalseAlarmIsAViolation() {
+        Timeliness check = new Timeliness(venue.commits, World.SECOND, From.LIVE, _ -> {});
+
+        assertThatThrownBy(() ->
+                        check.onFellBehind(venue.chronicle.entries().getLast().position()))
+                .hasMessageContaining("was told that it fell behind");
     }
 
     @Test

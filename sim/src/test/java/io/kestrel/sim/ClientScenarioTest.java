@@ -112,6 +112,24 @@ class ClientScenarioTest {
         assertThat(stage.world.count(Mark.SUBSCRIBER_CAUGHT_UP)).isEqualTo(1);
     }
 
+    @Test
+    void subscriberThatStallsOnASlowStreamIsToldByAge() {
+        stage.gateway.stop(true);
+        Gateway.Load trickle = new Gateway.Load(2, 1, false, 100 * MS, 1, 0, 5 * SECOND);
+        Gateway.start(venue, venue.clientHosts.getFirst(), trickle, Via.UDP);
+        Reader reader = Reader.start(venue, stage.leader().machine, From.LIVE, Subscriber.Options.DEFAULTS);
+        stage.await("it reads shared memory", () -> reader.via() == Via.SHM);
+
+        reader.program.pause();
+        assertThat(stage.committedDuring(3 * SECOND))
+                .isBetween(1L, 2L * venue.plan.settings().segmentBytes());
+        reader.program.resume();
+
+        stage.finish();
+        assertThat(stage.world.count(Mark.SUBSCRIBER_FELL_BEHIND)).isEqualTo(1);
+        assertThat(stage.world.count(Mark.SUBSCRIBER_CAUGHT_UP)).isEqualTo(1);
+    }
+
     private List<Gateway> startAll(List<Gateway.Load> loads) {
         List<Gateway> gateways = loads.stream()
                 .map(load -> Gateway.start(venue, stage.world.oneOf(venue.clientHosts), load, Via.UDP))

@@ -51,7 +51,7 @@ public final class Checker {
                 canon.add(message);
                 readings.getLast().add(message);
             }
-            case Event.Located _, Event.Lapped _, Event.FellBehind _, Event.CaughtUp _, Event.Left _ ->
+            case Event.Located _, Event.Lapped _, Event.Overdue _, Event.FellBehind _, Event.CaughtUp _, Event.Left _ ->
                 readings.getLast().add(event);
             case Event.Confirmed leader -> {
                 publishing.add(leader);

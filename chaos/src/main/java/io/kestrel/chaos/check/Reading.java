@@ -14,6 +14,7 @@ final class Reading {
     private long deliveries;
     private boolean behind;
     private boolean owedWarning;
+    private boolean overdue;
     private Event.Left left;
 
     Reading(Verdict verdict, String file, Event.Subscribed start) {
@@ -28,12 +29,17 @@ final class Reading {
             case Delivered message -> {
                 boolean inTurn = last == null || message.number() == last.number() + 1;
                 verdict.require(inTurn, 2, "no gap, duplicate or reordering", this, last, message);
+                verdict.require(!overdue, 4, "a subscriber is told before it gets a stale message", this, message);
+                overdue = false;
                 first = first == null ? message : first;
                 last = message;
                 deliveries++;
             }
             case Event.Lapped _ -> owedWarning = !behind;
+            case Event.Overdue _ -> overdue = !behind;
             case Event.FellBehind _ -> {
+                verdict.require(!behind, 4, "a subscriber is told once each time that it falls behind", this);
+                overdue = false;
                 verdict.count("subscribers told that they fell behind", 1);
                 behind = true;
                 owedWarning = false;

@@ -82,6 +82,23 @@ public final class Audience {
         return thread;
     }
 
+    /** Adds a live subscriber that stands still for thrice {@code behind_after} with a message waiting, and reads on. */
+    public CompletableFuture<Void> pause(Via via) {
+        return venue.start("paused", (network, diary) -> {
+            try (Reader reader = new Reader(venue, network, diary, From.LIVE, via, List.of())) {
+                long endNs = System.nanoTime() + patienceNs;
+                reader.readWhile(() -> reader.deliveries() == 0 && System.nanoTime() < endNs);
+                long position = reader.position();
+                if (reader.deliveries() > 0 && Venue.await(patienceNs, () -> hasReached(position))) {
+                    Venue.sleep(TimeUnit.NANOSECONDS.toMillis(
+                            3 * venue.cluster.settings().behindAfterNs()));
+                    diary.write(new Event.Overdue(System.nanoTime()));
+                    reader.readTo(position + 1, patienceNs);
+                }
+            }
+        });
+    }
+
     /** Returns when all have left; those that follow the run first read up to that position. */
     public void finishAt(long position) {
         end.complete(position);

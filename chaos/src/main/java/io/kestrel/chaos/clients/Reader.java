@@ -40,6 +40,10 @@ final class Reader implements Subscriber.Handler, AutoCloseable {
         return deliveries;
     }
 
+    long position() {
+        return subscriber.position();
+    }
+
     /** Any thread. Null before the first delivery. */
     Event.Delivered latest() {
         return latest;

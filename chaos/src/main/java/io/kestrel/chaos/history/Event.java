@@ -56,6 +56,9 @@ public sealed interface Event {
     /** The subscriber was live, and then stood still while far more was sequenced than any memory holds. */
     record Lapped(long atNs) implements Event {}
 
+    /** The subscriber was live, and then stood still until its next message was far older than {@code behind_after}. */
+    record Overdue(long atNs) implements Event {}
+
     record FellBehind(long atNs) implements Event {}
 
     record CaughtUp(long atNs) implements Event {}

@@ -120,6 +120,11 @@ class CheckerTest {
                 arguments("only a newer publisher fences", "Acked 70 2 2 400 false", "Failed 70 2 2 FENCED"),
                 arguments("a subscriber that falls behind is told", "live (FellBehind|CaughtUp) .*\n", ""),
                 arguments("only a subscriber that fell behind catches up", "live (Lapped|FellBehind) .*\n", ""),
+                arguments(
+                        "a subscriber is told before it gets a stale message",
+                        "live Lapped 45\n(.*\n)(.*\n)",
+                        "live Overdue 45\n$2$1"),
+                arguments("a subscriber is told once each time that it falls behind", "live FellBehind 46\n", "$0$0"),
                 arguments("a refused message is absent", "TIMED_OUT", "FULL"),
                 arguments("the answer is prompt", "Failed 150", "Failed 4000000000"),
                 arguments("every offer is answered", "gateway Failed 230 .*\n", ""),

@@ -1,0 +1,101 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.client.Gateway;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Subscription;
+import io.kestrel.client.Via;
+import io.kestrel.log.From;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Subscribers of real nodes that are seconds behind, but only a few bytes. */
+@Execution(ExecutionMode.SAME_THREAD)
+class BehindByAgeIT {
+    /** Well beyond the default {@code behind_after}. */
+    private static final Duration STALE = Duration.ofSeconds(2);
+
+    private static ProcessCluster cluster;
+
+    @BeforeAll
+    static void start() {
+        cluster = ProcessCluster.started(3);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SHM", "UDP"})
+    void aStoppedSubPrintsHowFarItFellBehindBeforeTheStaleMessage(Via via) throws Exception {
+        try (Kestrel kestrel = cluster.connect(Via.SHM);
+                Run sub = cluster.run("sub", "--json", "--via", via)) {
+            Gateway gateway = kestrel.gateway(10 + via.ordinal());
+            Run.until(
+                    "it is live",
+                    () -> gateway.publish(new byte[1]) != null && !sub.json().isEmpty());
+            gateway.publish(new byte[] {1});
+            Run.until("it is level", () -> sub.stdout().contains("AQ==") && !isBehind(sub.json()));
+
+            signal(sub, "STOP");
+            Subscription witness = kestrel.subscribe(From.LIVE);
+            gateway.publish(new byte[] {2});
+            Run.until("the message is stale", () -> hasWaited(witness));
+            signal(sub, "CONT");
+
+            Run.until("it has caught up", () -> sub.stdout().matches("(?s).*Ag==.*caught-up.*"));
+            List<JsonNode> lines = sub.json();
+            JsonNode notice = lines.get(lines.size() - 3);
+            assertThat(notice.path("event").asText()).isEqualTo("fell-behind");
+            assertThat(notice.get("behind_bytes").asLong()).isPositive();
+            assertThat(notice.get("behind_ms").asLong()).isPositive();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SHM", "UDP"})
+    void aSubscriptionIsBehindWhenMessagesHaveWaitedInItsOwnQueue(Via via) {
+        try (Kestrel kestrel = cluster.connect(via)) {
+            Subscription slow = kestrel.subscribe(From.LIVE);
+            Gateway gateway = kestrel.gateway(20 + via.ordinal());
+            for (int i = 0; i < 10; i++) {
+                gateway.publish(new byte[1]);
+            }
+            assertThat(slow.next(Run.PATIENCE)).isPresent();
+
+            Run.until("the next is stale", () -> hasWaited(slow));
+            assertThat(slow.lagBytes()).isPositive();
+            for (int i = 1; i < 10; i++) {
+                assertThat(slow.next(Run.PATIENCE)).isPresent();
+                assertThat(slow.isBehind()).isTrue();
+            }
+
+            Run.until("it has caught up", () -> slow.next(Duration.ofMillis(10)).isEmpty() && !slow.isBehind());
+            assertThat(slow.lag()).isZero();
+        }
+    }
+
+    private static boolean hasWaited(Subscription subscription) {
+        return subscription.lag().compareTo(STALE) > 0;
+    }
+
+    private static boolean isBehind(List<JsonNode> lines) {
+        return lines.stream().filter(line -> line.has("event")).count() % 2 == 1;
+    }
+
+    private static void signal(Run run, String name) throws IOException, InterruptedException {
+        String command = "kill -" + name + " " + run.process.pid();
+        assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+    }
+}

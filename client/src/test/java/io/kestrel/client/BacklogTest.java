@@ -1,0 +1,84 @@
+package io.kestrel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.kestrel.log.CommitTimes;
+import java.lang.management.ManagementFactory;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest {
+    private static final long MS = 1_000_000;
+    private static final long LIMIT_NS = 1000 * MS;
+
+    private final CommitTimes times = new CommitTimes();
+    private final Backlog backlog = new Backlog(this::readClock, LIMIT_NS);
+    private long nowNs = 5000 * MS;
+    private int clockReads;
+
+    BacklogTest() {
+        times.record(Long.MAX_VALUE, nowNs);
+        backlog.readFrom(times);
+    }
+
+    @Test
+    void aFastReaderReadsTheClockOnceInSixteenMessagesAndAllocatesNothing() {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        handleFast(1000);
+        clockReads = 0;
+        long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+
+        int stale = handleFast(1_600_000);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(100_000);
+        assertThat(stale).isZero();
+        assertThat(clockReads).isEqualTo(100_000);
+    }
+
+    @Test
+    void aFastReaderThatStallsWithinAPollIsToldWithinSixteenMessages() {
+        handleFast(1000);
+
+        nowNs += 2 * LIMIT_NS;
+
+        assertThat(handleFast(16)).isPositive();
+    }
+
+    @Test
+    void aFastReaderThatStallsBetweenPollsIsToldAtOnce() {
+        handleFast(1000);
+
+        nowNs += 2 * LIMIT_NS;
+        backlog.onPoll();
+
+        assertThat(backlog.isStale(0)).isTrue();
+    }
+
+    @Test
+    void aRemoteClockIsNotMisledByASlowAnswerAndFollowsDriftAndAReboot() {
+        RemoteClock clock = new RemoteClock();
+        clock.onAnswer(0, 7000 * MS, 2 * MS);
+        clock.onAnswer(100 * MS, 7100 * MS, 9000 * MS);
+        assertThat(clock.toLocalNs(8000 * MS)).isEqualTo(1002 * MS);
+
+        clock.onAnswer(10_000 * MS, 16_995 * MS, 10_002 * MS);
+        assertThat(clock.toLocalNs(16_995 * MS)).isEqualTo(10_000 * MS);
+
+        clock.onAnswer(20_000 * MS, 5 * MS, 20_002 * MS);
+        assertThat(clock.toLocalNs(5 * MS)).isEqualTo(20_002 * MS);
+    }
+
+    private int handleFast(int messages) {
+        int stale = 0;
+        for (int i = 0; i < messages; i++) {
+            nowNs += 100;
+            stale += backlog.isStale(i) ? 1 : 0;
+        }
+        return stale;
+    }
+
+    private long readClock() {
+        clockReads++;
+        return nowNs;
+    }
+}
