@@ -6,7 +6,8 @@ import org.agrona.concurrent.NanoClock;
 /**
  * How much is waiting for a reader and for how long, and whether that makes it behind or level. It is behind when its
  * next message has waited for {@code behind_after}, and level again only within half of that, so it does not flap.
- * All times are this host's monotonic ones: no wall clock and no message's timestamp is used.
+ * All times are this host's monotonic ones: no wall clock and no message's timestamp is used. Positions are the log's own
+ * offsets, which are the clients' positions until a loss has been accepted.
  */
 final class Backlog {
     /** Reading the clock costs about as much as handing a message over, so a very fast reader does it less often. */
@@ -56,6 +57,11 @@ final class Backlog {
         }
         remembered.record(times.end(), times.newestNs());
         times = remembered;
+    }
+
+    /** What was known of another history's offsets means nothing in this one. */
+    void onNewHistory() {
+        remembered.clear();
     }
 
     /** The times of the present source. */

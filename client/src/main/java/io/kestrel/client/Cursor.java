@@ -4,6 +4,7 @@ import io.kestrel.client.Subscriber.Handler;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Frame;
 import io.kestrel.log.From;
+import io.kestrel.log.History;
 
 /**
  * How far a {@link Subscriber}'s handler has got, wherever the bytes come from. Every call of the handler is made here,
@@ -18,6 +19,7 @@ final class Cursor {
     /** Everything before this has been handled or was not wanted. */
     private long position;
 
+    private History history = History.ORIGINAL;
     private boolean inBatch;
     /** The batch's current frame is a message that has been counted, and waits while the handler is told it is late. */
     private boolean heldBack;
@@ -40,8 +42,25 @@ final class Cursor {
         position = start;
     }
 
+    /** As the handler knows it. */
     long position() {
+        return history.positionOf(position);
+    }
+
+    /** The same place in the log's own terms. */
+    long offset() {
         return position;
+    }
+
+    History history() {
+        return history;
+    }
+
+    /** Moves to a later history, and returns false if what has been delivered is not all part of that. */
+    boolean enter(History later) {
+        boolean isKept = later.offsetOf(position()) == position;
+        history = isKept ? later : history;
+        return isKept;
     }
 
     long lastNumber() {
@@ -66,7 +85,8 @@ final class Cursor {
     }
 
     void beginBatch(Handler handler) {
-        message.number = batch.messagesBefore();
+        message.shift = history.shiftAt(batch.position());
+        message.number = batch.messagesBefore() + message.shift;
         inBatch = true;
         deliver(handler);
     }
@@ -99,7 +119,7 @@ final class Cursor {
         liveAt = Long.MAX_VALUE;
         if (!behind) {
             behind = true;
-            handler.onFellBehind(position);
+            handler.onFellBehind(position());
         }
     }
 
@@ -116,7 +136,7 @@ final class Cursor {
             live = true;
             if (behind) {
                 behind = false;
-                handler.onCaughtUp(position);
+                handler.onCaughtUp(position());
             }
         }
     }

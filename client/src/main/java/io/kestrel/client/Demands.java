@@ -18,6 +18,9 @@ final class Demands {
     private final Borrower borrower;
     private final DemandEncoder demand = new DemandEncoder();
 
+    /** The ID of the history that is asked for. */
+    long history;
+
     private long toldReceived;
     private long toldLimit;
     private long toldNs;
@@ -70,6 +73,7 @@ final class Demands {
         return wire.begin(demand)
                 .session(source.session.id())
                 .flow(flow)
+                .history(history)
                 .wantsOffer(Wire.flag(wantsOffer))
                 .timeNs(nowNs);
     }

@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.kestrel.log.Chain;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
@@ -75,6 +76,9 @@ public final class Subscriber implements AutoCloseable {
 
     private Upstream upstream;
     private boolean located;
+    /** Its history has changed, and no batch of the new one has been joined to what it had read. */
+    private boolean isUnjoined;
+
     private boolean polling;
     private long busyNs;
 
@@ -108,7 +112,7 @@ public final class Subscriber implements AutoCloseable {
      * Delivers a bounded number of messages, and returns 0 if there was nothing to do. If the handler throws, the next
      * poll goes on with the message after.
      *
-     * @throws KestrelException if the starting place is not in the stream, or the next position is no longer kept
+     * @throws KestrelException if the starting place is not in the stream, or the next position is no longer kept or was lost
      */
     public int poll(Handler handler) {
         if (polling) {
@@ -129,7 +133,9 @@ public final class Subscriber implements AutoCloseable {
     private int cycle(Handler handler, long nowNs) {
         backlog.onPoll();
         int work;
-        if (!located) {
+        if (!cursor.isInBatch() && followHistory(nowNs)) {
+            work = 1;
+        } else if (!located) {
             work = locate(nowNs);
         } else if (cursor.isInBatch()) {
             cursor.deliver(handler);
@@ -156,22 +162,27 @@ public final class Subscriber implements AutoCloseable {
      * last poll, and may be too low just after a pause. For the thread that polls, which may ask from its handler.
      */
     public long lagBytes() {
-        return located ? backlog.bytes(position()) : 0;
+        return located ? backlog.bytes(cursor.offset()) : 0;
     }
 
     /**
      * For how long the bytes at {@link #position} have been committed, or 0 if nothing is known to be waiting. No wall
      * clock is involved. The answer is never too high. It may be low by an eighth for each hop, and a node knows only
-     * of the last half hour, and of nothing before it started. For the thread that polls, which may ask from its
+     * of the last eight minutes, and of nothing before it started. For the thread that polls, which may ask from its
      * handler; it takes up to a microsecond.
      */
     public long lagNs() {
-        return located ? backlog.ageNs(position()) : 0;
+        return located ? backlog.ageNs(cursor.offset()) : 0;
     }
 
     /** Whether it has been level, and has not fallen behind since. */
     boolean isLive() {
         return cursor.isLive();
+    }
+
+    /** What {@link #backlog} calls that position. */
+    long offsetOf(long position) {
+        return cursor.history().offsetOf(position);
     }
 
     Backlog backlog() {
@@ -181,6 +192,11 @@ public final class Subscriber implements AutoCloseable {
     /** Once it has read a batch: the {@link Message#number} of the last message before {@link #position}. */
     long lastNumber() {
         return cursor.lastNumber();
+    }
+
+    /** The position at which the latest history that it knows of starts; 0 unless a loss has been accepted. */
+    long historyStart() {
+        return cursor.history().id();
     }
 
     /** How the stream is being read at present. */
@@ -207,7 +223,7 @@ public final class Subscriber implements AutoCloseable {
     public void close() {
         if (!cursor.isClosed()) {
             cursor.close();
-            backlog.leaveSource(position());
+            backlog.leaveSource(cursor.offset());
             locator.close();
             local.close();
             if (upstream != null) {
@@ -216,10 +232,48 @@ public final class Subscriber implements AutoCloseable {
         }
     }
 
+    /** Returns whether a source has turned out to be of another history, so that reading had to begin again. */
+    private boolean followHistory(long nowNs) {
+        if (located && local.terms() != null && !local.isOfOwnHistory()) {
+            enter(local.terms().history());
+            leaveMemory(nowNs);
+            return true;
+        }
+        boolean isLater = upstream != null && enter(upstream.latestHistory());
+        if (isLater && located && local.terms() == null) {
+            upstream.follow(ring, chain.position(), nowNs);
+        }
+        return isLater;
+    }
+
+    /** Returns false, and does nothing, unless that history is a later one. It may be null. */
+    private boolean enter(History later) {
+        if (later == null || later.id() <= cursor.history().id()) {
+            return false;
+        }
+        if (!cursor.enter(later)) {
+            throw Locator.lost("This subscriber's position " + position(), later);
+        }
+        isUnjoined = located;
+        backlog.onNewHistory();
+        locator.enter(later);
+        local.keepTo(later.id());
+        if (upstream != null) {
+            upstream.keepTo(later.id());
+        }
+        return true;
+    }
+
     private int locate(long nowNs) {
         if (from.kind() == From.Kind.LIVE && local.tryAttach(-1, nowNs)) {
-            start(Place.at(local.terms().commit()));
-            stopUpstream();
+            enter(local.terms().history());
+            long commit = local.terms().commit();
+            if (commit > 0 && local.isOfOwnHistory()) {
+                start(Place.at(commit));
+                stopUpstream();
+            } else {
+                local.close();
+            }
             return 1;
         }
         if (from.kind() == From.Kind.LIVE && via == Via.SHM) {
@@ -278,6 +332,7 @@ public final class Subscriber implements AutoCloseable {
         if (soundEnd < 0) {
             return false;
         }
+        isUnjoined = false;
         cursor.beginBatch(handler);
         UnsafeBuffer copy = local.copy;
         while (!cursor.isClosed() && chain.position() < soundEnd) {
@@ -288,7 +343,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private void leaveMemory(long nowNs) {
-        backlog.leaveSource(position());
+        backlog.leaveSource(cursor.offset());
         local.close();
         if (!local.tryAttach(chain.position(), nowNs)) {
             upstream().follow(ring, chain.position(), nowNs);
@@ -309,12 +364,16 @@ public final class Subscriber implements AutoCloseable {
                 return 1;
             }
             Chain.Link link = chain.extend(ring.buffer(), ring.offset(at), upstream.received() - at);
-            if (link == Chain.Link.BROKEN) {
+            if (link == Chain.Link.BROKEN && isUnjoined) {
+                // It has read from a cluster that ran on old copies, before that found itself behind its cold tier.
+                throw Locator.lost("This subscriber's position " + position(), cursor.history());
+            } else if (link == Chain.Link.BROKEN) {
                 upstream.distrust(at, nowNs);
             }
             if (link != Chain.Link.JOINED) {
                 break;
             }
+            isUnjoined = false;
             cursor.beginBatch(handler);
             work++;
         }
@@ -322,7 +381,7 @@ public final class Subscriber implements AutoCloseable {
             cursor.noteProgress(handler, upstream.commit(), upstream.endAskedNs());
         }
         if (!cursor.isClosed() && work == 0 && upstream.expiredBefore() >= 0) {
-            throw Locator.expired(upstream.expiredBefore());
+            throw Locator.expired(cursor.history().positionOf(upstream.expiredBefore()));
         }
         return work;
     }
@@ -330,6 +389,7 @@ public final class Subscriber implements AutoCloseable {
     private Upstream upstream() {
         if (upstream == null) {
             upstream = upstreams.get();
+            upstream.keepTo(cursor.history().id());
         }
         return upstream;
     }

@@ -80,7 +80,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
             if (closed || ready.isEmpty()) {
                 return Optional.empty();
             }
-            judgeAge(ready.peek().position());
+            judgeAge(subscriber.offsetOf(ready.peek().position()));
             return Optional.of(ready.poll());
         } finally {
             reading.unlock();
@@ -144,6 +144,10 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         return subscriber.position();
     }
 
+    long historyStart() {
+        return subscriber.historyStart();
+    }
+
     /** Reads at least as far as that position, and returns how many messages the stream has up to there. */
     long countThrough(long end) {
         reading.lock();
@@ -173,22 +177,23 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         }
     }
 
-    private long measure(LongUnaryOperator fromPosition) {
+    private long measure(LongUnaryOperator fromOffset) {
         reading.lock();
         try {
-            return fromPosition.applyAsLong(
-                    ready.isEmpty() ? subscriber.position() : ready.peek().position());
+            long position =
+                    ready.isEmpty() ? subscriber.position() : ready.peek().position();
+            return fromOffset.applyAsLong(subscriber.offsetOf(position));
         } finally {
             reading.unlock();
         }
     }
 
-    private void judgeAge(long position) {
+    private void judgeAge(long offset) {
         backlog.readFrom(subscriber.backlog().times());
         backlog.onPoll();
-        if (live && backlog.isStale(position)) {
+        if (live && backlog.isStale(offset)) {
             setLive(false);
-        } else if (!live && subscriber.isLive() && backlog.isRecent(position)) {
+        } else if (!live && subscriber.isLive() && backlog.isRecent(offset)) {
             setLive(true);
         }
     }
@@ -202,10 +207,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         long startNs = clock.nanoTime();
         while (!closed && !condition.getAsBoolean()) {
             if (subscriber.poll(collector) == 0) {
-                if (!live
-                        && ready.isEmpty()
-                        && subscriber.isLive()
-                        && subscriber.backlog().bytes(subscriber.position()) == 0) {
+                if (!live && ready.isEmpty() && subscriber.isLive() && subscriber.lagBytes() == 0) {
                     setLive(true);
                 }
                 if (subscriber.rejection().orElse(null) == Rejection.REVOKED) {
@@ -231,7 +233,8 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     private final class Collector implements Subscriber.Handler {
         @Override
         public void onMessage(Message m) {
-            ready.add(new Delivery(m.position(), m.nextPosition(), m.client(), m.seq(), m.timeNs(), m.bytes()));
+            ready.add(new Delivery(
+                    m.position(), m.nextPosition(), m.number(), m.client(), m.seq(), m.timeNs(), m.bytes()));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.log.DiskState;
 import java.util.Arrays;
 
 /**
@@ -7,19 +8,29 @@ import java.util.Arrays;
  *
  * <p>A node that is not in good standing may have lost entries that it acknowledged, or a vote that it cast, so its
  * vote counts toward no majority. A candidate wins with a majority in good standing, or with every node: then no log
- * is ahead of its own and no node is in a later epoch, so it has whatever has survived anywhere.
+ * was ahead of its own when that node voted. That is not enough if most disks are known to be lost, as what those
+ * held may have survived nowhere.
+ *
+ * <p>Votes are cast at different times, and an early voter may have gone on to follow another leader together with a late
+ * one, which then forgot. So each voter is asked again after the last has voted. If each still grants, in the life that
+ * voted, there was a moment at which all the votes held.
  */
 final class Tally {
     private final Vote[] grants;
+    private final boolean[] confirmed;
     private boolean insistsOnEveryone;
+    private boolean confirming;
 
     Tally(int size) {
         this.grants = new Vote[size];
+        this.confirmed = new boolean[size];
     }
 
     void clear() {
         insistsOnEveryone = false;
+        confirming = false;
         Arrays.fill(grants, null);
+        Arrays.fill(confirmed, false);
     }
 
     /** For the rest of this round, no majority is enough. */
@@ -27,45 +38,64 @@ final class Tally {
         insistsOnEveryone = true;
     }
 
+    /** Every node has granted. From here on, only their confirmations are taken. */
+    void beginConfirming() {
+        confirming = true;
+    }
+
+    boolean isConfirming() {
+        return confirming;
+    }
+
     void add(Vote grant) {
-        grants[grant.voter()] = grant;
+        int voter = grant.voter();
+        if (confirming) {
+            confirmed[voter] |= grants[voter] != null && grants[voter].incarnation() == grant.incarnation();
+        } else {
+            grants[voter] = grant;
+        }
     }
 
+    /** Whether that node has answered the present round. */
     boolean has(int node) {
-        return grants[node] != null;
+        return confirming ? confirmed[node] : grants[node] != null;
     }
 
-    boolean hasMajority(boolean candidateHasStanding) {
+    boolean isConfirmed() {
+        int all = 1;
+        for (boolean yes : confirmed) {
+            all += yes ? 1 : 0;
+        }
+        return all == grants.length;
+    }
+
+    /** @param known the admissions of the candidate and of all its voters, merged */
+    boolean hasMajority(boolean candidateHasStanding, Admissions known) {
         int inStanding = 1;
         for (Vote grant : grants) {
-            inStanding += grant != null && grant.standing() ? 1 : 0;
+            boolean counts = grant != null
+                    && grant.standing()
+                    && grant.admissions().of(grant.voter()) >= known.of(grant.voter());
+            inStanding += counts ? 1 : 0;
         }
         return candidateHasStanding && inStanding > grants.length / 2 && !insistsOnEveryone;
     }
 
-    boolean hasEveryone() {
-        return votes() >= grants.length;
-    }
-
-    /** Each voter's incarnation if the vote was unanimous, and otherwise null. */
-    long[] everyone() {
-        if (votes() != grants.length) {
-            return null;
-        }
-        long[] incarnations = new long[grants.length];
-        for (Vote grant : grants) {
-            if (grant != null) {
-                incarnations[grant.voter()] = grant.incarnation();
-            }
-        }
-        return incarnations;
-    }
-
-    private int votes() {
+    /** Whether every node has granted, and a majority of their disks are not known to be lost. */
+    boolean isUnanimous(DiskState candidatesDisk, boolean logHasMessages) {
         int all = 1;
+        int credible = candidatesDisk.isCredible(logHasMessages) ? 1 : 0;
         for (Vote grant : grants) {
             all += grant != null ? 1 : 0;
+            credible += grant != null && grant.disk().isCredible(logHasMessages) ? 1 : 0;
         }
-        return all;
+        return all == grants.length && credible > grants.length / 2;
+    }
+
+    /** The incarnation in which each voter voted. */
+    long[] incarnations() {
+        return Arrays.stream(grants)
+                .mapToLong(grant -> grant == null ? 0 : grant.incarnation())
+                .toArray();
     }
 }

@@ -8,14 +8,14 @@ import org.agrona.concurrent.UnsafeBuffer;
  * committed by this time", so an age that is read from here may be too low, but is never too high.
  *
  * <p>The samples are kept as in a round-robin database: in rings of 32 slots, where a slot of the first ring covers 17 ms
- * and one of each later ring four times as long. An age of up to half an hour is thus low by at most 17 ms or about an eighth.
+ * and one of each later ring four times as long. An age of up to eight minutes is thus low by at most 17 ms or about an eighth.
  *
  * <p>One thread writes, and any thread or process may read without a lock. A slot's two words only grow, and the time is
  * written first and read last, so a torn read pairs a position with a later time, which is still true.
  */
 public final class CommitTimes {
     private static final int FIRST_RING_SHIFT = 24;
-    private static final int RINGS = 7;
+    private static final int RINGS = 6;
     private static final int SLOTS = 32;
     private static final int POSITION = 0;
     private static final int TIME = 8;
@@ -23,10 +23,12 @@ public final class CommitTimes {
     /** The newest sample comes first, and the rings after it. */
     private static final int NEWEST = 0;
 
+    private static final int GENERATION = (1 + RINGS * SLOTS) * SAMPLE_BYTES;
+
     /** Commits that are closer together than this may be given the same time. */
     public static final long RESOLUTION_NS = 1L << FIRST_RING_SHIFT;
 
-    public static final int BYTES = (1 + RINGS * SLOTS) * SAMPLE_BYTES;
+    public static final int BYTES = GENERATION + Long.BYTES;
 
     /** A sample, which its owner uses again and again. */
     public static final class Sample {
@@ -58,6 +60,22 @@ public final class CommitTimes {
         merge(NEWEST, end, timeNs);
     }
 
+    /** For a new history, which puts other bytes at the same offsets. */
+    public void clear() {
+        for (int at = 0; at < GENERATION; at += SAMPLE_BYTES) {
+            samples.putLong(at + POSITION, 0);
+        }
+        VarHandle.releaseFence();
+        samples.putLong(GENERATION, generation() + 1);
+    }
+
+    /** How often it has been cleared, so that whoever keeps a sample can tell that it is void. */
+    public long generation() {
+        long generation = samples.getLong(GENERATION);
+        VarHandle.acquireFence();
+        return generation;
+    }
+
     /** How far the stream is known to be committed. On a relay that trails, this is beyond what the relay has. */
     public long end() {
         return endAt(NEWEST);
@@ -74,7 +92,7 @@ public final class CommitTimes {
      */
     public boolean find(long position, Sample into) {
         boolean found = false;
-        for (int at = 0; at < BYTES; at += SAMPLE_BYTES) {
+        for (int at = 0; at < GENERATION; at += SAMPLE_BYTES) {
             long end = endAt(at);
             long timeNs = samples.getLong(at + TIME);
             if (end > Math.max(0, position) && (!found || timeNs < into.timeNs)) {

@@ -18,7 +18,7 @@ class CommitTimesTest {
     @ValueSource(longs = {0, -900_000 * MS, Long.MIN_VALUE / 2})
     void anAgeIsNeverTooHighAndAtMostASeventhTooLowWhereverTheClockStarts(long startNs) {
         SplittableRandom random = new SplittableRandom(1);
-        long[] committedNs = new long[100_000];
+        long[] committedNs = new long[30_000];
         long nowNs = startNs;
         for (int position = 0; position < committedNs.length; position++) {
             nowNs += random.nextLong(random.nextInt(1000) == 0 ? 10_000 * MS : 20 * MS);
@@ -26,7 +26,7 @@ class CommitTimesTest {
             times.record(position + 1, nowNs);
         }
 
-        assertThat(nowNs - startNs).isBetween(TimeUnit.MINUTES.toNanos(20), TimeUnit.MINUTES.toNanos(30));
+        assertThat(nowNs - startNs).isBetween(TimeUnit.MINUTES.toNanos(5), TimeUnit.MINUTES.toNanos(8));
         for (int position = 0; position < committedNs.length; position++) {
             long errorNs = Math.max(CommitTimes.RESOLUTION_NS, (nowNs - committedNs[position]) / 7);
             assertThat(times.find(position, sample)).isTrue();

@@ -10,6 +10,8 @@ final class CommitTimeCache {
     private final CommitTimes times;
     private final CommitTimes.Sample answer = new CommitTimes.Sample();
 
+    private long generation;
+
     private long newFrom = Long.MAX_VALUE;
     private long newSinceNs;
 
@@ -23,6 +25,11 @@ final class CommitTimeCache {
 
     /** A sample that covers the position, which must have been published. It is valid until the next call. */
     CommitTimes.Sample covering(long position) {
+        if (generation != times.generation()) {
+            generation = times.generation();
+            newFrom = Long.MAX_VALUE;
+            oldEnd = 0;
+        }
         if (position >= oldFrom && position < oldEnd) {
             return answer(oldEnd, oldTimeNs);
         }
