@@ -108,7 +108,7 @@ final class SettingsTable {
                         duration("delay", 0, MINUTE_NS),
                         duration("jitter", 0, MINUTE_NS),
                         values.get("isolation_switch")),
-                duration("behind_after", 100 * MILLISECOND_NS, 10 * MINUTE_NS));
+                duration("behind_after", 100 * MILLISECOND_NS, 5 * MINUTE_NS));
     }
 
     private long size(String name, long min, long max) {
