@@ -116,6 +116,8 @@ class OffloadScenarioTest {
 
         assertThat(stage.leader()).isSameAs(leader);
         assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
+        // A call may take 8 s, which is longer than recovery may once the faults have ended.
+        stage.venue.bucket.answerSlowCalls();
         stage.finish();
     }
 

@@ -3,8 +3,10 @@ package io.kestrel.sim.world;
 import io.kestrel.archive.cold.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -15,6 +17,7 @@ public final class Bucket {
     private final World world;
     private final TreeMap<String, byte[]> objects = new TreeMap<>();
     private final double interleaving;
+    private final Set<Task> callers = new LinkedHashSet<>();
 
     private Predicate<Machine> affected = machine -> false;
     private double failures;
@@ -41,6 +44,11 @@ public final class Bucket {
     public void heal() {
         affected = machine -> false;
         damagedUploads = 0;
+    }
+
+    /** Ends the calls that are under way. Otherwise they stay as slow as they began, though the store has healed. */
+    public void answerSlowCalls() {
+        callers.forEach(Task::onStoreAnswered);
     }
 
     /** The objects by name. The caller must not change their bytes. */
@@ -116,7 +124,9 @@ public final class Bucket {
                 throw new Killed();
             }
             if (caller != null) {
-                caller.hold(world.random().nextLong(World.MS + (affected.test(program.machine) ? slownessNs : 0)));
+                callers.add(caller);
+                caller.awaitStore(
+                        world.random().nextLong(World.MS + (affected.test(program.machine) ? slownessNs : 0)));
             }
             if (isUnlucky()) {
                 world.mark(Mark.STORE_CALL_FAILED);

@@ -22,6 +22,7 @@ public final class Task {
     private Runnable afterCycle = () -> {};
     private long dueNs = NEVER;
     private long heldUntilNs;
+    private long storeAnswersNs;
     private boolean inCycle;
     private boolean woken;
     private int sleeplessCycles;
@@ -43,6 +44,16 @@ public final class Task {
     /** Keeps this one thread off the processor. */
     public void hold(long durationNs) {
         heldUntilNs = Math.max(heldUntilNs, world.nowNs() + durationNs);
+    }
+
+    /** As {@link #hold}, for a call to the store, which {@link #onStoreAnswered} can end early. */
+    void awaitStore(long durationNs) {
+        storeAnswersNs = Math.max(storeAnswersNs, world.nowNs() + durationNs);
+    }
+
+    void onStoreAnswered() {
+        storeAnswersNs = 0;
+        resume();
     }
 
     /** Adds to what is done then. */
@@ -76,7 +87,7 @@ public final class Task {
     }
 
     private void runAfter(long delayNs) {
-        long atNs = Math.max(world.nowNs() + delayNs, heldUntilNs);
+        long atNs = Math.max(world.nowNs() + delayNs, Math.max(heldUntilNs, storeAnswersNs));
         if (atNs < dueNs) {
             dueNs = atNs;
             world.after(atNs - world.nowNs(), cycle);
@@ -91,7 +102,7 @@ public final class Task {
         if (program.isPaused()) {
             return;
         }
-        if (world.nowNs() < heldUntilNs) {
+        if (world.nowNs() < Math.max(heldUntilNs, storeAnswersNs)) {
             runAfter(0);
             return;
         }
