@@ -7,6 +7,12 @@ soon after. The process tests and the benchmark found none of them.
 
 | bug | found by | fix |
 |---|---|---|
+| A "unanimous" election counted votes that never held at one moment, and a node that dropped its log could vote twice | an outside review | [confirming-a-unanimous-election.md](confirming-a-unanimous-election.md) |
+| The first fix for that still let a stale winner lead an epoch that had had a leader | the model | the same |
+| A replaced host was trusted when it came back with its old disk and witness | an outside review | [admission-numbers.md](admission-numbers.md) |
+| A stride that held a truncated tail was served and copied; a flipped bit in the leader stopped all its followers | an outside review | [checksums-are-not-enough.md](checksums-are-not-enough.md) |
+| One wrong clock froze all later timestamps | an independent check | [majority-clock.md](majority-clock.md) |
+| Different lists of members, a majority of empty disks, or disks behind the cold tier silently lost or forked the stream | two independent checks | [accepting-a-loss.md](accepting-a-loss.md) |
 | A follower with epochs 6 and 9 met a leader with 6 and 8, and cut its log at the end of the leader's 8: in the middle of one of its own batches | simulator, 1 seed in 40,000; 15 in 3,000 once leaders were silenced in a row | 970f156 |
 | An epoch's marker could spill past a checkpoint that did not know the epoch, so two diverged logs could be taken to match | a property of `Ledger` | 9b9fb14 |
 | Until its next sweep, a node went on sending to a revoked key; one that had been down or paused sent it up to 48,855 messages from after the revocation | independent check | [revoked-readers.md](revoked-readers.md) |
@@ -111,9 +117,9 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 | A bit flipped between a write and its sync was in no record of what the disk held before the damage, so the node was blamed for a batch that it had synced | seed 7573 | `Folder.copyBeforeDamage`: that write counts once it is synced, and not before |
 | The world goes on inside a disk call, and other workers' calls nest in it. At 26 deep one call lasted 16 s, so 2 s of load became 21 s, more than the replay budget could serve within the limit; and a wait of 5.7 s passed a limit of 5 s | seed 8446 | `World.interleave`: the same stalls within a run, but they add no time from 50 ms after its end |
 | Standing was sampled once a millisecond. A node that gained it, reported, and was overtaken by recycling within that time was judged by its emptied disk, though it had caught up | seeds 35375 and 98870 | `Member.hasPaid`: what it owes is checked when it first serves. No run changes |
-| Three readers of one node were owed more than its `replay_per_second` allows in the 5 s that they were given | seed 14528 | `Homecoming`: more time, only while that node sends all that it may. Independent readers rejected three laxer forms; the last named the one change with which it would accept, and that was made. The wait for a bare majority's replay may have the same flaw |
+| Three readers of one node were owed more than its `replay_per_second` allows in the 5 s that they were given | seed 14528 | `Homecoming`: more time, only while that node sends all that it may. Independent readers rejected three laxer forms; the last named the one change with which it would accept, and that was made. The wait for a bare majority's replay had the same flaw, met it on the same seed later, and now has the same rule |
 | The test that a short copy is hurried relied on chance: its slow disks slowed the stream too, so one start in four gained unaided, and it passed even if hurrying did nothing | a change to the client moved it onto such a start | Two tests: one in which the copy cannot gain, and the old case from 30 starts. An independent reader planted 27 faults, rejected our form as less strict, and gave the one that we took. We then [guessed wrong twice](returning-at-peak.md) about why the first sometimes never ended. A second reader confirmed the true cause, rejected our next form because it passed a hurry that began six segments late, and gave the two cases that are in |
-| The test that the stream goes on at a slow store's pace passed at an eighth of it | an independent reader | It now has a floor. On other seeds than its own it fails 4 times in 41, as a slow call outlasts its last wait; we did not lengthen that |
+| The test that the stream goes on at a slow store's pace passed at an eighth of it | an independent reader | It now has a floor. On other seeds than its own it fails 4 times in 41, as a slow call outlasts its last wait; we did not lengthen that. When its own seed came to fail too, the slow calls were made to end with the fault |
 | A test listed the cold tier while an upload was renamed, and threw | the build | 68db45d |
 | Test clusters took ports from 17,000 to 32,000 even on a host whose kernel hands those out, so a node could find one of its own taken | `chaos` on such hosts, seeds 97001, 97200 and 97300 | `Ports.outside` |
 
@@ -140,8 +146,7 @@ None that is known loses data or gives a wrong answer.
 
 ## Left as limits
 
-docs/promises.md and docs/security.md state these: both twins may be told "duplicate"; after a forward jump of the
-leader's clock, timestamps stand still until real time catches up; keys have no quotas; a local publisher can stop a
+docs/promises.md and docs/security.md state these: both twins may be told "duplicate"; after a forward jump of a majority's clocks, timestamps stand still until real time catches up; keys have no quotas; a local publisher can stop a
 node by truncating its shared memory.
 
 **What to learn from it.** Reading found more wrong answers than running did, and most were in the client and at the

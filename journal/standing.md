@@ -48,3 +48,5 @@ until the other two commit a marker, which the follower cannot reach. Three cure
 | a recovering node supplies committed bytes to its peers only | worked, but promise 6 and the simulator's rule for it had to be loosened. Dropped |
 | admit without a commit once every node has answered a later heartbeat | we think it safe, but it is a fourth way into standing, and the simulator rejected it in 118 of 2,000 seeds. Dropped |
 | a leader that has waited 20 timeouts, and hears every node, stands again and waits for *every* vote | an ordinary unanimous election; no rule changed. Kept |
+
+**Since then.** Two of these rules were unsafe as written: see [confirming a unanimous election](confirming-a-unanimous-election.md) and [admission numbers](admission-numbers.md).

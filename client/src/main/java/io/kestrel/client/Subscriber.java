@@ -268,7 +268,7 @@ public final class Subscriber implements AutoCloseable {
         if (from.kind() == From.Kind.LIVE && local.tryAttach(-1, nowNs)) {
             enter(local.terms().history());
             long commit = local.terms().commit();
-            if (commit > 0 && local.isOfOwnHistory()) {
+            if (local.terms().isCurrent(nowNs) && local.isOfOwnHistory()) {
                 start(Place.at(commit));
                 stopUpstream();
             } else {
