@@ -78,6 +78,7 @@
     <field name="wantsOffer" id="5" type="int8"/>
     <field name="borrows" id="6" type="int8"/>
     <field name="history" id="7" type="int64"/>
+    <field name="timeNs" id="8" type="int64"/>
   </sbe:message>
   <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its history">
     <field name="session" id="1" type="int64"/>
@@ -88,12 +89,16 @@
     <field name="flow" id="6" type="int32"/>
     <field name="spreadUs" id="7" type="int32"/>
     <field name="flags" id="8" type="int8"/>
+    <field name="knownCommit" id="9" type="int64"/>
+    <field name="timeNs" id="10" type="int64"/>
+    <field name="echoNs" id="11" type="int64"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>
     <field name="position" id="2" type="int64"/>
     <field name="flow" id="3" type="int32"/>
     <field name="fromArchive" id="4" type="int32"/>
+    <field name="committedNs" id="5" type="int64"/>
   </sbe:message>
   <sbe:message name="Loan" id="25" description="A Supply from the archive whose bytes are in shared memory">
     <field name="session" id="1" type="int64"/>
@@ -102,6 +107,7 @@
     <field name="flow" id="4" type="int32"/>
     <field name="slot" id="5" type="int32"/>
     <field name="length" id="6" type="int32"/>
+    <field name="committedNs" id="7" type="int64"/>
   </sbe:message>
 
   <!-- Between nodes. Each starts with the sender and its epoch. -->
@@ -202,7 +208,7 @@
   </sbe:message>
 
   <!-- With a node's first port, without a session. The Inquiry is padded to the size of its answer. -->
-  <sbe:message name="Inquiry" id="40" blockLength="512">
+  <sbe:message name="Inquiry" id="40" blockLength="524">
     <field name="clusterId" id="1" type="int64"/>
     <field name="nonce" id="2" type="int64"/>
     <field name="keyId" id="3" type="int64"/>

@@ -52,7 +52,7 @@ final class Demands {
 
     /** Asks for the stream up to that limit. */
     void send(Source active, int flow, long limit, boolean wantsOffer, long nowNs) {
-        begin(active, flow, wantsOffer)
+        begin(active, flow, wantsOffer, nowNs)
                 .received(inflow.received())
                 .window((int) Math.max(0, limit - inflow.received()))
                 .borrows(Wire.flag(borrower != null && borrower.borrowsFrom(active, nowNs)));
@@ -64,16 +64,17 @@ final class Demands {
     }
 
     /** Asks only what the source has to offer. */
-    void sendWithoutFlow(Source source, int flow) {
-        begin(source, flow, true).received(-1).window(0).borrows(Wire.flag(false));
+    void sendWithoutFlow(Source source, int flow, long nowNs) {
+        begin(source, flow, true, nowNs).received(-1).window(0).borrows(Wire.flag(false));
         source.session.send(wire, socket);
     }
 
-    private DemandEncoder begin(Source source, int flow, boolean wantsOffer) {
+    private DemandEncoder begin(Source source, int flow, boolean wantsOffer, long nowNs) {
         return wire.begin(demand)
                 .session(source.session.id())
                 .flow(flow)
                 .history(history)
-                .wantsOffer(Wire.flag(wantsOffer));
+                .wantsOffer(Wire.flag(wantsOffer))
+                .timeNs(nowNs);
     }
 }

@@ -109,6 +109,7 @@ final class Member {
             standing.onStarted();
             node.workers().forEach(program::run);
             afterEachCoreCycle(this::observe);
+            venue.commits.watchNode(program);
         }
     }
 

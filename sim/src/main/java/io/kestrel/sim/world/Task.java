@@ -22,6 +22,7 @@ public final class Task {
     private Runnable afterCycle = () -> {};
     private long dueNs = NEVER;
     private long heldUntilNs;
+    private long storeAnswersNs;
     private boolean inCycle;
     private boolean woken;
     private int sleeplessCycles;
@@ -48,6 +49,16 @@ public final class Task {
     /** Cuts a hold short, or makes it last, so that it ends after that time. */
     public void endHoldAfter(long delayNs) {
         heldUntilNs = world.nowNs() + delayNs;
+        resume();
+    }
+
+    /** As {@link #hold}, for a call to the store, which {@link #onStoreAnswered} can end early. */
+    void awaitStore(long durationNs) {
+        storeAnswersNs = Math.max(storeAnswersNs, world.nowNs() + durationNs);
+    }
+
+    void onStoreAnswered() {
+        storeAnswersNs = 0;
         resume();
     }
 
@@ -82,7 +93,7 @@ public final class Task {
     }
 
     private void runAfter(long delayNs) {
-        long atNs = Math.max(world.nowNs() + delayNs, heldUntilNs);
+        long atNs = Math.max(world.nowNs() + delayNs, Math.max(heldUntilNs, storeAnswersNs));
         if (atNs < dueNs) {
             dueNs = atNs;
             world.after(atNs - world.nowNs(), cycle);
@@ -97,7 +108,7 @@ public final class Task {
         if (program.isPaused()) {
             return;
         }
-        if (world.nowNs() < heldUntilNs) {
+        if (world.nowNs() < Math.max(heldUntilNs, storeAnswersNs)) {
             runAfter(0);
             return;
         }
