@@ -205,6 +205,8 @@
     <field name="fromStore" id="12" type="int8"/>
     <field name="heard" id="13" type="perNode"/>
     <field name="founders" id="14" type="perNode"/>
+    <field name="wallTimeNs" id="15" type="int64"/>
+    <field name="commit" id="16" type="int64"/>
   </sbe:message>
 
   <!-- With a node's first port, without a session. The Inquiry is padded to the size of its answer. -->

@@ -259,6 +259,8 @@ class AcceptLossTest {
     private void begin(boolean hasColdTier) {
         cluster = new Disaster(1, 3, hasColdTier);
         writer = cluster.writer(1).publish(100);
+        // Until a marker says that they are committed, a lone copy of them could not keep their positions.
+        cluster.world.runFor(100 * World.MS);
     }
 
     private void loseTwoDisksWhileNodeTwoIsStale(boolean formatsThem) {

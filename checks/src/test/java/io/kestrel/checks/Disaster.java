@@ -46,6 +46,7 @@ final class Disaster {
 
     final World world;
     final Bucket bucket;
+    final Fabric fabric;
     final List<Site> sites;
     final Machine outside;
     final Cluster cluster;
@@ -59,7 +60,7 @@ final class Disaster {
     Disaster(long seed, int nodes, boolean hasColdTier) {
         world = new World(seed, Boolean.getBoolean("sim.trace") ? System.err::println : null);
         TraceLogging.sendTo(world);
-        Fabric fabric = new Fabric(world, 50 * World.US);
+        fabric = new Fabric(world, 50 * World.US);
         bucket = new Bucket(world, 0);
         nodeKey = Key.found(42, world.random());
         sites = IntStream.range(0, nodes)

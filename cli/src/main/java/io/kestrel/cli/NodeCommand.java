@@ -63,10 +63,13 @@ final class NodeCommand implements Runnable {
 
     @Option(
             names = "--accept-loss",
+            arity = "0..1",
+            fallbackValue = "0",
+            paramLabel = "HISTORY",
             description =
                     "When a majority of disks is gone: give up what they held, and start a new history from the longest"
-                            + " copy on the running nodes or in the cold tier. Give it to one node, once.")
-    boolean acceptLoss;
+                            + " copy on the running nodes or in the cold tier. Give it to one node, once. After an earlier loss, absent nodes are given up only if the history that `status` shows is named.")
+    Long lostHistory;
 
     @Mixin
     Output output;
@@ -109,11 +112,13 @@ final class NodeCommand implements Runnable {
     }
 
     private StartMode mode() {
-        if (trustDisk && acceptLoss) {
+        if (trustDisk && lostHistory != null) {
             throw new UsageException(
                     "Give --trust-disk if nothing was lost, or --accept-loss if something was, but not both.");
         }
-        return trustDisk ? StartMode.TRUST_DISK : acceptLoss ? StartMode.ACCEPT_LOSS : StartMode.NORMAL;
+        return trustDisk
+                ? StartMode.TRUST_DISK
+                : lostHistory != null ? StartMode.acceptLossIn(lostHistory) : StartMode.NORMAL;
     }
 
     private boolean isFreshlyFormatted() {

@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import java.util.Arrays;
@@ -49,6 +50,12 @@ final class LocalStream implements AutoCloseable {
         history = historyId;
     }
 
+    /** That of the buffers, if it is later than the reader's and something is committed in it; otherwise null. */
+    History laterHistory() {
+        History theirs = terms.history();
+        return theirs != null && theirs.id() > history && theirs.isBegunBy(terms.commit()) ? theirs : null;
+    }
+
     boolean isOfOwnHistory() {
         return terms.historyId() == history;
     }
@@ -63,7 +70,7 @@ final class LocalStream implements AutoCloseable {
             region = memory.open(name, false);
             terms = region == null ? null : TermBuffers.attach(region.buffer());
             boolean serves = terms != null && (position < 0 ? terms.isCurrent(nowNs) : canServe(position, nowNs));
-            if (serves && terms.historyId() >= history) {
+            if (serves && (isOfOwnHistory() || laterHistory() != null)) {
                 retryDueNs = Long.MIN_VALUE;
                 return true;
             }

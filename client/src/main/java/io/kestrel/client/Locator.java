@@ -76,7 +76,8 @@ final class Locator implements AutoCloseable {
     static KestrelException lost(String what, History history) {
         return new KestrelException(
                 what + " is in a part of the stream that was lost; rebuild from before the loss, or go on from"
-                        + " position " + history.id() + ", where the cluster's new history starts.");
+                        + " position " + history.id() + " (message " + history.firstNumber()
+                        + "), where the cluster's new history starts.");
     }
 
     private From inLog() {

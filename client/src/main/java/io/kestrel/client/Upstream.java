@@ -90,7 +90,7 @@ public final class Upstream implements AutoCloseable {
         this.demands = new Demands(wire, socket, inflow, borrower);
     }
 
-    /** The latest history that any source has offered. */
+    /** The latest history in which any source has had something committed. */
     public History latestHistory() {
         return latestHistory;
     }
@@ -363,7 +363,8 @@ public final class Upstream implements AutoCloseable {
         if (history == null) {
             return;
         }
-        latestHistory = history.id() > latestHistory.id() ? history : latestHistory;
+        latestHistory =
+                history.id() > latestHistory.id() && history.isBegunBy(offer.commit()) ? history : latestHistory;
         source.isOfOtherHistory = history.id() != demands.history;
         if (source.serial == 0 || source != scout.active() || offer.flags() != source.flags) {
             reviewDueNs = Long.MIN_VALUE;

@@ -361,7 +361,7 @@ public final class Election {
         return !retired
                 && takesPart()
                 && (state.disk() != DiskState.LOST || !log.equals(LogEnd.EMPTY))
-                && !log.isBehind(new LogEnd(history.epoch(), history.start()));
+                && !log.isBehind(new LogEnd(history.epoch(), history.end()));
     }
 
     private void begin(Phase next, long nowNs) {

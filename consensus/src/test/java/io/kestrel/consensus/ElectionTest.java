@@ -222,14 +222,15 @@ class ElectionTest {
 
     @Test
     void onlyALogThatReachesTheStartOfItsHistoryStands() {
-        History history = new History(List.of(new History.Jump(LOG.position(), 3, 1L << 44)), LOG.epoch());
+        History history =
+                new History(List.of(new History.Jump(LOG.position(), 3, 1L << 44)), LOG.epoch(), LOG.position());
         HardState founded =
                 HardState.blank(DiskState.INTACT).with(Ballot.blank(4)).in(history, DiskState.INTACT);
         Hall.Seat shorter = hall.seat(true, new LogEnd(4, 400), founded);
         hall.seat(true, LogEnd.EMPTY, founded);
         assertThat(hall.timeOut(shorter)).isEmpty();
 
-        assertThat(hall.timeOut(hall.seat(true, LOG, founded))).endsWith("2 leads epoch 5\n");
+        assertThat(hall.timeOut(hall.seat(true, LOG, founded))).endsWith("2 leads epoch 1000000001\n");
     }
 
     @Test
@@ -245,6 +246,28 @@ class ElectionTest {
         assertThat(hall.timeOut(candidate))
                 .contains("2 grants 0 in epoch 5", "1 now denies 0")
                 .doesNotContain("leads");
+    }
+
+    @Test
+    void onlyTheLifeThatVotedCanConfirm() {
+        Hall.Seat candidate = hall.seat(true, LOG);
+        candidate.election.onTakeOver(0);
+        hall.settle();
+        recoveringVoterGrants(candidate, 1, 101, Canvass.Round.VOTE);
+        recoveringVoterGrants(candidate, 2, 102, Canvass.Round.VOTE);
+        recoveringVoterGrants(candidate, 1, 101, Canvass.Round.CONFIRMATION);
+
+        recoveringVoterGrants(candidate, 2, 102, Canvass.Round.VOTE);
+        recoveringVoterGrants(candidate, 2, 999, Canvass.Round.CONFIRMATION);
+        assertThat(hall.settle()).isEmpty();
+
+        recoveringVoterGrants(candidate, 2, 102, Canvass.Round.CONFIRMATION);
+        assertThat(hall.settle()).isEqualTo("0 leads epoch 5 unanimously\n");
+    }
+
+    private static void recoveringVoterGrants(Hall.Seat candidate, int voter, long life, Canvass.Round round) {
+        candidate.election.onVote(
+                new Vote(voter, life, 5, false, 100, 5, round, true, Admissions.NONE, DiskState.INTACT), 0);
     }
 
     private static HardState afterAdmissionOf(int node) {

@@ -40,6 +40,7 @@ class QuorumTest {
 
         quorum.onMarker(500);
         report(2, 2, false, 500);
+        report(1, 1, true, 100);
         assertThat(quorum.commit()).isEqualTo(100);
         assertThat(quorum.admitAt(2)).isEqualTo(Quorum.UNSET);
 

@@ -13,11 +13,12 @@ import org.agrona.MutableDirectBuffer;
  * message numbers plus the same. Inside nodes and relays every position is an offset. Until a loss is accepted, the two
  * are equal.
  *
- * @param epoch that of the surviving log's last batch, at the latest jump
+ * @param epoch that of the surviving log's last batch, at the latest loss
+ * @param end where that log ended
  */
-public record History(List<Jump> jumps, int epoch) {
+public record History(List<Jump> jumps, int epoch, long end) {
     /** That of a cluster that has never lost anything. */
-    public static final History ORIGINAL = new History(List.of(), 0);
+    public static final History ORIGINAL = new History(List.of(), 0, 0);
 
     /** What a position or number that was lost translates to. */
     public static final long LOST = Long.MIN_VALUE;
@@ -25,12 +26,13 @@ public record History(List<Jump> jumps, int epoch) {
     /** So that a history fits in a sector, beside the ballot, and in the smallest datagram. */
     public static final int MAX_JUMPS = 12;
 
-    public static final int MAX_WORDS = 1 + 3 * MAX_JUMPS;
+    public static final int MAX_WORDS = 2 + 3 * MAX_JUMPS;
     public static final int MAX_BYTES = MAX_WORDS * Long.BYTES;
 
     /**
-     * @param offset where the surviving log ended
-     * @param messages how many it held
+     * @param offset how far the surviving log was known to be committed. Its tail is shifted too, as the lost majority may
+     *     have committed other messages there.
+     * @param messages how many it held before that
      * @param position what clients call that offset from then on
      */
     public record Jump(long offset, long messages, long position) {
@@ -53,12 +55,22 @@ public record History(List<Jump> jumps, int epoch) {
         return jumps.isEmpty() ? 0 : jumps.getLast().offset;
     }
 
+    /** Whether a log that is committed that far holds something of this history. Until then it may come to nothing. */
+    public boolean isBegunBy(long commit) {
+        return jumps.isEmpty() || commit > end;
+    }
+
+    /** The number that clients see for its first message. */
+    public long firstNumber() {
+        return jumps.isEmpty() ? 1 : jumps.getLast().messages + jumps.getLast().shift() + 1;
+    }
+
     /** The history that follows this one. Earlier jumps that lay in the lost part are lost with it. */
-    public History then(Jump jump, int lastEpoch) {
+    public History then(Jump jump, int lastEpoch, long logEnd) {
         List<Jump> kept = new ArrayList<>(jumps);
         kept.removeIf(earlier -> earlier.offset >= jump.offset);
         kept.add(jump);
-        return new History(kept, lastEpoch);
+        return new History(kept, lastEpoch, logEnd);
     }
 
     /** The ID of the history in which the byte at that offset was written. */
@@ -94,7 +106,7 @@ public record History(List<Jump> jumps, int epoch) {
         long shift = 0;
         for (Jump jump : jumps) {
             if (number <= jump.messages + jump.shift()) {
-                return number - shift <= jump.messages + 1 ? number - shift : LOST;
+                return number - shift <= jump.messages ? number - shift : LOST;
             }
             shift = jump.shift();
         }
@@ -105,10 +117,11 @@ public record History(List<Jump> jumps, int epoch) {
     public long[] toWords() {
         long[] words = new long[MAX_WORDS];
         words[0] = (long) epoch << Integer.SIZE | jumps.size();
+        words[1] = end;
         for (int i = 0; i < jumps.size(); i++) {
-            words[1 + 3 * i] = jumps.get(i).offset;
-            words[2 + 3 * i] = jumps.get(i).messages;
-            words[3 + 3 * i] = jumps.get(i).position;
+            words[2 + 3 * i] = jumps.get(i).offset;
+            words[3 + 3 * i] = jumps.get(i).messages;
+            words[4 + 3 * i] = jumps.get(i).position;
         }
         return words;
     }
@@ -119,19 +132,19 @@ public record History(List<Jump> jumps, int epoch) {
         if (count == 0) {
             return ORIGINAL;
         }
-        if (count < 0 || count > MAX_JUMPS || words.length < 1 + 3 * count) {
+        if (count < 0 || count > MAX_JUMPS || words.length < 2 + 3 * count) {
             return null;
         }
         List<Jump> jumps = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            jumps.add(new Jump(words[1 + 3 * i], words[2 + 3 * i], words[3 + 3 * i]));
+            jumps.add(new Jump(words[2 + 3 * i], words[3 + 3 * i], words[4 + 3 * i]));
         }
-        return new History(jumps, (int) (words[0] >>> Integer.SIZE));
+        return new History(jumps, (int) (words[0] >>> Integer.SIZE), words[1]);
     }
 
     /** How much {@link #write} writes: nothing for the original history. */
     public int bytes() {
-        return jumps.isEmpty() ? 0 : (1 + 3 * jumps.size()) * Long.BYTES;
+        return jumps.isEmpty() ? 0 : (2 + 3 * jumps.size()) * Long.BYTES;
     }
 
     public void write(MutableDirectBuffer buffer, int at) {

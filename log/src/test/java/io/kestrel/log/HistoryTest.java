@@ -7,8 +7,8 @@ import org.junit.jupiter.api.Test;
 
 /** The first loss leaves 800 bytes with 5 messages, and the second 2,000 with 12. */
 class HistoryTest {
-    private final History first = History.ORIGINAL.then(new History.Jump(800, 5, 10_800), 3);
-    private final History second = first.then(new History.Jump(2000, 12, 52_000), 7);
+    private final History first = History.ORIGINAL.then(new History.Jump(800, 5, 10_800), 3, 800);
+    private final History second = first.then(new History.Jump(2000, 12, 52_000), 7, 2400);
 
     @Test
     void whatSurvivedKeepsItsPosition() {
@@ -28,14 +28,15 @@ class HistoryTest {
 
     @Test
     void messageNumbersJumpLikewise() {
-        assertThat(first.countOf(6)).isEqualTo(first.countOf(10_006)).isEqualTo(6);
-        assertThat(first.countOf(7)).isEqualTo(History.LOST);
+        assertThat(first.countOf(5)).isEqualTo(5);
+        assertThat(first.countOf(first.firstNumber())).isEqualTo(6);
+        assertThat(first.countOf(6)).isEqualTo(History.LOST);
         assertThat(first.countOf(10_005)).isEqualTo(History.LOST);
     }
 
     @Test
     void historyThatIsLostWholeLeavesNoPosition() {
-        History fromOlderCopy = second.then(new History.Jump(400, 2, 90_400), 1);
+        History fromOlderCopy = second.then(new History.Jump(400, 2, 90_400), 1, 400);
 
         assertThat(fromOlderCopy.jumps()).hasSize(1);
         assertThat(fromOlderCopy.offsetOf(first.id())).isEqualTo(History.LOST);

@@ -10,6 +10,7 @@ import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.AnnouncementDecoder;
 import io.kestrel.transport.wire.AnnouncementEncoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -71,7 +72,9 @@ final class Announcer {
                 .incarnation(own.incarnation())
                 .timeNs(nowNs)
                 .logEnd(own.log().position())
+                .commit(own.commit())
                 .knownEnd(own.knownEnd())
+                .wallTimeNs(own.wallTimeNs())
                 .disk((byte) own.disk().ordinal())
                 .standing(Wire.flag(own.standing()))
                 .hasLeader(Wire.flag(own.hasLeader()))
@@ -115,18 +118,13 @@ final class Announcer {
         return true;
     }
 
-    /** Of the peers that have lately announced the latest history, if that is later than the one given; or null. */
-    Announcement ofLaterHistory(History own, long ownIncarnation, long nowNs) {
-        Announcement best = null;
-        for (Heard peer : heard) {
-            if (isRecent(peer, nowNs) && peer.announcement.history().id() > own.id()) {
-                long bestId = best == null ? 0 : best.history().id();
-                long id = peer.announcement.history().id();
-                boolean invites = peer.announcement.founding().founder(node.id()) == ownIncarnation;
-                best = id > bestId || (id == bestId && invites) ? peer.announcement : best;
-            }
-        }
-        return best;
+    /** The peers that have lately announced another history than that. */
+    List<Announcement> ofOtherHistories(History own, long nowNs) {
+        return Arrays.stream(heard)
+                .filter(peer ->
+                        isRecent(peer, nowNs) && peer.announcement.history().id() != own.id())
+                .map(Heard::announcement)
+                .toList();
     }
 
     /** This node, and the peers of its history that have lately answered its present life, by ID. */
@@ -156,7 +154,9 @@ final class Announcer {
                 in.sender(),
                 in.incarnation(),
                 new LogEnd(in.lastEpoch(), in.logEnd()),
+                in.commit(),
                 in.knownEnd(),
+                in.wallTimeNs(),
                 DiskState.of(in.disk()),
                 in.standing() != 0,
                 in.hasLeader() != 0,

@@ -61,7 +61,9 @@ final class ColdTierCheck {
             return false;
         }
         try {
-            storage.store.recordHistory();
+            if (storage.history().isBegunBy(storage.terms.commit())) {
+                storage.store.recordHistory();
+            }
             if (from != NOT_WANTED) {
                 look(from);
                 wantedFrom.set(NOT_WANTED);

@@ -100,10 +100,8 @@ final class Core implements Worker, Election.Member {
         this.clock =
                 new MajorityClock(node.id(), node.cluster().size(), node.host().wallClock());
         this.lossAcceptance =
-                new LossAcceptance(node, storage, replica, election, peers, why -> stop(DiskState.LOST, why));
-        if (mode == StartMode.ACCEPT_LOSS) {
-            lossAcceptance.accept();
-        }
+                new LossAcceptance(node, storage, replica, election, peers, mode, why -> stop(DiskState.LOST, why));
+
         parts.vitals.update(election, replica, 0, 0);
     }
 

@@ -1,13 +1,13 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Segments;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
-import io.kestrel.consensus.MajorityClock;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.server.Announcement.Founding;
-import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * <p>The node with the longest log founds it, and names those that are present as its fellow founders. They are in good
  * standing at once, as none has promised anything in that history yet, and only a log that reaches its start may stand
  * for election. Later, only an empty disk may join: any other could hold messages that were given up for lost.
+ *
+ * <p>A founder may die before anyone has joined it, so a history binds others only once it has a leader. A node that has a
+ * leader of its own gives way to nobody.
  */
 final class LossAcceptance {
     private static final Logger LOG = LoggerFactory.getLogger(LossAcceptance.class);
@@ -28,54 +31,59 @@ final class LossAcceptance {
     /** An absent node may have the longest copy, and may only be slow to start. */
     private static final long WAIT_FOR_ABSENT_NS = TimeUnit.SECONDS.toNanos(10);
 
-    /**
-     * A new history starts at the count of nanoseconds since this date. No stream has averaged a byte a nanosecond since
-     * then, so that is beyond every earlier history, even one of which no trace is left.
-     */
-    private static final long POSITION_ORIGIN_NS =
-            TimeUnit.SECONDS.toNanos(Instant.parse("2027-01-01T00:00:00Z").getEpochSecond());
+    /** Ample for a peer or the cold tier to supply a stride. */
+    private static final long WAIT_FOR_REPAIR_NS = TimeUnit.SECONDS.toNanos(10);
 
-    /** For when the clock is evidently wrong: about a petabyte, which is 48 days at peak. */
-    private static final long BLIND_JUMP_BYTES = 1L << 50;
-
-    private static final long MAX_POSITION_BY_CLOCK = Long.MAX_VALUE / 4;
     private static final long NOT_YET = Long.MAX_VALUE;
 
     private final Context node;
+    private final Segments segments;
     private final Replica replica;
     private final Election election;
     private final Peers peers;
     private final Announcer announcer;
+    private final StartMode mode;
     private final Consumer<String> stop;
 
     private boolean accepts;
+    /** Whether it tells its peers so, which with nodes absent takes more than a flag that may have been forgotten. */
+    private boolean offersToAccept;
+
+    private boolean hasAskedForHistory;
     /** Its ballot file was missing or damaged, so nothing says which history its log is of. */
-    private boolean historyIsUnknown;
+    private boolean hasLostBallot;
 
     private long knownEnd;
     private long stuckSinceNs = NOT_YET;
+    private long damagedSinceNs = NOT_YET;
     private Founding founding = Founding.UNSEEN;
     private boolean awaitsStanding;
 
-    /** {@code stop} ends the node with that message. */
+    /** {@code stop} marks the disk as lost, and ends the node with that message. */
     LossAcceptance(
-            Context node, Storage storage, Replica replica, Election election, Peers peers, Consumer<String> stop) {
+            Context node,
+            Storage storage,
+            Replica replica,
+            Election election,
+            Peers peers,
+            StartMode mode,
+            Consumer<String> stop) {
         this.node = node;
+        this.segments = storage.segments;
         this.replica = replica;
         this.election = election;
         this.peers = peers;
         this.announcer = new Announcer(node, peers);
+        this.mode = mode;
         this.stop = stop;
-        this.historyIsUnknown = storage.identity.found() == null;
+        this.hasLostBallot = storage.identity.found() == null;
         this.knownEnd = storage.knownEnd();
-    }
-
-    /** The operator accepts a loss. Until it is clear whether there is one, no election may hide it. */
-    void accept() {
-        LOG.warn(
-                "Node {} will start a new history if the cluster cannot go on otherwise; looking for its peers",
-                node.id());
-        setAccepts(true);
+        if (mode.acceptsLoss()) {
+            LOG.warn(
+                    "Node {} will start a new history if the cluster cannot go on otherwise; looking for its peers",
+                    node.id());
+            setAccepts(true);
+        }
     }
 
     /** Takes the open datagram. Returns false if it is malformed or forged. */
@@ -85,7 +93,7 @@ final class LossAcceptance {
 
     /** A leader of this node's history has committed that far. */
     void onLeader(long commit) {
-        historyIsUnknown = false;
+        hasLostBallot = false;
         knownEnd = Math.max(knownEnd, commit);
     }
 
@@ -100,12 +108,10 @@ final class LossAcceptance {
         if (announcer.isDue(election.hasLiveLeader(nowNs), nowNs)) {
             Announcement own = announcement(nowNs);
             announcer.announce(own, nowNs);
+            requireUsableCopy(nowNs);
             Survivors survivors =
                     new Survivors(announcer.present(own, nowNs), node.cluster().size());
-            Announcement later = announcer.ofLaterHistory(own.history(), own.incarnation(), nowNs);
-            if (later != null) {
-                join(later.history(), later.founding(), survivors, nowNs);
-            } else {
+            if (own.hasLeader() || !meet(announcer.ofOtherHistories(own.history(), nowNs), survivors, nowNs)) {
                 review(survivors, nowNs);
             }
         }
@@ -116,22 +122,71 @@ final class LossAcceptance {
                 node.id(),
                 election.incarnation(),
                 replica.logEnd(),
+                replica.commit(),
                 knownEnd,
+                node.host().wallClock().nanoTime(),
                 election.state().disk(),
                 replica.hasStanding(),
                 election.hasLiveLeader(nowNs),
-                accepts,
+                offersToAccept,
                 election.state().history(),
                 founding);
     }
 
+    /** For a node without a leader. Returns whether it has joined another history, or must stop because of one. */
+    private boolean meet(List<Announcement> others, Survivors survivors, long nowNs) {
+        Announcement invitation =
+                others.stream().filter(this::invites).findFirst().orElse(null);
+        Announcement foremost = others.stream()
+                .filter(other -> other.hasLeader()
+                        || other.history().id() > replica.history().id())
+                .max(Comparator.comparing(Announcement::hasLeader)
+                        .thenComparingLong(other -> other.history().id()))
+                .orElse(null);
+        if (invitation != null) {
+            join(invitation.history(), invitation.founding(), survivors, nowNs);
+            return true;
+        }
+        if (foremost == null || survivors.anyHasLeader()) {
+            return false;
+        }
+        long holders = others.stream()
+                .filter(other -> other.history().equals(foremost.history()) && other.disk() == DiskState.INTACT)
+                .count();
+        boolean isNeedless = foremost.hasLeader() || holders > node.cluster().size() / 2;
+        if (replica.logEnd().equals(LogEnd.EMPTY) || (isNeedless && (hasLostBallot || hasForgottenItsHistory()))) {
+            join(foremost.history(), Founding.UNSEEN, survivors, nowNs);
+            return true;
+        }
+        // Two disks of the old history may come back and elect each other. That is no reason to give up a later one.
+        boolean isOutdone = foremost.history().id() > replica.history().id()
+                || !replica.history().isBegunBy(replica.commit());
+        if (foremost.hasLeader() && isOutdone) {
+            stop.accept(
+                    "The cluster has gone on without this disk, in a new history or past one that only this node began; keep this folder"
+                            + " aside, as it may hold messages that were lost, and start the node on an empty one.");
+            return true;
+        }
+        return false;
+    }
+
+    /** A log that has grown since it was announced may hold what the old history has acknowledged meanwhile. */
+    private boolean invites(Announcement other) {
+        return other.founding().founder(node.id()) == election.incarnation()
+                && (other.founding().fromStore() || !startOf(other.history()).isBehind(replica.logEnd()));
+    }
+
     private void review(Survivors survivors, long nowNs) {
-        boolean canGoOn = survivors.anyAcceptsLoss() && survivors.canGoOn(replica.chain.messages() > 0);
+        boolean canGoOn = survivors.canGoOn();
         if (canGoOn && accepts) {
             LOG.warn(
                     "The cluster can go on as it is, so --accept-loss changes nothing; leave it out of the next start");
             setAccepts(false);
+            if (election.state().disk() == DiskState.RESTORED) {
+                election.startOver(election.state().with(DiskState.LOST), nowNs);
+            }
         }
+        offersToAccept = accepts && mayGiveUpAbsent(survivors);
         if (canGoOn || !survivors.anyAcceptsLoss() || !survivors.areAMajority()) {
             stuckSinceNs = NOT_YET;
             return;
@@ -143,86 +198,102 @@ final class LossAcceptance {
         boolean isTime = survivors.areEveryone() || nowNs - stuckSinceNs >= WAIT_FOR_ABSENT_NS;
         Announcement longest = survivors.longest();
         if (isTime && longest.node() == node.id() && replica.durable() == replica.end()) {
+            if (hasForgottenItsHistory()) {
+                throw new KestrelException(
+                        "This log goes on past an earlier loss, and without its own file named ballot its"
+                                + " positions are unknown; put that file back, or start the node on an empty folder.");
+            }
             Founding how = new Founding(survivors.incarnations(), longest.disk() == DiskState.RESTORED);
-            join(nextHistory(survivors.knownEnd()), how, survivors, nowNs);
+            join(HistoryStart.after(replica, survivors, node), how, survivors, nowNs);
         }
     }
 
-    /** The shift is a whole number of segments, so that a position still shows where in its file it is. */
-    private History nextHistory(long endOnceReached) {
-        History old = election.state().history();
-        LogEnd log = replica.logEnd();
-        long known = Math.max(old.id(), old.positionOf(Math.max(endOnceReached, log.position())));
-        long wallNs = node.host().wallClock().nanoTime();
-        long byClock = wallNs - POSITION_ORIGIN_NS;
-        boolean clockIsSane = byClock > known
-                && byClock < MAX_POSITION_BY_CLOCK
-                && wallNs > replica.chain.timeNs() - MajorityClock.TOLERANCE_NS;
-        long least =
-                clockIsSane ? byClock : known + node.host().random().nextLong(BLIND_JUMP_BYTES, 2 * BLIND_JUMP_BYTES);
-        long shift = node.geometry().segmentStart(least - log.position())
-                + node.geometry().segmentBytes();
-        History.Jump jump = new History.Jump(log.position(), replica.chain.messages(), log.position() + shift);
-        History next = old.then(jump, log.epoch());
-        if (next.jumps().size() > History.MAX_JUMPS) {
-            throw new KestrelException("A cluster can accept no more than " + History.MAX_JUMPS
-                    + " losses; make a new one" + " with `kestrel init`.");
+    private boolean mayGiveUpAbsent(Survivors survivors) {
+        boolean may = survivors.areEveryone()
+                || mode.lostHistory() == replica.history().id();
+        if (!may && survivors.areAMajority() && !hasAskedForHistory) {
+            hasAskedForHistory = true;
+            LOG.warn(
+                    "A loss has been accepted before, so this one waits for nodes {}; to give them up, start with --accept-loss={}",
+                    absent(survivors.incarnations()),
+                    replica.history().id());
         }
-        return next;
+        return may;
     }
 
     private void join(History next, Founding how, Survivors survivors, long nowNs) {
         LogEnd log = replica.logEnd();
-        LogEnd start = new LogEnd(next.epoch(), next.start());
         boolean isFounder = how.founder(node.id()) == election.incarnation();
-        boolean isEmpty = log.equals(LogEnd.EMPTY);
-        if (!isFounder && !isEmpty && !historyIsUnknown) {
-            stop.accept("The cluster accepted a loss without this disk, and has started a new history; keep this folder"
-                    + " aside, as it may hold messages that were lost, and start the node on an empty one.");
-            return;
-        }
         if (isFounder) {
             report(next, how, survivors.knownEnd());
             setAccepts(false);
         } else {
             LOG.info("Node {} joins the history that starts at position {}", node.id(), next.id());
         }
-        boolean hasTheCopy = log.equals(start) && election.state().disk() == DiskState.RESTORED;
-        boolean keepsLog = isFounder && (how.fromStore() ? hasTheCopy : !start.isBehind(log));
+        boolean hasTheCopy = log.equals(startOf(next)) && election.state().disk() == DiskState.RESTORED;
+        boolean keepsLog = isFounder && (!how.fromStore() || hasTheCopy);
         replica.loseStanding();
-        if (!keepsLog && !isEmpty) {
+        if (!keepsLog && !log.equals(LogEnd.EMPTY)) {
             replica.restartAt(0);
         }
         election.startOver(election.state().in(next, isFounder ? DiskState.INTACT : DiskState.LOST), nowNs);
         peers.enter(next);
         founding = how;
         awaitsStanding = isFounder;
-        historyIsUnknown = false;
+        offersToAccept = false;
+        hasLostBallot = false;
         knownEnd = 0;
         stuckSinceNs = NOT_YET;
         announcer.announceSoon();
+    }
+
+    /** The other founders cannot copy past damage in the only copy, so the history would never begin, and nothing would say why. */
+    private void requireUsableCopy(long nowNs) {
+        Long damaged = segments.damaged().ceiling(0L);
+        boolean blocks = damaged != null
+                && replica.history().id() != 0
+                && !replica.history().isBegunBy(replica.commit());
+        damagedSinceNs = blocks ? Math.min(damagedSinceNs, nowNs) : NOT_YET;
+        if (blocks && nowNs - damagedSinceNs > WAIT_FOR_REPAIR_NS) {
+            throw new KestrelException(
+                    "The only copy of the stream is damaged in "
+                            + Segments.name(node.geometry().segmentStart(damaged))
+                            + "; put back a sound copy of that file, or move it and all later segments aside and accept the loss again.");
+        }
+    }
+
+    private boolean hasForgottenItsHistory() {
+        return election.state().lacksHistoryOf(replica.logEnd());
     }
 
     private void report(History next, Founding how, long endOnceReached) {
         History old = election.state().history();
         List<Integer> absent = absent(how.founders());
         LOG.warn(
-                "The loss is accepted. The longest copy within reach{} has {} messages, and ends at position {}. Whatever was"
+                "The loss is accepted. The longest copy within reach{} has {} messages that are known to be committed, up to position {}.{} Whatever else was"
                         + " sequenced after that is lost, revocations of keys included: {}.{} A new history goes on from"
                         + " position {}",
                 how.fromStore() ? ", the cold tier's," : "",
                 next.jumps().getLast().messages(),
                 old.positionOf(next.start()),
-                endOnceReached > next.start()
+                next.end() > next.start()
+                        ? " Its last " + (next.end() - next.start()) + " bytes are kept too, under new positions."
+                        : "",
+                endOnceReached > next.end()
                         ? "the stream is known to have reached position " + old.positionOf(endOnceReached)
                         : "nothing within reach shows how much that was",
                 absent.isEmpty() ? "" : " Nodes " + absent + " were absent, and can come back only with empty disks.",
                 next.id());
     }
 
+    /** Until it is clear whether there is a loss, no election may hide it. */
     private void setAccepts(boolean doesAccept) {
         accepts = doesAccept;
         election.abstain(doesAccept);
+    }
+
+    private static LogEnd startOf(History history) {
+        return new LogEnd(history.epoch(), history.end());
     }
 
     private static List<Integer> absent(List<Long> incarnations) {

@@ -7,9 +7,11 @@ import io.kestrel.log.Appender;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Frame;
+import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Answer;
+import io.kestrel.transport.Budget;
 import io.kestrel.transport.Request;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
@@ -21,6 +23,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class Registrar {
     private static final int MAX_TURNED_AWAY = 4096;
+
+    /** Any publisher can cause conflicts, so checking them gets a few percent of the sequencer's time at most. */
+    private static final long CHECKED_BYTES_PER_SECOND = 256 << 20;
 
     /** Told of an operator's request to hand over. */
     @FunctionalInterface
@@ -43,6 +48,12 @@ final class Registrar {
     /** For each token that has met a full archive, when it first did. */
     private final Long2LongHashMap turnedAwayNs = new Long2LongHashMap(Long.MIN_VALUE);
 
+    private final Geometry geometry;
+    private final Budget checks;
+
+    /** The stride that has been checked for this batch, or -1. */
+    private long checkedStride;
+
     private long nowNs;
     private long roomMeasuredNs;
     private long roomEnd;
@@ -60,6 +71,8 @@ final class Registrar {
         this.appender = appender;
         this.terms = appender.buffer();
         this.epoch = epoch;
+        this.geometry = node.geometry();
+        this.checks = new Budget(CHECKED_BYTES_PER_SECOND, geometry.segmentBytes() / 16, node.nowNs());
         this.fenceReserveBytes = node.geometry().segmentBytes() / 4;
     }
 
@@ -67,6 +80,7 @@ final class Registrar {
     long beginBatch(long atNs) {
         nowNs = atNs;
         sequenced = 0;
+        checkedStride = -1;
         roomMeasuredNs = retention.measuredNs();
         long end = retention.roomEnd();
         boolean makingRoom = retention.isMakingRoom();
@@ -132,11 +146,28 @@ final class Registrar {
             value = recall.positionOf(seq);
         }
         boolean same = Request.hasPayloadOf(in, at, first, offset);
-        if (!same) {
-            replica.requireIntactAt(value); // or a flipped bit would be blamed on the client
+        if (!same && !isKnownToBeIntact(value)) {
+            value = client.lastSeq();
+            return Answer.AGAIN;
         }
         counters.increment(same ? Counter.DUPLICATES : Counter.CONFLICTS);
         return same ? Answer.DUPLICATE : Answer.CONFLICT;
+    }
+
+    /** A flipped bit in the first copy must not be blamed on the client. Returns false if there is no time to check now. */
+    private boolean isKnownToBeIntact(long position) {
+        long stride = geometry.strideStart(position);
+        if (position < buffers.floor() || position >= replica.end() || stride == checkedStride) {
+            return true;
+        }
+        if (checks.available(nowNs) == 0) {
+            return false;
+        }
+        long end = Math.min(replica.end(), geometry.strideEnd(stride));
+        checks.spend(end - stride);
+        replica.requireIntact(stride, end);
+        checkedStride = stride;
+        return true;
     }
 
     /** Even a repeated request appends a fence, because only its commit shows that the last number is final. */

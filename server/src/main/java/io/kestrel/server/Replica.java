@@ -155,11 +155,20 @@ final class Replica {
      * @throws DamagedMemoryException if it has changed
      */
     void requireIntactAt(long position) {
-        if (position >= terms.floor()
-                && position < end()
-                && !(position % Long.BYTES == 0 && verifiesFrom(position, position + 1))) {
+        if (position >= terms.floor() && position < end() && !isBatchEnd(position)) {
             requireIntact(geometry.strideStart(position), position + 1);
         }
+    }
+
+    /** Whether that is the log's end, or the start of a sound batch in memory. */
+    boolean isBatchEnd(long position) {
+        boolean isInMemory = position >= terms.floor() && position < end() && position % Long.BYTES == 0;
+        return position == end() || (isInMemory && verifiesFrom(position, position + 1));
+    }
+
+    /** The position must be a batch's end, in memory. */
+    long messagesBefore(long position) {
+        return position == end() ? chain.messages() : batchAt(position).messagesBefore();
     }
 
     /** Verifies and applies the whole batches that lie between the log's end and {@code received}. */
@@ -245,7 +254,8 @@ final class Replica {
         }
     }
 
-    private void requireIntact(long from, long to) {
+    /** From a batch's start, in memory. */
+    void requireIntact(long from, long to) {
         if (!verifiesFrom(from, to)) {
             throw new DamagedMemoryException(check.position());
         }

@@ -12,6 +12,7 @@ import io.kestrel.transport.Answer;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.concurrent.EpochNanoClock;
 
@@ -28,6 +29,12 @@ final class Sequencer {
     private static final long REST_PER_MESSAGE_NS = 1000;
 
     private static final long MAX_REST_NS = 16_000;
+
+    /**
+     * A marker follows each commit after about this time, so that a disk shows by itself how far it is committed. If it is the
+     * last copy, what lies beyond that cannot keep its positions.
+     */
+    private static final long RESTATE_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Geometry geometry;
     private final Replica replica;
@@ -51,6 +58,11 @@ final class Sequencer {
      */
     private long restateAt = Long.MAX_VALUE;
 
+    /** The commit position in the last marker, and the end of what needs one: everything but this epoch's markers. */
+    private long statedCommit;
+
+    private long unstatedEnd;
+    private long restateDueNs = Long.MAX_VALUE;
     private long restUntilNs = Long.MIN_VALUE;
     private int firstLane;
 
@@ -68,6 +80,7 @@ final class Sequencer {
         this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, stamps, epoch);
         this.registrar = new Registrar(node, parts, appender, epoch, stepDown);
         this.maxUncommittedBytes = geometry.segmentBytes() / 2;
+        this.unstatedEnd = replica.end();
         this.slackBytes = 3 * geometry.strideBytes();
         this.holds = new long[handoffs.length];
         this.voided = new Int2IntHashMap[handoffs.length];
@@ -80,6 +93,8 @@ final class Sequencer {
             return false;
         }
         ledger.appendMarker(appender, epoch);
+        statedCommit = replica.commit();
+        restateDueNs = Long.MAX_VALUE;
         boolean isStale = geometry.segmentStart(replica.end()) - geometry.segmentStart(replica.commit())
                 > geometry.segmentBytes();
         restateAt = isStale ? Math.min(restateAt, replica.end()) : Long.MAX_VALUE;
@@ -105,9 +120,13 @@ final class Sequencer {
         }
         appender.flush();
         if (replica.end() > before) {
+            unstatedEnd = replica.end();
+            restateIfDue(nowNs);
             replica.onAppended();
             counters.add(Counter.MESSAGES_SEQUENCED, registrar.sequenced());
             restUntilNs = nowNs + Math.min(MAX_REST_NS, registrar.sequenced() * REST_PER_MESSAGE_NS);
+        } else if (replica.commit() == before) {
+            restateIfDue(nowNs);
         }
         return envelopes;
     }
@@ -118,6 +137,16 @@ final class Sequencer {
             if (holds[lane] > previousCommit) {
                 handoffs[lane].laneNetwork.wake();
             }
+        }
+    }
+
+    /** Only together with messages, or when none is under way, so that it seldom costs any of them a sync. */
+    private void restateIfDue(long nowNs) {
+        if (statedCommit < Math.min(unstatedEnd, replica.commit())) {
+            restateDueNs = Math.min(restateDueNs, nowNs + RESTATE_NS);
+        }
+        if (nowNs >= restateDueNs) {
+            appendMarker();
         }
     }
 

@@ -1,11 +1,21 @@
 package io.kestrel.server;
 
-/** What the operator has said about one start of a node. */
-public enum StartMode {
-    /** Nothing: the node recovers unless its witness shows the disk to be current. */
-    NORMAL,
-    /** The disk is as the node last wrote it. */
-    TRUST_DISK,
-    /** If the cluster cannot go on otherwise, it is to start a new history from the longest copy within reach. */
-    ACCEPT_LOSS
+/**
+ * What the operator has said about one start of a node.
+ *
+ * @param trustsDisk the disk is as the node last wrote it
+ * @param acceptsLoss if the cluster cannot go on otherwise, it is to start a new history from the longest copy within reach
+ * @param lostHistory the ID of the history whose absent nodes may be given up. In any other, every node must be present,
+ *     so that a flag which was left in a service's file cannot give up a host that is only slow to return.
+ */
+public record StartMode(boolean trustsDisk, boolean acceptsLoss, long lostHistory) {
+    /** The node recovers unless its witness shows the disk to be current. */
+    public static final StartMode NORMAL = new StartMode(false, false, 0);
+
+    public static final StartMode TRUST_DISK = new StartMode(true, false, 0);
+    public static final StartMode ACCEPT_LOSS = acceptLossIn(0);
+
+    public static StartMode acceptLossIn(long history) {
+        return new StartMode(false, true, history);
+    }
 }

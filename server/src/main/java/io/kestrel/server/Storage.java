@@ -126,9 +126,12 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             state = state.with(DiskState.LOST);
             knownEnd = testimony.history() == history.id() ? testimony.durable().position() : 0;
         }
-        if (mode == StartMode.TRUST_DISK && !witnessed) {
+        if (state.lacksHistoryOf(new LogEnd(ledger.epochs().last(), chain.position()))) {
+            state = state.with(DiskState.RESTORED);
+        }
+        if (mode.trustsDisk() && !witnessed) {
             vouch();
-        } else if (mode == StartMode.ACCEPT_LOSS && store != null) {
+        } else if (mode.acceptsLoss() && store != null) {
             takeFromColdTier();
         }
         int lastEpoch = ledger.epochs().last();
@@ -208,6 +211,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             identity.save(state);
             cold.copy();
             recover();
+        }
+        if (state.disk() == DiskState.RESTORED && chain.position() == cold.end()) {
+            ledger.onCommit(cold.end());
         }
     }
 }

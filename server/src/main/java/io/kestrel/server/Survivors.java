@@ -26,15 +26,20 @@ record Survivors(List<Announcement> present, int clusterSize) {
         return count(Announcement::acceptsLoss) > 0;
     }
 
+    boolean anyHasLeader() {
+        return count(Announcement::hasLeader) > 0;
+    }
+
     /** Whether they have a leader, or an ordinary election would give them one. */
-    boolean canGoOn(boolean logHasMessages) {
+    boolean canGoOn() {
+        boolean logHasMessages = count(it -> it.log().position() > 0) > 0;
         History history = present.getFirst().history();
-        LogEnd start = new LogEnd(history.epoch(), history.start());
+        LogEnd start = new LogEnd(history.epoch(), history.end());
         boolean byMajority = count(Announcement::standing) > clusterSize / 2;
         boolean unanimously = areEveryone()
                 && count(it -> it.disk().isCredible(logHasMessages)) > clusterSize / 2
-                && count(it -> it.disk() == DiskState.RESTORED) == 0;
-        return count(Announcement::hasLeader) > 0
+                && count(this::showsALoss) == 0;
+        return anyHasLeader()
                 || ((byMajority || unanimously) && count(it -> !it.log().isBehind(start)) > 0);
     }
 
@@ -54,9 +59,18 @@ record Survivors(List<Announcement> present, int clusterSize) {
         return best;
     }
 
+    long commit() {
+        return present.stream().mapToLong(Announcement::commit).max().orElseThrow();
+    }
+
     /** How far any of them has evidence that the stream once reached. */
     long knownEnd() {
         return present.stream().mapToLong(Announcement::knownEnd).max().orElseThrow();
+    }
+
+    /** Of two in the middle, the earlier. */
+    long medianTimeNs() {
+        return present.stream().mapToLong(Announcement::wallTimeNs).sorted().toArray()[(present.size() - 1) / 2];
     }
 
     /** By node; 0 for one that is absent. */
@@ -67,6 +81,15 @@ record Survivors(List<Announcement> present, int clusterSize) {
                         .mapToLong(Announcement::incarnation)
                         .sum())
                 .toList();
+    }
+
+    /** One that accepts a loss has just taken what the cold tier holds, so if a peer has as much, it was only behind. */
+    private boolean showsALoss(Announcement one) {
+        boolean wasOnlyBehind = one.acceptsLoss()
+                && count(it -> it.disk() == DiskState.INTACT
+                                && it.log().position() >= one.log().position())
+                        > 0;
+        return one.disk() == DiskState.RESTORED && !wasOnlyBehind;
     }
 
     private long count(Predicate<Announcement> condition) {

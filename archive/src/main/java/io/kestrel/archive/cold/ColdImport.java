@@ -32,15 +32,15 @@ public final class ColdImport {
         this.cold = new ColdReader(store, geometry, memory);
         this.committed = geometry.segmentStart(commit);
         this.furthestEnd = findFurthestEnd();
-        // Uploads finish out of order, so there may be holes, but only within a window of the furthest.
-        long windowStart = furthestEnd - bytes(ColdTier.WINDOW_SEGMENTS + SEGMENTS_COPIED_AFRESH);
-        long first = Math.max(Math.max(committed, windowStart), Math.min(cold.first(), furthestEnd));
-        long reached = first;
-        while (reached < furthestEnd && cold.stored(reached) != null) {
-            reached += bytes(1);
+        long lowest = Math.max(committed, Math.min(cold.first(), furthestEnd));
+        this.end = findEnd(lowest);
+        boolean isFarBehind = end - committed > bytes(ColdTier.WINDOW_SEGMENTS + SEGMENTS_COPIED_AFRESH);
+        long first = end;
+        while (first > (isFarBehind ? Math.max(lowest, end - bytes(SEGMENTS_COPIED_AFRESH)) : lowest)
+                && isStored(first - bytes(1))) {
+            first -= bytes(1);
         }
-        this.start = first == committed ? first : Math.max(first, reached - bytes(SEGMENTS_COPIED_AFRESH));
-        this.end = reached > first ? reached : 0;
+        this.start = first;
     }
 
     /** Where the last segment that can be reached without a gap ends; 0 if there is none beyond the disk's commit. */
@@ -79,6 +79,25 @@ public final class ColdImport {
             }
             segments.catalog(memory).put(index.imprint());
         }
+    }
+
+    /**
+     * Uploads finish out of order, but only within a window, so a hole there was never filled, and the stream must end at
+     * it. One before that is damage, and no reason to give up what follows.
+     */
+    private long findEnd(long lowest) {
+        long reached = Math.max(lowest, furthestEnd - bytes(ColdTier.WINDOW_SEGMENTS));
+        while (reached < furthestEnd && isStored(reached)) {
+            reached += bytes(1);
+        }
+        while (reached > lowest && !isStored(reached - bytes(1))) {
+            reached -= bytes(1);
+        }
+        return reached > lowest ? reached : 0;
+    }
+
+    private boolean isStored(long segment) {
+        return cold.stored(segment) != null;
     }
 
     /** A galloping search, begun again from whatever lies beyond a hole. */

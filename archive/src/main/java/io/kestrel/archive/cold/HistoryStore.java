@@ -61,8 +61,11 @@ public final class HistoryStore implements Store {
     /** The history goes first, as without it nobody could find the object. */
     @Override
     public void put(String name, UnsafeBuffer from, int length) {
-        recordHistory();
-        store.put(storedName(name), from, length);
+        String stored = storedName(name);
+        if (!stored.equals(name)) {
+            recordHistory();
+        }
+        store.put(stored, from, length);
     }
 
     @Override

@@ -1,0 +1,52 @@
+package io.kestrel.server;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.MajorityClock;
+import io.kestrel.log.History;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+
+/** Chooses the position at which a new history starts: beyond any that an earlier one can have reached. */
+final class HistoryStart {
+    /**
+     * A new history starts at the count of nanoseconds since this date. No stream has averaged a byte a nanosecond since
+     * then, so that is beyond every earlier history, even one of which no trace is left.
+     */
+    private static final long ORIGIN_NS =
+            TimeUnit.SECONDS.toNanos(Instant.parse("2027-01-01T00:00:00Z").getEpochSecond());
+
+    private static final long MAX_POSITION_BY_CLOCK = Long.MAX_VALUE / 4;
+
+    /** For when the clocks are evidently wrong: about a petabyte, which is 48 days at peak. */
+    private static final long BLIND_JUMP_BYTES = 1L << 50;
+
+    private HistoryStart() {}
+
+    /** The shift is a whole number of segments, so that a position still shows where in its file it is. */
+    static History after(Replica replica, Survivors survivors, Context node) {
+        History old = replica.history();
+        LogEnd log = replica.logEnd();
+        long known = Math.max(old.id(), old.positionOf(Math.max(survivors.knownEnd(), log.position())));
+        // A peer that ran on an old copy may have committed what is no part of this log.
+        long commit = replica.isBatchEnd(survivors.commit()) ? survivors.commit() : replica.commit();
+        long ownNs = node.host().wallClock().nanoTime();
+        long wallNs = Math.min(ownNs, survivors.medianTimeNs() + MajorityClock.TOLERANCE_NS);
+        wallNs = Math.max(wallNs, survivors.medianTimeNs());
+        long byClock = wallNs - ORIGIN_NS;
+        boolean clockIsSane = byClock > known
+                && byClock < MAX_POSITION_BY_CLOCK
+                && wallNs > replica.chain.timeNs() - MajorityClock.TOLERANCE_NS;
+        long least =
+                clockIsSane ? byClock : known + node.host().random().nextLong(BLIND_JUMP_BYTES, 2 * BLIND_JUMP_BYTES);
+        long shift =
+                node.geometry().segmentStart(least - commit) + node.geometry().segmentBytes();
+        History next = old.then(
+                new History.Jump(commit, replica.messagesBefore(commit), commit + shift), log.epoch(), log.position());
+        if (next.jumps().size() > History.MAX_JUMPS) {
+            throw new KestrelException("A cluster can accept no more than " + History.MAX_JUMPS
+                    + " losses; make a new one" + " with `kestrel init`.");
+        }
+        return next;
+    }
+}
