@@ -35,6 +35,7 @@ final class Aftermath {
     void requireServiceFromBareMajority() {
         List<Member> sound = new ArrayList<>(venue.members);
         sound.removeIf(member -> !member.hasStanding() || !member.hasWitness() || member.holder.isFaulty());
+        sound.removeIf(member -> member.standing.mayHaveToRecover());
         if (sound.size() < venue.majority()) {
             return;
         }

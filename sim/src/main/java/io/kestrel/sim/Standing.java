@@ -34,6 +34,7 @@ final class Standing {
     private boolean witnessWasUnlinked;
 
     private boolean ballotIsDamaged;
+    private boolean hasReturned;
     private boolean isSuperseded;
 
     /** For each epoch whose leader knows that this host is superseded, the time on its first heartbeat to this host. */
@@ -61,6 +62,14 @@ final class Standing {
         return recoveries;
     }
 
+    /**
+     * Whether it is in good standing on a host that returned, and has not recovered since. A deposed leader may have
+     * begun to admit the other host, and the node must then recover when it hears of that, which may be much later.
+     */
+    boolean mayHaveToRecover() {
+        return hasReturned;
+    }
+
     boolean isSuperseded() {
         return isSuperseded;
     }
@@ -68,6 +77,7 @@ final class Standing {
     /** For a node that is stopped, and has just been moved to another host. */
     void setSuperseded(boolean superseded) {
         isSuperseded = superseded;
+        hasReturned = true;
         toldNs.clear();
     }
 
@@ -178,6 +188,7 @@ final class Standing {
     private void countRecovery() {
         if (isRecovering && !isForfeit) {
             isRecovering = false;
+            hasReturned = false;
             recoveries++;
             recoveredInEpoch = venue.elections.latestEpoch();
         }

@@ -156,6 +156,8 @@ final class Venue {
 
     void onLeading(Member member, int epoch) {
         if (elections.onLeading(member.id, epoch)) {
+            // A leader sends no reports, so it may be in good standing for a while before anything shows that.
+            member.holder.setCounts(true);
             if (member.standing.isSuperseded()) {
                 throw new Violation("%s leads epoch %d from a host that has been replaced", member, epoch);
             }
