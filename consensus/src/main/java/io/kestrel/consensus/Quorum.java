@@ -176,7 +176,8 @@ public final class Quorum {
 
     /**
      * When the leader last heard from a majority that counts, or will count without a further commit. Voters that wait
-     * for a unanimous election to be confirmed will count only as long as every node answers.
+     * for a unanimous election to be confirmed will count only as long as every node answers, and so
+     * will a leader that is recovering itself.
      */
     public long heardNs(long nowNs) {
         long everyoneNs = nowNs;
@@ -185,9 +186,10 @@ public final class Quorum {
         }
         for (int node = 0; node < peers.length; node++) {
             Peer peer = peers[node];
-            boolean counts = peer.standing || peer.incarnation == 0 || admitAt(node) != UNSET;
+            boolean isUnheard = node != id && peer.incarnation == 0;
+            boolean counts = peer.standing || isUnheard || admitAt(node) != UNSET;
             long waitingNs = votedUnanimously(node) ? everyoneNs : Long.MIN_VALUE;
-            insert(node, node == id ? Long.MAX_VALUE : counts ? Math.min(peer.heardNs, nowNs) : waitingNs);
+            insert(node, !counts ? waitingNs : node == id ? Long.MAX_VALUE : Math.min(peer.heardNs, nowNs));
         }
         return majority();
     }
