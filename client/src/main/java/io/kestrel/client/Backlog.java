@@ -25,6 +25,8 @@ final class Backlog {
 
     private CommitTimes times = remembered;
     private long lookupDueNs = Long.MIN_VALUE;
+    private CommitTimes lookedUpIn;
+    private long lookedUpGeneration;
 
     private int messagesPerCheck = 1;
     private int unchecked;
@@ -86,10 +88,13 @@ final class Backlog {
         }
         long nowNs = clock.nanoTime();
         pace(nowNs);
-        if (nowNs < lookupDueNs) {
+        if (nowNs < lookupDueNs && times == lookedUpIn && times.generation() == lookedUpGeneration) {
             return false;
         }
-        // Later messages are no older than this one, so none can be stale before this one would be.
+        lookedUpIn = times;
+        lookedUpGeneration = times.generation();
+        // By the same samples, later messages are no older than this one, so none can be stale before this one would
+        // be.
         long leftNs = limitNs - ageNs(times, position, nowNs);
         lookupDueNs = nowNs + Math.min(leftNs, limitNs / LOOKUPS_PER_LIMIT);
         return leftNs < 0;

@@ -44,6 +44,29 @@ class BacklogTest {
         assertThat(handleFast(16)).isPositive();
     }
 
+    /** A node that was cut off publishes old messages as new, and the next source knows better. */
+    @Test
+    void aMessageIsStaleAtOnceIfAnotherSourceSaysThatItIsOlderThanTheOneBefore() {
+        assertThat(backlog.isStale(100)).isFalse();
+
+        times.record(1000, nowNs - 2 * LIMIT_NS);
+        backlog.onPoll();
+
+        assertThat(backlog.isStale(200)).isTrue();
+    }
+
+    @Test
+    void aMessageIsStaleAtOnceIfItComesFromOtherMemoryWhereItIsOld() {
+        assertThat(backlog.isStale(100)).isFalse();
+        CommitTimes other = new CommitTimes();
+        other.record(1000, nowNs - 2 * LIMIT_NS);
+
+        backlog.readFrom(other);
+        backlog.onPoll();
+
+        assertThat(backlog.isStale(200)).isTrue();
+    }
+
     @Test
     void aFastReaderThatStallsBetweenPollsIsToldAtOnce() {
         handleFast(1000);

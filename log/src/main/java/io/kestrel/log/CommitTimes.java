@@ -58,6 +58,9 @@ public final class CommitTimes {
             merge((1 + ring * SLOTS + slot) * SAMPLE_BYTES, end, timeNs);
         }
         merge(NEWEST, end, timeNs);
+        if (timeNs < newestNs() - RESOLUTION_NS) {
+            nextGeneration();
+        }
     }
 
     /** For a new history, which puts other bytes at the same offsets. */
@@ -65,11 +68,10 @@ public final class CommitTimes {
         for (int at = 0; at < GENERATION; at += SAMPLE_BYTES) {
             samples.putLong(at + POSITION, 0);
         }
-        VarHandle.releaseFence();
-        samples.putLong(GENERATION, generation() + 1);
+        nextGeneration();
     }
 
-    /** How often it has been cleared, so that whoever keeps a sample can tell that it is void. */
+    /** Changes when it is cleared or takes a sample out of order, so that whoever keeps an answer can tell that it is void. */
     public long generation() {
         long generation = samples.getLong(GENERATION);
         VarHandle.acquireFence();
@@ -102,6 +104,11 @@ public final class CommitTimes {
             }
         }
         return found;
+    }
+
+    private void nextGeneration() {
+        VarHandle.releaseFence();
+        samples.putLong(GENERATION, generation() + 1);
     }
 
     private long endAt(int at) {
