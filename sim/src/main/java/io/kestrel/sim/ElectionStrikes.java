@@ -9,6 +9,7 @@ import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The faults of a random run that force elections, and then strike the candidates or the winners. */
 final class ElectionStrikes {
@@ -18,7 +19,8 @@ final class ElectionStrikes {
     private final Outages outages;
     private final List<Frozen> frozen = new ArrayList<>();
     private int leadersToSilence;
-    private int candidatesToFreeze;
+    /** Null unless the next candidate is to be frozen. */
+    private Consumer<Member> nextFreeze;
 
     /** {@code faults} holds all that keeps the candidate frozen, so that it can be thawed early. */
     private record Frozen(Member candidate, Faults faults) {}
@@ -35,8 +37,13 @@ final class ElectionStrikes {
         venue.leader().ifPresent(this::silence);
     }
 
-    void freezeNextCandidate() {
-        candidatesToFreeze = 1;
+    /**
+     * Forces an election.
+     *
+     * @param beforeThaw is told when a frozen candidate's time is up
+     */
+    void freezeNextCandidate(Consumer<Member> beforeThaw) {
+        nextFreeze = beforeThaw;
         venue.leader().ifPresent(this::silence);
     }
 
@@ -45,10 +52,10 @@ final class ElectionStrikes {
             leadersToSilence--;
             faults.later(world.chance(0.5) ? 0 : world.spread(1, 2000) * US, () -> silence(member));
         } else if (moment == Moment.STOOD
-                && candidatesToFreeze > 0
+                && nextFreeze != null
                 && !frozenCandidates().contains(member)) {
-            candidatesToFreeze--;
-            freeze(member);
+            freeze(member, nextFreeze);
+            nextFreeze = null;
         }
     }
 
@@ -70,14 +77,14 @@ final class ElectionStrikes {
      * Only some peers hear the candidate. Moments later it is cut off, with the votes that it has by then, and its
      * election cannot time out: either its whole process stands still, or the write of its ballot hangs.
      */
-    private void freeze(Member candidate) {
+    private void freeze(Member candidate, Consumer<Member> beforeThaw) {
         world.mark(Mark.CANDIDATE_FROZEN);
         Faults own = new Faults(venue);
         Frozen entry = new Frozen(candidate, own);
         frozen.add(entry);
         long lastsNs = world.random().nextLong(100 * MS, 100 * MS + 2 * outages.longestNs());
         Program process = candidate.program();
-        own.cut(List.of(candidate.machine), somePeers(0.3), lastsNs);
+        own.cut(List.of(candidate.machine), somePeers(world.oneOf(List.of(0.0, 0.3, 1.0))), lastsNs);
         boolean diskHangs = world.chance(0.5);
         if (diskHangs) {
             process.tasks().stream()
@@ -91,6 +98,11 @@ final class ElectionStrikes {
             own.isolate(candidate, lastsNs);
             if (!diskHangs) {
                 own.pause(process, lastsNs);
+            }
+        });
+        faults.later(lastsNs, () -> {
+            if (frozen.contains(entry)) {
+                beforeThaw.accept(candidate);
             }
         });
         faults.undoAfter(lastsNs, () -> thaw(entry));

@@ -56,6 +56,10 @@ enum Fault {
     RESTART_READER,
     STALL_READER;
 
+    boolean hasSeveralSteps() {
+        return this == CHURN || this == FREEZE_CANDIDATE || this == AMBUSH || this == RELAPSE;
+    }
+
     /** Those that leave a node faulty, which only a minority may be at a time. */
     boolean leavesNodeFaulty() {
         return compareTo(WIPE) >= 0 && compareTo(SPOIL_FILE) <= 0;

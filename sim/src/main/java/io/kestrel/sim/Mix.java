@@ -16,6 +16,11 @@ import java.util.List;
  * @param aimedShare how readily a fault waits for a moment instead of striking at once
  */
 record Mix(List<Fault> kinds, List<Moment> moments, long meanGapNs, double aimedShare) {
+    /** Faults of several steps seldom play out among many others, so a swarm draws them four times as often. */
+    private static final List<Fault> SWARM_KINDS = Arrays.stream(Fault.values())
+            .flatMap(kind -> Collections.nCopies(kind.hasSeveralSteps() ? 4 : 1, kind).stream())
+            .toList();
+
     /** From a tenth of all kinds to every one, aimed at any moment. */
     static Mix broad(World world) {
         double share = world.oneOf(List.of(0.1, 0.2, 0.4, 1.0));
@@ -27,22 +32,23 @@ record Mix(List<Fault> kinds, List<Moment> moments, long meanGapNs, double aimed
                 kinds, List.of(Moment.values()), world.spread(25 * MS, 250 * MS), world.oneOf(List.of(0.0, 0.5, 0.9)));
     }
 
-    /** Swarm testing (Groce et al., 2012): two to four kinds, each many times over, aimed at the same few moments. */
+    /** Swarm testing (Groce et al., 2012): one to four kinds, each many times over, aimed at the same few moments. */
     static Mix swarm(World world) {
         world.mark(Mark.SWARM_RUN);
         return new Mix(
-                some(world, Fault.values(), 2 + world.random().nextInt(3)),
-                some(world, Moment.values(), 1 + world.random().nextInt(3)),
+                some(world, SWARM_KINDS, 1 + world.random().nextInt(4)),
+                some(world, List.of(Moment.values()), 1 + world.random().nextInt(3)),
                 world.spread(10 * MS, 150 * MS),
                 world.oneOf(List.of(0.0, 0.5, 0.9)));
     }
 
     boolean needsBackups() {
-        return !Collections.disjoint(kinds, List.of(Fault.RESTORE, Fault.OLDER_FILE, Fault.AMBUSH, Fault.RELAPSE));
+        return !Collections.disjoint(
+                kinds, List.of(Fault.RESTORE, Fault.OLDER_FILE, Fault.AMBUSH, Fault.RELAPSE, Fault.FREEZE_CANDIDATE));
     }
 
-    private static <T> List<T> some(World world, T[] all, int count) {
-        List<T> shuffled = new ArrayList<>(List.of(all));
+    private static <T> List<T> some(World world, List<T> all, int count) {
+        List<T> shuffled = new ArrayList<>(all);
         Collections.shuffle(shuffled, world.random());
         return shuffled.subList(0, count);
     }

@@ -50,12 +50,14 @@ final class Outages {
         keepDownUntil(member, () -> true);
     }
 
-    /** A node that has just started knows no leader, so old requests for its vote may then matter. */
-    void restartIfDue(Member member) {
+    /** A node that has just started knows no leader, so in that share of starts it hears old requests for its vote from those that lost. */
+    void restartIfDue(Member member, double echoes) {
         if (!member.isRunning() && restartIsDue[member.id].getAsBoolean()) {
             member.start();
-            if (world.chance(0.3)) {
-                venue.members.forEach(peer -> faults.echoBallots(peer, member, MS));
+            if (world.chance(echoes)) {
+                venue.members.stream()
+                        .filter(peer -> !peer.leads())
+                        .forEach(peer -> faults.echoBallots(peer, member, MS));
             }
         }
     }

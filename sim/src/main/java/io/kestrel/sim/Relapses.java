@@ -6,6 +6,7 @@ import static io.kestrel.sim.world.World.US;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.World;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /** Follows one node on its way back into the cluster, and kills it again at several of the steps. */
@@ -20,6 +21,7 @@ final class Relapses {
     private final Faults faults;
     private final Outages outages;
     private Member victim;
+    private List<Moment> steps = List.of();
     private int killsLeft;
 
     Relapses(Venue venue, Faults faults, Outages outages) {
@@ -29,19 +31,28 @@ final class Relapses {
         this.outages = outages;
     }
 
-    /** Returns false if another node is being followed still. */
-    boolean follow(Member member) {
+    /** Returns false if a node is being followed already, or is about to be. */
+    boolean reserve() {
         if (killsLeft > 0) {
             return false;
         }
-        victim = member;
+        victim = null;
         killsLeft = 1 + world.random().nextInt(MAX_KILLS);
         faults.undoAfter(2 * LONGEST_ABSENCE_NS, () -> killsLeft = 0);
         return true;
     }
 
+    void follow(Member member) {
+        victim = member;
+        steps = STEPS.stream().filter(_ -> world.chance(0.6)).toList();
+    }
+
+    boolean follows(Member member) {
+        return member == victim;
+    }
+
     void onMoment(Moment moment, Member member) {
-        if (member == victim && killsLeft > 0 && STEPS.contains(moment) && world.chance(0.6)) {
+        if (member == victim && killsLeft > 0 && steps.contains(moment)) {
             killsLeft--;
             faults.later(world.spread(10, 10_000) * US, () -> kill(member, moment));
         }

@@ -6,6 +6,7 @@ import static io.kestrel.sim.world.World.US;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.World;
 import java.util.Arrays;
+import java.util.List;
 
 /** The faults of a random run that leave a node faulty. None strikes if it would make a majority so. */
 final class StorageStrikes {
@@ -47,12 +48,11 @@ final class StorageStrikes {
         }
     }
 
+    /** Half the time the node loses its whole disk, as only then does it forget both its log and its votes. */
     void strikeAnyhow(Member member) {
-        strike(
-                world.oneOf(Arrays.stream(Fault.values())
-                        .filter(Fault::leavesNodeFaulty)
-                        .toList()),
-                member);
+        List<Fault> all =
+                Arrays.stream(Fault.values()).filter(Fault::leavesNodeFaulty).toList();
+        strike(world.oneOf(coin() ? all : List.of(Fault.WIPE, Fault.RESTORE)), member);
     }
 
     /** Keeps a copy of its disk, for a later {@link Fault#RESTORE} or {@link Fault#OLDER_FILE}. */

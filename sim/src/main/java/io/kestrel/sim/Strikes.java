@@ -69,7 +69,7 @@ final class Strikes {
             case UNLINK_WITNESS -> member.unlinkWitness();
             case ISOLATE -> faults.isolate(member, duration());
             case CHURN -> elections.churn();
-            case FREEZE_CANDIDATE -> elections.freezeNextCandidate();
+            case FREEZE_CANDIDATE -> freezeCandidate();
             case SPLIT -> split();
             case ONE_WAY -> oneWay(alone, coin() ? faults.allBut(alone) : List.of(otherThan(member)));
             case CUT_ONE_LINK -> faults.partition(alone, List.of(otherThan(member)), duration());
@@ -112,7 +112,7 @@ final class Strikes {
 
     /** Starts it if it has been down for as long as the last strike on it meant. */
     void restartIfDue(Member member) {
-        outages.restartIfDue(member);
+        outages.restartIfDue(member, relapses.follows(member) ? 1 : 0.3);
     }
 
     void backUp(Member member) {
@@ -132,32 +132,63 @@ final class Strikes {
         outages.takeDown(member, how);
     }
 
-    /**
-     * A bare majority carries on; then one of it forgets, and is left alone with those that missed it all. Frozen
-     * candidates are the first to be counted among those, and thaw just then.
-     */
+    /** A bare majority carries on; then one of it forgets, and is left alone with those that missed it all. */
     private void ambush(Member member) {
+        List<Machine> others = othersFrozenFirst(member);
+        List<Machine> ignorant = others.subList(0, others.size() / 2);
+        long leadNs = duration();
+        faults.partition(ignorant, faults.allBut(ignorant), leadNs);
+        faults.later(leadNs, () -> strand(member, others));
+    }
+
+    /** The node forgets, the second half of the others are cut off, and frozen candidates thaw. */
+    private void strand(Member member, List<Machine> others) {
+        List<Machine> knowing = others.subList(others.size() / 2, others.size());
+        faults.partition(knowing, faults.allBut(knowing), longestNs);
+        storage.strikeAnyhow(member);
+        outages.restartAtOnce(member);
+        elections.thawAll();
+    }
+
+    private List<Machine> othersFrozenFirst(Member member) {
         List<Member> others = new ArrayList<>(venue.members);
         others.remove(member);
         Collections.shuffle(others, world.random());
         others.sort(Comparator.comparing(other -> !elections.frozenCandidates().contains(other)));
-        List<Machine> hosts = others.stream().map(other -> other.machine).toList();
-        List<Machine> ignorant = hosts.subList(0, hosts.size() / 2);
-        List<Machine> knowing = hosts.subList(hosts.size() / 2, hosts.size());
-        long leadNs = duration();
-        faults.partition(ignorant, faults.allBut(ignorant), leadNs);
-        faults.later(leadNs, () -> {
-            faults.partition(knowing, faults.allBut(knowing), longestNs);
-            storage.strikeAnyhow(member);
-            outages.restartAtOnce(member);
-            elections.thawAll();
+        return others.stream().map(other -> other.machine).toList();
+    }
+
+    /** A frozen candidate has missed it all too, so half the time its thaw is the second half of an ambush. */
+    private void freezeCandidate() {
+        elections.freezeNextCandidate(candidate -> {
+            if (coin()) {
+                Member victim = anotherMember(candidate);
+                strand(victim, othersFrozenFirst(victim));
+            }
         });
     }
 
+    /** Half the time an election with a frozen candidate comes first, so that the node has a contested vote to forget. */
     private void relapse(Member member) {
-        if (relapses.follow(member)) {
-            storage.strikeAnyhow(member);
+        if (!relapses.reserve()) {
+            return;
         }
+        if (coin()) {
+            relapses.follow(member);
+            storage.strikeAnyhow(member);
+            return;
+        }
+        elections.freezeNextCandidate(_ -> {});
+        faults.later(5 * venue.plan.settings().electionTimeoutNs(), () -> {
+            Member leader = venue.leader().orElse(member);
+            Member victim = venue.members.stream()
+                    .filter(other ->
+                            other != leader && !elections.frozenCandidates().contains(other))
+                    .findFirst()
+                    .orElse(member);
+            relapses.follow(victim);
+            storage.strikeAnyhow(victim);
+        });
     }
 
     private void blackOut() {
@@ -238,8 +269,12 @@ final class Strikes {
     }
 
     private Machine otherThan(Member member) {
+        return anotherMember(member).machine;
+    }
+
+    private Member anotherMember(Member member) {
         int size = venue.members.size();
-        return venue.members.get((member.id + world.random().nextInt(1, size)) % size).machine;
+        return venue.members.get((member.id + world.random().nextInt(1, size)) % size);
     }
 
     private <T> void anyOf(List<T> choices, Consumer<T> action) {

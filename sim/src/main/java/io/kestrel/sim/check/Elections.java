@@ -45,6 +45,14 @@ public final class Elections {
         if (earlier != null && earlier != candidate) {
             throw new Violation("node %d voted for both %d and %d in epoch %d", voter, earlier, candidate, epoch);
         }
+        Integer elected = leaders.get(epoch);
+        if (standing
+                && elected != null
+                && elected != candidate
+                && voters(elected, epoch).getOrDefault(voter, false)) {
+            throw new Violation(
+                    "node %d elected %d in epoch %d, and votes again in good standing", voter, elected, epoch);
+        }
         voters(candidate, epoch).merge(voter, standing, Boolean::logicalOr);
     }
 
@@ -62,7 +70,7 @@ public final class Elections {
         }
     }
 
-    /** Its record of them has been destroyed. */
+    /** Its record of them has been destroyed. Even so, no vote that counts may go against a leader that it elected. */
     public void forgetVotesOf(int voter) {
         votes.keySet().removeIf(ballot -> ballot.voter == voter);
     }
