@@ -46,4 +46,19 @@ the empty ones cannot outvote it. With the flag on several nodes there is still 
 Segments that are finished after a loss have the history's ID in their names in the cold tier. We had planned to move the old history's surplus objects aside, but that cannot be done safely before it is known
 that there is a loss, and a surviving part of the old cluster could upload more.
 
-**Not covered.** The model leaves this out, and the random simulator stays within a minority. `AcceptLossTest` is its own seeded test.
+## What an independent reader found
+
+The model leaves all this out, and the random simulator stays within a minority, so it had only its own seeded test. That passed 200 seeds. A reader then reproduced these within a quarter of an hour.
+
+| finding | our wrong guess | now |
+|---|---|---|
+| **An acknowledged position delivered other bytes,** in 11 of 60 seeds | That the jump belongs at the surviving log's end. A deposed leader's tail was never committed, and the lost majority had committed other messages there. Our test never cut a leader off. | The jump is at the last known commit, and the tail is shifted. |
+| A history that only its founder had saved stopped a majority that had gone on without it | That the higher ID always wins | A history binds other nodes only once it has a leader, and clients and the store only once something is committed in it. |
+| One missing index, 20 segments from the end, made the import discard the whole cold tier | That a hole can only be an unfinished upload | A hole outside the window of uploads is damage, and the stream goes on past it. |
+| A flag left in a service's file gave up a host that was 11 s late in a later, ordinary failure | That the flag is harmless once used | After a first loss, absent nodes are given up only if the flag names the history. |
+| A survivor without its ballot file used lost numbers again | That the log need not know of its jumps | Epochs jump too, so the log shows it, and such a copy is refused. |
+| Damage in the only copy left a leader that could never commit | | It stops, and names the file. |
+
+The first had a consequence. A disk knew its commit position only as of its last checkpoint, up to a segment back, so after a restart a short log would have been shifted whole. We could have kept the position in a file of its
+own, at a sync each time. Instead the leader adds a marker 20 ms after a commit. It first did so whenever that was due, and on slow disks the marker's own sync held messages up: a test of catching up changed from its usual
+result to 13 of 30, where it needs 15. Now a marker goes with a batch of messages, or when none is under way.

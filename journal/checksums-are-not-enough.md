@@ -35,3 +35,6 @@ has stood still since the last heartbeat. That needs no new message, and costs o
 
 Three other places believed memory, and now check first: the comparison of a retry with its first copy, which would have answered *conflict*; undoing a truncated
 tail; and reading a stride for the seal, which would have waited for ever. In each the node stops, since nothing else in its memory can be trusted either.
+
+**Our first check of a conflict was itself a bug.** It summed up to a whole stride for each one, on the sequencer's thread. An independent reader sent a flood of conflicts: another gateway's median went from
+0.6 ms to 61 and 102 ms, with 4 and 10 elections in 3 s. The simulator charges no processor time, so it could not see that. Now a stride is checked once for each batch, within a budget of 256 MiB a second, and a conflict beyond that is told to try again.

@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
@@ -12,6 +13,8 @@ import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.World;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,7 +90,7 @@ class AcceptLossMishapTest {
 
     /** Every disk is gone, and the store lacks one object, that many from its end. */
     @ParameterizedTest
-    @ValueSource(ints = {3, 19, 20, 21})
+    @ValueSource(ints = {3, 16, 17, 19, 20, 21})
     void oneMissingObjectLosesNothingBeforeIt(int fromTheEnd) {
         begin(1, true);
         writer.publish(3000);
@@ -104,13 +107,20 @@ class AcceptLossMishapTest {
         cluster.awaitHealthy();
 
         long end = cluster.writer(2).publish(1).acknowledged.lastKey();
-        Reader reader = cluster.reader(From.START).awaitOrError(end);
-
-        assertThat(reader.delivered.size())
-                .as("of %d stored segments; error %s", indexes.size(), reader.error)
-                .isGreaterThanOrEqualTo(writer.acknowledged
-                        .headMap((long) hole * Disaster.SEGMENT_BYTES)
-                        .size());
+        TreeMap<Long, String> acknowledged = writer.acknowledged;
+        SortedMap<Long, String> before = acknowledged.headMap((long) hole * Disaster.SEGMENT_BYTES);
+        assertThat(cluster.reader(From.START).awaitOrError(before.lastKey()).delivered)
+                .containsAllEntriesOf(before);
+        // Near the end, an upload never finished, and the stream ends there. Further back it is damage, as at any other
+        // time.
+        boolean isDamage = fromTheEnd > ColdTier.WINDOW_SEGMENTS;
+        SortedMap<Long, String> after = acknowledged.subMap(
+                (hole + 1L) * Disaster.SEGMENT_BYTES, (long) indexes.size() * Disaster.SEGMENT_BYTES);
+        Reader reader = cluster.reader(isDamage ? From.position(after.firstKey()) : From.START)
+                .awaitOrError(end);
+        assertThat(reader.delivered)
+                .containsAllEntriesOf(isDamage ? after : before)
+                .containsKey(end);
     }
 
     @Test

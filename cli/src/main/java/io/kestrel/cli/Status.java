@@ -96,11 +96,22 @@ record Status(Cluster cluster, Operator.Answers answers) {
     String role(int id) {
         return answers.nodes()
                 .get(id)
-                .map(state -> state.role().name().toLowerCase(Locale.ROOT))
+                .map(state -> isOfOtherHistory(state) ? NodeState.Role.RECOVERING : state.role())
+                .map(role -> role.name().toLowerCase(Locale.ROOT))
                 .orElse("unreachable");
     }
 
+    /** It has yet to hear of the leader's, and counts for nothing there whatever it believes. */
+    private boolean isOfOtherHistory(NodeState state) {
+        return answers.leader()
+                .filter(leader -> leader.history() != state.history())
+                .isPresent();
+    }
+
     private String progress(NodeState state) {
+        if (isOfOtherHistory(state)) {
+            return "its disk is of another history";
+        }
         boolean catchingUp = state.catchUpNs() > 0 || state.role() == NodeState.Role.RECOVERING;
         if (!catchingUp || state.behindBytes() <= 0) {
             return switch (state.disk()) {

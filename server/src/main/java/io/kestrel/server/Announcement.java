@@ -1,8 +1,10 @@
 package io.kestrel.server;
 
+import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -10,7 +12,7 @@ import java.util.List;
  *
  * @param knownEnd how far it has evidence that the stream once reached
  * @param acceptsLoss it was started with {@code --accept-loss}, and that is not settled yet
- * @param founding how its history began, if it saw that happen in this life
+ * @param founding how its history began, if it was there
  */
 record Announcement(
         int node,
@@ -32,6 +34,22 @@ record Announcement(
      */
     record Founding(List<Long> founders, boolean fromStore) {
         static final Founding UNSEEN = new Founding(List.of(), false);
+
+        /** The history's ID, the flag and the founders. */
+        static final int WORDS = 2 + Admissions.MAX_NODES;
+
+        /** The words may be null, or of another history. */
+        static Founding fromWords(long[] words, History history) {
+            return words == null || words[0] != history.id()
+                    ? UNSEEN
+                    : new Founding(Arrays.stream(words, 2, WORDS).boxed().toList(), words[1] != 0);
+        }
+
+        long[] toWords(History history) {
+            long[] words = new long[WORDS];
+            Arrays.setAll(words, i -> i == 0 ? history.id() : i == 1 ? (fromStore ? 1 : 0) : founder(i - 2));
+            return words;
+        }
 
         long founder(int node) {
             return node < founders.size() ? founders.get(node) : 0;

@@ -170,12 +170,12 @@ final class Announcer {
         if (nowNs >= complaintDueNs) {
             complaintDueNs = nowNs + COMPLAINT_GAP_NS;
             LOG.error(
-                    "Refusing node {} at {}: its cluster file lists other members ({}; this one lists {}), and two lists could"
+                    "Refusing node {} at {}: its cluster file lists other members ({} of them, where this one lists {}), and two lists could"
                             + " each elect a leader; give every node the same list, with as many members as at first",
                     in.sender(),
                     Address.toString(from),
                     in.members() >>> Integer.SIZE,
-                    heard.length);
+                    node.cluster().members());
         }
     }
 }

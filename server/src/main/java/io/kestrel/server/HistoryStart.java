@@ -29,7 +29,10 @@ final class HistoryStart {
         LogEnd log = replica.logEnd();
         long known = Math.max(old.id(), old.positionOf(Math.max(survivors.knownEnd(), log.position())));
         // A peer that ran on an old copy may have committed what is no part of this log.
-        long commit = replica.isBatchEnd(survivors.commit()) ? survivors.commit() : replica.commit();
+        long stated = replica.isBatchEnd(survivors.commit()) ? survivors.commit() : replica.commit();
+        // Readers that were level are past the marker that stated it. If that was cut off, a new leader's own took its
+        // place.
+        long commit = replica.afterLoneMarker(stated);
         long ownNs = node.host().wallClock().nanoTime();
         long wallNs = Math.min(ownNs, survivors.medianTimeNs() + MajorityClock.TOLERANCE_NS);
         wallNs = Math.max(wallNs, survivors.medianTimeNs());

@@ -56,7 +56,7 @@ final class LossAcceptance {
     private long knownEnd;
     private long stuckSinceNs = NOT_YET;
     private long damagedSinceNs = NOT_YET;
-    private Founding founding = Founding.UNSEEN;
+    private Founding founding;
     private boolean awaitsStanding;
 
     /** {@code stop} marks the disk as lost, and ends the node with that message. */
@@ -78,6 +78,7 @@ final class LossAcceptance {
         this.stop = stop;
         this.hasLostBallot = storage.identity.found() == null;
         this.knownEnd = storage.knownEnd();
+        this.founding = Founding.fromWords(storage.founders.read(), storage.history());
         if (mode.acceptsLoss()) {
             LOG.warn(
                     "Node {} will start a new history if the cluster cannot go on otherwise; looking for its peers",
@@ -227,6 +228,7 @@ final class LossAcceptance {
         if (isFounder) {
             report(next, how, survivors.knownEnd());
             setAccepts(false);
+            replica.saveFounding(next, how);
         } else {
             LOG.info("Node {} joins the history that starts at position {}", node.id(), next.id());
         }
@@ -268,7 +270,7 @@ final class LossAcceptance {
 
     private void report(History next, Founding how, long endOnceReached) {
         History old = election.state().history();
-        List<Integer> absent = absent(how.founders());
+        List<Integer> absent = absent(how.founders().subList(0, node.cluster().size()));
         LOG.warn(
                 "The loss is accepted. The longest copy within reach{} has {} messages that are known to be committed, up to position {}.{} Whatever else was"
                         + " sequenced after that is lost, revocations of keys included: {}.{} A new history goes on from"

@@ -8,6 +8,7 @@ import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
+import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.TermBuffers;
@@ -134,6 +135,12 @@ final class Replica {
         unsettle();
     }
 
+    /** Before the state that enters that history is saved. */
+    void saveFounding(History history, Announcement.Founding founding) {
+        writer.order(() -> storage.founders.write(founding.toWords(history)));
+        unsettle();
+    }
+
     void gainStanding() {
         standing = true;
         testify();
@@ -164,6 +171,15 @@ final class Replica {
     boolean isBatchEnd(long position) {
         boolean isInMemory = position >= terms.floor() && position < end() && position % Long.BYTES == 0;
         return position == end() || (isInMemory && verifiesFrom(position, position + 1));
+    }
+
+    /** The end of the batch that starts there, if that holds a marker and nothing else; otherwise the same position. */
+    long afterLoneMarker(long position) {
+        boolean isMarker = position < end()
+                && batchAt(position).length() == Batch.HEADER_BYTES + Frame.HEADER_BYTES
+                && batch.nextFrame()
+                && batch.type() == Frame.MARKER;
+        return isMarker ? batch.end() : position;
     }
 
     /** The position must be a batch's end, in memory. */

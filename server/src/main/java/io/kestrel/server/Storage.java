@@ -3,6 +3,7 @@ package io.kestrel.server;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Recovery;
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.Slots;
 import io.kestrel.archive.cold.ColdImport;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Store;
@@ -26,6 +27,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
     final Identity identity;
+    /** Who was there when the history began, so that a founder that is restarted can still take the others in. */
+    final Slots founders;
+
     final Segments segments;
     final Witness witness;
     final TermBuffers terms;
@@ -49,6 +53,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         this.node = node;
         this.identity = new Identity(node.cluster(), node.id(), disk, memory);
         this.segments = new Segments(disk, memory, node.geometry(), node.counters());
+        this.founders = new Slots(disk, memory, "founders", Announcement.Founding.WORDS);
         this.witness = new Witness(memory, node.cluster().id(), node.id());
         this.chain = new Chain(node.geometry());
         this.ledger = new Ledger(node.cluster().id(), node.geometry());
