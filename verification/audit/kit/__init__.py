@@ -1,0 +1,1 @@
+"""The independent check: scenarios write records, and rules judge them. See ../README.md."""

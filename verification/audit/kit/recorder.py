@@ -1,0 +1,226 @@
+"""Loads a cluster through `kestrel pub` and `kestrel sub`, and writes down all that they send and get back.
+
+The environment names the launcher (KESTREL) and the cluster file (KESTREL_CLUSTER). record.py describes the files.
+"""
+import base64
+import collections
+import hashlib
+import json
+import multiprocessing
+import os
+import random
+import select
+import signal
+import subprocess
+import time
+
+FILLER = random.Random(1).randbytes(1 << 18).replace(b"\n", b"n").replace(b"\r", b"r")
+# Cumulative share, and the least and greatest size in bytes. The mean is about 270.
+SIZES = [(0.01, 1, 16), (0.86, 40, 200), (0.99, 200, 1400), (0.9995, 1400, 8000), (0.9999, 8000, 65536), (1, 65536, 65536)]
+MAX_UNANSWERED = 4000
+DEFAULT_TIMEOUT_S = 5
+PATIENT_TIMEOUT_S = 300
+LONGEST_LOAD_S = 3600
+processes = multiprocessing.get_context("fork")
+
+
+def digest(message):
+    return hashlib.blake2b(message, digest_size=8).hexdigest()
+
+
+def payload(client, seq, variant=0, scale=1):
+    head = b"%d:%d:%d:" % (variant, seq, client)
+    chance = int.from_bytes(hashlib.blake2b(head, digest_size=12).digest(), "big")
+    low, high = next((low, high) for share, low, high in SIZES if (chance & 0xFFFFF) / 0x100000 < share)
+    size = min(65536, (low + (chance >> 20) % (high - low + 1)) * scale)
+    at = (chance >> 60) % (1 << 17)
+    return (head + FILLER[at:at + size])[:size]
+
+
+def spawn(folder, name, *arguments, **pipes):
+    command = [os.environ.get("KESTREL", "kestrel"), *map(str, arguments), "--json"]
+    with open(folder / f"stderr-{name}", "ab") as errors:
+        return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors, **pipes)
+
+
+class Gateway:
+    """One client ID. After a failure it starts `pub` again, a little before the first number not known to be in.
+
+    A number whose every copy was refused is sent again with other bytes, so that a refused copy in the stream shows.
+    A restless gateway is also killed every 5 to 15 s with messages in flight.
+    """
+
+    def __init__(self, folder, client, rate, timeout_s, restless, scale):
+        self.folder, self.client, self.rate, self.timeout_s = folder, client, rate, timeout_s
+        self.restless, self.scale, self.random = restless, scale, random.Random(client)
+        self.variants, self.maybe_in, self.acknowledged = collections.Counter(), set(), set()
+        self.waiting, self.feeding, self.log = collections.deque(), True, None
+
+    def run(self):
+        first_open, deadline = 1, time.time() + LONGEST_LOAD_S
+        with open(self.folder / f"pub-{self.client}", "w") as self.log:
+            while not (self.folder / "stop").exists() and time.time() < deadline:
+                self.run_process(max(1, first_open - self.random.randrange(1, 60)), deadline)
+                while first_open in self.acknowledged:
+                    first_open += 1
+                time.sleep(0.3)
+
+    def run_process(self, seq, deadline):
+        process = spawn(self.folder, f"pub-{self.client}", "pub", "--client", self.client, "--seq", seq,
+                        "--timeout", f"{self.timeout_s}s", stdin=subprocess.PIPE)
+        os.set_blocking(process.stdin.fileno(), False)
+        self.feeding, unsent, unread, due = True, b"", b"", time.time()
+        self.log.write(f"B {due:.4f} {self.timeout_s}\n")
+        kill_at = due + self.random.uniform(5, 15) if self.restless else deadline
+        while True:
+            now = time.time()
+            due = max(due, now - 0.1)
+            while self.feeding and due <= now and len(self.waiting) < MAX_UNANSWERED and len(unsent) < 65536:
+                unsent += self.offer(seq, now) + b"\n"
+                seq += 1
+                bursting = (int(now) + self.client) % 7 == 0
+                due += self.random.expovariate(self.rate * (4 if bursting else 0.5))
+            unsent = self.write(process, unsent)
+            if now > kill_at:
+                process.kill()
+            self.feeding = self.feeding and now <= kill_at and not (self.folder / "stop").exists()
+            if not self.feeding and not unsent:
+                process.stdin.close()
+            if select.select([process.stdout], [], [], min(0.05, max(0.002, due - now)))[0]:
+                chunk = os.read(process.stdout.fileno(), 1 << 16)
+                if not chunk:
+                    break
+                *lines, unread = (unread + chunk).split(b"\n")
+                for line in lines:
+                    self.on_answer(json.loads(line))
+            self.log.flush()
+        self.maybe_in.update(self.waiting)
+        self.waiting.clear()
+        self.log.write(f"E {time.time():.4f} {process.wait()}\n")
+
+    def offer(self, seq, now):
+        message = payload(self.client, seq, self.variants[seq], self.scale)
+        self.log.write(f"S {now:.4f} {seq} {digest(message)}\n")
+        self.waiting.append(seq)
+        return message
+
+    def write(self, process, unsent):
+        """Returns what the pipe did not take."""
+        try:
+            return unsent[os.write(process.stdin.fileno(), unsent):] if unsent else b""
+        except BlockingIOError:
+            return unsent
+        except BrokenPipeError:
+            self.feeding = False
+            return b""
+
+    def on_answer(self, answer):
+        seq, outcome = self.waiting.popleft(), answer["outcome"]
+        self.log.write(f"O {time.time():.4f} {answer['seq']} {outcome} {answer.get('position')} "
+                       f"{answer.get('duplicate')} {answer.get('reason', '')}\n")
+        if outcome == "sequenced":
+            self.acknowledged.add(seq)
+            return
+        self.feeding = False
+        if outcome == "unknown":
+            self.maybe_in.add(seq)
+        elif seq not in self.maybe_in and seq not in self.acknowledged:
+            self.variants[seq] += 1
+
+
+def read(folder, name, start, *flags):
+    """Records one run of `kestrel sub`."""
+    process, unread = spawn(folder, name, "sub", "--from", start, *flags), b""
+    (folder / f"pid-{name}").write_text(str(process.pid))
+    with open(folder / name, "w") as log:
+        log.write(f"B {time.time():.4f} {start}\n")
+        while chunk := os.read(process.stdout.fileno(), 1 << 16):
+            *lines, unread = (unread + chunk).split(b"\n")
+            for item in map(json.loads, lines):
+                if "event" in item:
+                    log.write(f"V {time.time():.4f} {item['event']} {item.get('position')}\n")
+                else:
+                    message = base64.b64decode(item["payload"])
+                    log.write(f"M {item['position']} {item['client']} {item['seq']} {item['time']} {digest(message)}\n")
+            log.flush()
+            time.sleep(0.002 if len(chunk) < 4096 else 0)  # Fewer, larger reads cost less.
+        (folder / f"pid-{name}").unlink()
+        log.write(f"E {time.time():.4f} {process.wait()}\n")
+
+
+def start_all(jobs):
+    workers = [processes.Process(target=job[0], args=job[1:]) for job in jobs]
+    for worker in workers:
+        worker.start()
+    return workers
+
+
+def load(folder, first_client, clients, rate, scale, readers):
+    """Runs until `finish`. `readers` maps a further subscriber's name to its flags."""
+    folder.mkdir(parents=True, exist_ok=True)
+    reading = start_all([(read, folder, "sub-start", "start"), (read, folder, "sub-live", "live", "--via", "udp")]
+                        + [(read, folder, f"sub-{name}", "start", *flags) for name, flags in readers.items()])
+    weights = [1 / rank for rank in range(1, clients + 1)]
+    # Even gateways outwait any outage, so their waits are the cluster's and not a JVM's start.
+    gateways = [Gateway(folder, first_client + i, rate * weight / sum(weights),
+                        DEFAULT_TIMEOUT_S if i % 2 else PATIENT_TIMEOUT_S, i == 3, scale) for i, weight in enumerate(weights)]
+    writing = start_all([(gateway.run,) for gateway in gateways])
+    for workers, sign in (writing, "stopped"), (reading, "closed"):
+        for worker in workers:
+            worker.join()
+        (folder / sign).touch()
+    if any(worker.exitcode for worker in writing + reading):
+        observe(folder, "interrupted", "a process of the recorder failed")
+
+
+def wait_until(condition, seconds):
+    deadline = time.time() + seconds
+    while not condition():
+        if time.time() > deadline:
+            return False
+        time.sleep(0.1)
+    return True
+
+
+def last_position(path):
+    with open(path, "rb") as file:
+        file.seek(max(0, path.stat().st_size - 4096))
+        lines = file.read().split(b"\n")[:-1]
+    return max((int(line.split()[1]) for line in lines if line.startswith(b"M ")), default=-1)
+
+
+def finish(folder, nodes, linger_s):
+    """Stops the gateways, replays the stream from each of `nodes`, and gives the subscribers 30 s to reach its end."""
+    (folder / "stop").touch()
+    if not wait_until((folder / "stopped").exists, 30):
+        observe(folder, "interrupted", "a gateway still waited for answers 30 s after the load had stopped")
+    time.sleep(linger_s)
+    for worker in start_all([(read, folder, f"replay-{n}", "start", "--to-end", "--node", n) for n in nodes]):
+        worker.join()
+    end = max(last_position(folder / f"replay-{n}") for n in nodes)
+    wait_until(lambda: all(last_position(folder / pid.name[4:]) >= end for pid in folder.glob("pid-sub-*")), 30)
+    mark(folder, "finished")
+    for pid in folder.glob("pid-sub-*"):
+        os.kill(int(pid.read_text()), signal.SIGTERM)
+    wait_until((folder / "closed").exists, 10)
+
+
+def mark(folder, text):
+    with open(folder / "marks", "a") as marks:
+        marks.write(f"{time.time():.4f} {text}\n")
+
+
+def observe(folder, name, value):
+    with open(folder / "observations", "a") as observations:
+        observations.write(json.dumps([name, value]) + "\n")
+
+
+def stall(folder, names, seconds):
+    pids = [int((folder / f"pid-{name}").read_text()) for name in names]
+    began = time.time()
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    time.sleep(seconds)
+    observe(folder, "stall", {"readers": names, "from": began, "to": time.time()})
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
