@@ -2,7 +2,8 @@
 # Controls one node on this host. Verbs run in the order given, as in `node.sh kill forget wipe start`.
 #
 #   KESTREL  the launcher                ID   the node's id
-#   DIR      a folder that holds cluster.toml and node.key; the node's log and pid are kept there
+#   DIR      a folder that holds cluster.toml and node.key; the node's log and pid are kept there.
+#            If it has a file named hosts, names are looked up in that alone.
 #   DATA     the node's data folder (default DIR/data)
 #
 #   format, start, start=FLAG     `kestrel format`, and `kestrel node` with at most one more flag
@@ -19,6 +20,7 @@
 set -euo pipefail
 DATA=${DATA:-$DIR/data}
 CLUSTER=$DIR/cluster.toml
+if [[ -e $DIR/hosts ]]; then export KESTREL_JAVA_OPTS=-Djdk.net.hosts.file=$DIR/hosts; fi
 
 setting() { sed -n "s/^$1 *= *\"\(.*\)\"/\1/p" "$CLUSTER"; }
 shared_root() { setting shared_memory | grep . || echo /dev/shm; }
@@ -35,7 +37,6 @@ start() {
     (
         set -m # The node gets a process group of its own, and outlives the shell that started it.
         trap '' HUP
-        if [[ -e $DIR/hosts ]]; then export KESTREL_JAVA_OPTS=-Djdk.net.hosts.file=$DIR/hosts; fi
         clock=()
         if [[ -e $DIR/clock ]]; then
             clock=("LD_PRELOAD=$(faketime_library)" "FAKETIME_TIMESTAMP_FILE=$DIR/clock" FAKETIME_CACHE_DURATION=1

@@ -25,6 +25,7 @@ def play(scenario, launcher, folder, first_port, given_site):
 
 
 def play_to_the_end(scenario, cluster):
+    cluster.observe("scenario", scenario.name)
     try:
         scenario.play(cluster)
     except hosts.Skipped:

@@ -29,15 +29,16 @@ def accept_loss(cluster, n, kept, old):
     cluster.node(n, "kill start=--accept-loss")
     others = [other for other in cluster.ids if other != n]
 
-    def has_leader(status):
+    def has_joined(status):
         cluster.nodes(others, "start")  # As a service manager would, if a node has stopped.
-        return status["leader"] is not None
+        if "AUDIT" in cluster.node(n, "log").rpartition("start=--accept-loss")[2]:
+            raise Stuck(f"the node that was given --accept-loss stopped: {cluster.log_since_start(n).strip()[-300:]}")
+        # A leader that is behind the cold tier may serve for a moment before it stops. It has less than `kept`.
+        return (status["leader"] is not None and status["commit"] > kept[-1]["position"]
+                and all(node["role"] in ("leader", "follower") for node in status["nodes"]))
 
-    try:
-        cluster.await_status(has_leader, "there was no leader after --accept-loss")
-        cluster.await_level()
-    finally:
-        cluster.observe("log of the node that accepted the loss", cluster.log_since_start(n))
+    cluster.await_status(has_joined, "after --accept-loss, the nodes had not all joined a leader that has the longest copy")
+    cluster.observe("log of the node that accepted the loss", cluster.log_since_start(n))
     new = acknowledged(cluster, 50, 1, len(old) + 1000, scale=2)
     replays = [cluster.clients.replay("--node", node) for node in cluster.ids]
     cluster.observe("new history", {"kept": kept, "old": old, "new": new, "replays": replays})
@@ -63,7 +64,7 @@ def stale_survivor(cluster):
     cluster.node(2, "kill")
     for n in 0, 1, 0, 1, 0:  # The disk that comes back has a higher epoch than the survivor.
         cluster.lead(n)
-    subscriber = clients.kestrel("sub", "--json", "--from", "start", "--client", 2)
+    subscriber = clients.kestrel("sub", "--json", "--from", "start", "--client", 2, "--client", 50)
     old = kept + acknowledged(cluster, 1, 5001, 5000) + acknowledged(cluster, 2, 1, 100)
     if not (gateway.send([b"lost"]).await_lines(2) and subscriber.await_lines(100)):
         raise Stuck("the gateway and the subscriber that were to live through the loss were not served")
@@ -114,6 +115,23 @@ def restored_copy(cluster):
     cluster.nodes(cluster.ids, "start")
     observe_waiting(cluster, "a restored copy")
     accept_loss(cluster, 0, kept, old)
+
+
+@scenario(25, whole_stream=False)
+def needless_accept_loss(cluster):
+    """A stale node is given --accept-loss by mistake, while the other two are healthy and have everything."""
+    cluster.found(segment="1MiB")
+    old = acknowledged(cluster, 1, 1, 2000)
+    stale = cluster.roles()[1]
+    cluster.node(stale, "kill")
+    old += acknowledged(cluster, 1, 2001, 5000)
+    cluster.node(stale, "start=--accept-loss")
+    for first in 7001, 7011, 7021:  # It may refuse the flag or act on it. Neither may lose a message.
+        sleep(2)
+        old += [line for line in cluster.clients.publish(1, first, 10)["lines"] if line["outcome"] == "sequenced"]
+    bring_back(cluster, [stale], "kill start")
+    cluster.observe("after a needless --accept-loss",
+                    {"acknowledged": old, "replays": [cluster.clients.replay("--node", n) for n in cluster.ids]})
 
 
 @scenario(75, needs=["this machine"], whole_stream=False)

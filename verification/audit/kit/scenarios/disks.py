@@ -100,15 +100,16 @@ def full_archive(cluster):
     cluster.found(segment="1MiB", disk_budget="24MiB")
     cluster.mark("break")
     cluster.load("--scale", 8, rate=1000)
-    commits = [None]
+    commits = [0]
 
-    def stands_still(status):
+    def is_full(status):
+        """The stream still creeps on, because each gateway that starts again appends a fence."""
         sleep(1)
-        commits.append(status.get("commit"))
-        return commits[-1] == commits[-2] and (commits[-1] or 0) > 12 * SEGMENT_BYTES
+        commits.append(status.get("commit") or 0)
+        return commits[-1] > 20 * SEGMENT_BYTES and commits[-1] - commits[-2] < 10_000
 
-    cluster.await_status(stands_still, "the archive did not fill", seconds=60)
-    cluster.observe("publish to a full archive", cluster.clients.publish(100_000, 1, 1, scale=65536))
+    cluster.await_status(is_full, "the archive did not fill", seconds=60)
+    cluster.observe("publish to a full archive", cluster.clients.publish(1, 1, 1, scale=65536))
     cluster.observe("replay of a full archive", cluster.clients.replay()["status"])
     cluster.template = cluster.template.replace('"24MiB"', '"512MiB"')
     for n in cluster.ids:
