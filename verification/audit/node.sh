@@ -47,6 +47,7 @@ start() {
         set +m
         echo $node >"$DIR/pid"
         wait $node && status=0 || status=$?
+        rm -f /dev/shm/{faketime_shm,sem.faketime_sem}_$node # libfaketime leaves these behind when it is killed.
         if [[ $(cat "$DIR/pid") == "$node" ]]; then note "stopped by itself with status $status"; fi
     ) </dev/null >/dev/null 2>&1 &
     for _ in {1..200}; do pid >/dev/null && break || sleep 0.01; done
@@ -93,7 +94,7 @@ for verb; do
     backup) rm -rf "$DATA.backup" && cp -a "$DATA" "$DATA.backup" && sync "$DATA.backup"{/*,,/..} ;;
     restore) rm -rf "$DATA" && cp -a "$DATA.backup" "$DATA" && sync "$DATA"{/*,,/..} ;;
     swap-host) exchange "$DATA" && exchange "$(shared)" ;;
-    garble=*) dd if=/dev/urandom of="$DATA/${value%:*}" bs=1 count=64 seek="${value#*:}" conv=notrunc,nocreat,fsync status=none ;;
+    garble=*) dd if=/dev/urandom of="$DATA/${value%:*}" bs=1 count=64 seek="${value#*:}" conv=notrunc,nocreat,fsync ;;
     cut=*) truncate --no-create --size "${value#*:}" "$DATA/${value%:*}" ;;
     remove=*) rm "$DATA/$value" ;;
     drop=*) discard ip saddr "$value" ;;

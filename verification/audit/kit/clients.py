@@ -14,8 +14,16 @@ from pathlib import Path
 from kit import recorder
 
 KIT = Path(__file__).resolve().parent.parent
-JAVA_FLAGS = ["--add-opens", "java.base/jdk.internal.misc=ALL-UNNAMED", "--add-opens", "java.base/java.util.zip=ALL-UNNAMED",
-              "--enable-native-access=ALL-UNNAMED", "-XX:+UseSerialGC", "-Xmx256m", "-XX:+ExitOnOutOfMemoryError"]
+JAVA_FLAGS = [
+    "--add-opens",
+    "java.base/jdk.internal.misc=ALL-UNNAMED",
+    "--add-opens",
+    "java.base/java.util.zip=ALL-UNNAMED",
+    "--enable-native-access=ALL-UNNAMED",
+    "-XX:+UseSerialGC",
+    "-Xmx256m",
+    "-XX:+ExitOnOutOfMemoryError",
+]
 
 
 class Program:
@@ -24,14 +32,21 @@ class Program:
     def __init__(self, command, environment, folder):
         self.out, self.errors = (tempfile.TemporaryFile("a+b", dir=folder) for _ in range(2))
         self.began = time.time()
-        self.process = subprocess.Popen(list(map(str, command)), env=environment, stdin=subprocess.PIPE, stdout=self.out,
-                                        stderr=self.errors, start_new_session=True, bufsize=0)
+        self.process = subprocess.Popen(
+            list(map(str, command)),
+            env=environment,
+            stdin=subprocess.PIPE,
+            stdout=self.out,
+            stderr=self.errors,
+            start_new_session=True,
+            bufsize=0,
+        )
 
     def send(self, messages):
         try:
             unsent = b"".join(message + b"\n" for message in messages)
             while unsent:
-                unsent = unsent[self.process.stdin.write(unsent):]
+                unsent = unsent[self.process.stdin.write(unsent) :]
         except BrokenPipeError:
             pass  # Its status and its errors say why.
         return self
@@ -52,8 +67,12 @@ class Program:
         self.kill()
         lines = contents(self.out).split("\n")[:-1]
         text = "\n".join([line for line in lines if not line.startswith("{")] + [contents(self.errors)]).strip()
-        return {"status": status, "seconds": round(time.time() - self.began, 1), "text": text,
-                "lines": [abridged(json.loads(line)) for line in lines if line.startswith("{")]}
+        return {
+            "status": status,
+            "seconds": round(time.time() - self.began, 1),
+            "text": text,
+            "lines": [abridged(json.loads(line)) for line in lines if line.startswith("{")],
+        }
 
     def kill(self):
         if self.process.poll() is None:
@@ -102,8 +121,16 @@ class Clients:
 
     def gateways(self, seconds, *specifications):
         """Starts Gateways.java: several gateways on one `Kestrel`."""
-        return self.start(java(), *JAVA_FLAGS, "-cp", os.environ["KESTREL_JAR"], KIT / "Gateways.java",
-                          self.environment["KESTREL_CLUSTER"], seconds, *specifications)
+        return self.start(
+            java(),
+            *JAVA_FLAGS,
+            "-cp",
+            os.environ["KESTREL_JAR"],
+            KIT / "Gateways.java",
+            self.environment["KESTREL_CLUSTER"],
+            seconds,
+            *specifications
+        )
 
     def close(self):
         for program in self.programs:
@@ -113,7 +140,14 @@ class Clients:
 def java():
     """Looks for a JDK 25 or newer where the launcher does."""
     homes = [os.environ.get("JAVA_HOME", ""), str(Path(shutil.which("java") or "/bin/java").resolve().parent.parent)]
-    for pattern in "/usr/lib/jvm/*", "/usr/java/*", "/opt/java/*", "/opt/*jdk*", "~/.sdkman/candidates/java/*", "~/.jdks/*":
+    for pattern in (
+        "/usr/lib/jvm/*",
+        "/usr/java/*",
+        "/opt/java/*",
+        "/opt/*jdk*",
+        "~/.sdkman/candidates/java/*",
+        "~/.jdks/*",
+    ):
         homes += sorted(glob.glob(os.path.expanduser(pattern)))
     for release in (Path(home, "release") for home in homes):
         version = release.is_file() and re.search(r'JAVA_VERSION="(\d+)', release.read_text())

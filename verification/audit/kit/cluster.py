@@ -9,7 +9,7 @@ import time
 from kit import hosts, recorder
 from kit.clients import KIT, Clients
 
-# Small segments bound the disk. The rest is close to what a host of four cores gets, so that clusters can share a machine.
+# Small segments bound the disk. The other settings spare the cores, so that clusters can share a machine.
 SETTINGS = {"segment": "4MiB", "election_timeout": "100ms", "lanes": 2, "spin": "0ms"}
 NODE_SCRIPT = (KIT / "node.sh").read_text()
 CATCH_UP_S = 30
@@ -37,7 +37,9 @@ class Cluster:
     def configure(self, size=3, beside=None, **settings):
         self.ids = list(range(size))
         flags = [f"--node={self.address(n)}" for n in self.ids]
-        flags += [f"--set={name}={value}" for name, value in {**SETTINGS, **settings, "shared_memory": "/MEMORY"}.items()]
+        flags += [
+            f"--set={name}={value}" for name, value in {**SETTINGS, **settings, "shared_memory": "/MEMORY"}.items()
+        ]
         self.must(self.clients.run("init", "--dir", self.folder, *flags), "init")
         self.template = self.file.read_text()
         self.file.write_text(self.cluster_file("clients" if beside is None else beside))
@@ -72,7 +74,9 @@ class Cluster:
 
     def put(self, n, name, text):
         folder = shlex.quote(self.node_folder(n))
-        script = f"umask 077; mkdir -p {folder} {self.memory_folder(n)} && printf %s {shlex.quote(text)} >{folder}/{name}"
+        script = (
+            f"umask 077; mkdir -p {folder} {self.memory_folder(n)} && printf %s {shlex.quote(text)} >{folder}/{name}"
+        )
         self.must(outcome(hosts.run_script(self.host(n), script)), f"writing {name} for node {n}")
 
     # Acting on nodes, with the verbs of node.sh
@@ -143,7 +147,10 @@ class Cluster:
             if status["leader"] is None:
                 return False
             commits.append(status["commit"])
-            return all(status["nodes"][n]["role"] in ("leader", "follower") and status["nodes"][n]["durable"] >= commits[0] for n in ids)
+            return all(
+                status["nodes"][n]["role"] in ("leader", "follower") and status["nodes"][n]["durable"] >= commits[0]
+                for n in ids
+            )
 
         try:
             self.await_status(is_level, f"nodes {ids} had not all caught up", *flags)
@@ -166,13 +173,18 @@ class Cluster:
 
     def load(self, *flags, clients=4, rate=2000):
         """Starts the recorder, and waits until every gateway has had an answer and every subscriber a message."""
-        self.clients.start(sys.executable, KIT / "record", self.record, "load", "--clients", clients, "--rate", rate, *flags)
+        self.clients.start(
+            sys.executable, KIT / "record", self.record, "load", "--clients", clients, "--rate", rate, *flags
+        )
         self.loading = True
 
         def is_under_way():
             gateways, readers = list(self.record.glob("pub-*")), list(self.record.glob("sub-*"))
-            return (len(gateways) == clients and all(" sequenced " in path.read_text() for path in gateways)
-                    and all(recorder.last_position(path) >= 0 for path in readers))
+            return (
+                len(gateways) == clients
+                and all(" sequenced " in path.read_text() for path in gateways)
+                and all(recorder.last_position(path) >= 0 for path in readers)
+            )
 
         if not recorder.wait_until(is_under_way, 60):
             raise Stuck("the load did not get under way within 60 s")

@@ -29,13 +29,18 @@ def on_loopback(launcher, folder):
 def on_given_hosts(names, template, launcher, folder):
     """A name is HOST, or HOST=ADDRESS if the others reach it by something else than `template` does."""
     pairs = [name.partition("=")[::2] for name in names]
-    return Site([Host(socket.gethostbyname(address or host), shlex.split(template.format(host=host)), launcher, folder)
-                 for host, address in pairs], [])
+    return Site(
+        [
+            Host(socket.gethostbyname(address or host), shlex.split(template.format(host=host)), launcher, folder)
+            for host, address in pairs
+        ],
+        [],
+    )
 
 
 @contextlib.contextmanager
 def in_namespaces(name, launcher, folder):
-    """Three hosts on a bridge. The bridge and the clients are in a fourth namespace, so the machine's own is untouched."""
+    """Three hosts on a bridge. The bridge and the clients get a fourth namespace, not the machine's own."""
     spaces = [f"kestrel-audit-{name}-{part}" for part in ("clients", 0, 1, 2)]
     hub, made = spaces[0], []
     try:
@@ -56,8 +61,13 @@ def in_namespaces(name, launcher, folder):
         except (OSError, subprocess.CalledProcessError) as refusal:
             reason = (getattr(refusal, "stderr", "") or str(refusal)).strip()
             raise Skipped(f"network namespaces cannot be made here, which takes root and iproute2: {reason}") from None
-        yield Site([Host(f"10.213.0.{i + 1}", ["ip", "netns", "exec", space], launcher, folder)
-                    for i, space in enumerate(spaces[1:])], ["ip", "netns", "exec", hub])
+        yield Site(
+            [
+                Host(f"10.213.0.{i + 1}", ["ip", "netns", "exec", space], launcher, folder)
+                for i, space in enumerate(spaces[1:])
+            ],
+            ["ip", "netns", "exec", hub],
+        )
     finally:
         for space in made:
             ip(f"netns delete {space}")
@@ -69,8 +79,14 @@ def ip(arguments):
 
 def run_script(host, script):
     """The script goes over standard input, so that it is quoted alike for `ssh` and for `ip netns exec`."""
-    return subprocess.run([*host.prefix, "bash", "-s"], input=f"{{\n{script}\n}}\n", capture_output=True, text=True,
-                          errors="replace", timeout=120)
+    return subprocess.run(
+        [*host.prefix, "bash", "-s"],
+        input=f"{{\n{script}\n}}\n",
+        capture_output=True,
+        text=True,
+        errors="replace",
+        timeout=120,
+    )
 
 
 def free_port_blocks():

@@ -14,8 +14,12 @@ MOST_LINES_TO_DOCTOR = 150_000
 
 
 def rules_for(scenario):
-    return [index for index, rule in enumerate(RULES) if rule.scope == EVERY_SCENARIO
-            or (scenario.whole_stream if rule.scope == WHOLE_STREAM else scenario.name in rule.scope.split())]
+    return [
+        index
+        for index, rule in enumerate(RULES)
+        if rule.scope == EVERY_SCENARIO
+        or (scenario.whole_stream if rule.scope == WHOLE_STREAM else scenario.name in rule.scope.split())
+    ]
 
 
 def judge(index, name, record, without_evidence=FAIL):
@@ -36,7 +40,11 @@ def judge_scenario(scenario, record):
 def judge_by_hand(record):
     """A record that no scenario made must have the recorder's files. Rules that need anything more are skipped."""
     general = [index for index, rule in enumerate(RULES) if rule.scope in (EVERY_SCENARIO, WHOLE_STREAM)]
-    stalls = [index for index, rule in enumerate(RULES) if rule.scope == "stalled-in-light-traffic" and "stall" in record.observations]
+    stalls = [
+        index
+        for index, rule in enumerate(RULES)
+        if rule.scope == "stalled-in-light-traffic" and "stall" in record.observations
+    ]
     try:
         without_evidence = record.stream and record.offers and SKIPPED
     except NoEvidence:
@@ -59,11 +67,20 @@ def doctor(record, indexes):
     return tried, missed
 
 
-def doctor_real(record, verdicts):
-    is_small = sum(map(len, record.files.values())) <= MOST_LINES_TO_DOCTOR
-    is_sound = all(verdict.result == PASS for verdict in verdicts if RULES[verdict.rule].scope in (EVERY_SCENARIO, WHOLE_STREAM))
-    return doctor(record, [verdict.rule for verdict in verdicts if verdict.result == PASS and is_sound
-                           and (is_small or RULES[verdict.rule].scope != WHOLE_STREAM)])
+def doctor_real(record, verdicts, most_lines=MOST_LINES_TO_DOCTOR):
+    """Doctors a real record for each rule that it keeps. One whose stream is already broken is left alone."""
+    is_small = sum(map(len, record.files.values())) <= most_lines
+    is_sound = all(
+        verdict.result != FAIL for verdict in verdicts if RULES[verdict.rule].scope in (EVERY_SCENARIO, WHOLE_STREAM)
+    )
+    return doctor(
+        record,
+        [
+            verdict.rule
+            for verdict in verdicts
+            if verdict.result == PASS and is_sound and (is_small or RULES[verdict.rule].scope != WHOLE_STREAM)
+        ],
+    )
 
 
 def self_test():
@@ -80,7 +97,7 @@ def self_test():
 
 
 def report(verdicts, doctored=None):
-    """Prints a line for every rule that has a verdict, and returns the exit status. `doctored` is as `doctor` returns it."""
+    """Prints a line for every rule that has a verdict, and returns the exit status. `doctored` comes from `doctor`."""
     by_rule, results = collections.defaultdict(list), []
     for verdict in verdicts:
         by_rule[verdict.rule].append(verdict)
@@ -93,7 +110,12 @@ def report(verdicts, doctored=None):
     if doctored:
         tried, problems = doctored
         results.append(FAIL if problems else PASS)
-        print_line(results[-1], 0, "every rule fails on a doctored record", "; ".join(problems) or f"{tried} doctorings, all caught")
+        print_line(
+            results[-1],
+            0,
+            "every rule fails on a doctored record",
+            "; ".join(problems) or f"{tried} doctorings, all caught",
+        )
     failed = sum(result.startswith(FAIL) for result in results)
     known = failed - results.count(FAIL)
     if known:
@@ -103,7 +125,9 @@ def report(verdicts, doctored=None):
 
 
 def conclusion(rule, verdicts):
-    failed, passed, skipped = ([verdict for verdict in verdicts if verdict.result == result] for result in (FAIL, PASS, SKIPPED))
+    failed, passed, skipped = (
+        [verdict for verdict in verdicts if verdict.result == result] for result in (FAIL, PASS, SKIPPED)
+    )
     if failed:
         return FAIL, " | ".join(f"in {verdict.scenario}, {verdict.detail}" for verdict in failed)
     if not passed:

@@ -17,7 +17,9 @@ from functools import cached_property
 
 Message = collections.namedtuple("Message", "position client seq stamp_ns digest")
 # `began` and `timeout` are those of the process. An offer with no answer has the outcome "killed" or "none".
-Offer = collections.namedtuple("Offer", "client seq digest sent began timeout answered told_seq outcome position duplicate reason")
+Offer = collections.namedtuple(
+    "Offer", "client seq digest sent began timeout answered told_seq outcome position duplicate reason"
+)
 Reader = collections.namedtuple("Reader", "name start lines events ended status")
 Outage = collections.namedtuple("Outage", "kind began ended")
 
@@ -32,7 +34,11 @@ class Record:
 
     @classmethod
     def read(cls, folder):
-        paths = [path for pattern in ("pub-*", "sub-*", "replay-*", "marks", "node-*.log") for path in sorted(folder.glob(pattern))]
+        paths = [
+            path
+            for pattern in ("pub-*", "sub-*", "replay-*", "marks", "node-*.log")
+            for path in sorted(folder.glob(pattern))
+        ]
         observations = collections.defaultdict(list)
         if (folder / "observations").exists():
             for name, value in map(json.loads, (folder / "observations").read_text().splitlines()):
@@ -60,8 +66,11 @@ class Record:
     def outages(self):
         """From `down` to `up` there is no majority. From `break` to `up` there may be none."""
         ups = [when for when, text in self.marks if text == "up"]
-        return [Outage(text, when, min((up for up in ups if up > when), default=math.inf))
-                for when, text in self.marks if text in ("down", "break")]
+        return [
+            Outage(text, when, min((up for up in ups if up > when), default=math.inf))
+            for when, text in self.marks
+            if text in ("down", "break")
+        ]
 
     @cached_property
     def readers(self):
@@ -71,7 +80,9 @@ class Record:
         lines = self.files[name]
         events = [(float(line.split()[1]), line.split()[2]) for line in lines if line[0] == "V"]
         _, ended, status = lines[-1].split() if lines[-1][0] == "E" else (None, math.inf, None)
-        return Reader(name, lines[0].split()[2], [line for line in lines if line[0] == "M"], events, float(ended), status)
+        return Reader(
+            name, lines[0].split()[2], [line for line in lines if line[0] == "M"], events, float(ended), status
+        )
 
     @cached_property
     def stream_lines(self):
@@ -83,8 +94,10 @@ class Record:
 
     @cached_property
     def stream(self):
-        return [Message(int(position), int(client), int(seq), int(stamp), digest)
-                for _, position, client, seq, stamp, digest in map(str.split, self.stream_lines)]
+        return [
+            Message(int(position), int(client), int(seq), int(stamp), digest)
+            for _, position, client, seq, stamp, digest in map(str.split, self.stream_lines)
+        ]
 
     @cached_property
     def by_number(self):
@@ -108,10 +121,14 @@ def offers_in(client, lines):
             waiting.append((client, int(rest[0]), rest[1], float(when), began, timeout))
         elif kind == "O":
             seq, outcome, position, duplicate, reason = rest
-            yield Offer(*waiting.popleft(), float(when), number(seq), outcome, number(position), duplicate == "True", reason)
+            yield Offer(
+                *waiting.popleft(), float(when), number(seq), outcome, number(position), duplicate == "True", reason
+            )
         else:
             while waiting:
-                yield Offer(*waiting.popleft(), float(when), None, "killed" if rest[0] == "-9" else "none", None, False, "")
+                yield Offer(
+                    *waiting.popleft(), float(when), None, "killed" if rest[0] == "-9" else "none", None, False, ""
+                )
 
 
 def number(text):

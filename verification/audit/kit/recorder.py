@@ -16,7 +16,14 @@ import time
 
 FILLER = random.Random(1).randbytes(1 << 18).replace(b"\n", b"n").replace(b"\r", b"r")
 # Cumulative share, and the least and greatest size in bytes. The mean is about 270.
-SIZES = [(0.01, 1, 16), (0.86, 40, 200), (0.99, 200, 1400), (0.9995, 1400, 8000), (0.9999, 8000, 65536), (1, 65536, 65536)]
+SIZES = [
+    (0.01, 1, 16),
+    (0.86, 40, 200),
+    (0.99, 200, 1400),
+    (0.9995, 1400, 8000),
+    (0.9999, 8000, 65536),
+    (1, 65536, 65536),
+]
 MAX_UNANSWERED = 4000
 DEFAULT_TIMEOUT_S = 5
 PATIENT_TIMEOUT_S = 300
@@ -34,7 +41,7 @@ def payload(client, seq, variant=0, scale=1):
     low, high = next((low, high) for share, low, high in SIZES if (chance & 0xFFFFF) / 0x100000 < share)
     size = min(65536, (low + (chance >> 20) % (high - low + 1)) * scale)
     at = (chance >> 60) % (1 << 17)
-    return (head + FILLER[at:at + size])[:size]
+    return (head + FILLER[at : at + size])[:size]
 
 
 def spawn(folder, name, *arguments, **pipes):
@@ -66,8 +73,18 @@ class Gateway:
                 time.sleep(0.3)
 
     def run_process(self, seq, deadline):
-        process = spawn(self.folder, f"pub-{self.client}", "pub", "--client", self.client, "--seq", seq,
-                        "--timeout", f"{self.timeout_s}s", stdin=subprocess.PIPE)
+        process = spawn(
+            self.folder,
+            f"pub-{self.client}",
+            "pub",
+            "--client",
+            self.client,
+            "--seq",
+            seq,
+            "--timeout",
+            f"{self.timeout_s}s",
+            stdin=subprocess.PIPE,
+        )
         os.set_blocking(process.stdin.fileno(), False)
         self.feeding, unsent, unread, due = True, b"", b"", time.time()
         self.log.write(f"B {due:.4f} {self.timeout_s}\n")
@@ -107,7 +124,7 @@ class Gateway:
     def write(self, process, unsent):
         """Returns what the pipe did not take."""
         try:
-            return unsent[os.write(process.stdin.fileno(), unsent):] if unsent else b""
+            return unsent[os.write(process.stdin.fileno(), unsent) :] if unsent else b""
         except BlockingIOError:
             return unsent
         except BrokenPipeError:
@@ -116,8 +133,10 @@ class Gateway:
 
     def on_answer(self, answer):
         seq, outcome = self.waiting.popleft(), answer["outcome"]
-        self.log.write(f"O {time.time():.4f} {answer['seq']} {outcome} {answer.get('position')} "
-                       f"{answer.get('duplicate')} {answer.get('reason', '')}\n")
+        self.log.write(
+            f"O {time.time():.4f} {answer['seq']} {outcome} {answer.get('position')} "
+            f"{answer.get('duplicate')} {answer.get('reason', '')}\n"
+        )
         if outcome == "sequenced":
             self.acknowledged.add(seq)
             return
@@ -158,12 +177,23 @@ def start_all(jobs):
 def load(folder, first_client, clients, rate, scale, readers):
     """Runs until `finish`. `readers` maps a further subscriber's name to its flags."""
     folder.mkdir(parents=True, exist_ok=True)
-    reading = start_all([(read, folder, "sub-start", "start"), (read, folder, "sub-live", "live", "--via", "udp")]
-                        + [(read, folder, f"sub-{name}", "start", *flags) for name, flags in readers.items()])
+    reading = start_all(
+        [(read, folder, "sub-start", "start"), (read, folder, "sub-live", "live", "--via", "udp")]
+        + [(read, folder, f"sub-{name}", "start", *flags) for name, flags in readers.items()]
+    )
     weights = [1 / rank for rank in range(1, clients + 1)]
     # Even gateways outwait any outage, so their waits are the cluster's and not a JVM's start.
-    gateways = [Gateway(folder, first_client + i, rate * weight / sum(weights),
-                        DEFAULT_TIMEOUT_S if i % 2 else PATIENT_TIMEOUT_S, i == 3, scale) for i, weight in enumerate(weights)]
+    gateways = [
+        Gateway(
+            folder,
+            first_client + i,
+            rate * weight / sum(weights),
+            DEFAULT_TIMEOUT_S if i % 2 else PATIENT_TIMEOUT_S,
+            i == 3,
+            scale,
+        )
+        for i, weight in enumerate(weights)
+    ]
     writing = start_all([(gateway.run,) for gateway in gateways])
     for workers, sign in (writing, "stopped"), (reading, "closed"):
         for worker in workers:

@@ -7,7 +7,10 @@ DOWN, UP = 50.2, 50.8
 
 
 def sample():
-    return Record(files(), {name: [value] for name, value in {**of_nodes(), **of_clients(), **of_losses(), **of_overload()}.items()})
+    return Record(
+        files(),
+        {name: [value] for name, value in {**of_nodes(), **of_clients(), **of_losses(), **of_overload()}.items()},
+    )
 
 
 def files():
@@ -18,12 +21,14 @@ def files():
         published += [f"S {sent} {seq} {digest}", f"O {sent + 0.001} {seq} sequenced {position} False "]
         stream.append(f"M {position} 100 {seq} {sent * 10**9} {digest}")
     events, end = [f"V {START + 30.1} fell-behind 0", f"V {START + 30.2} caught-up 0"], START + SECONDS + 1
-    return {"pub-100": published + [f"E {end} 0"],
-            "sub-start": [f"B {START} start", *stream, *events, f"E {end + 2} 143"],
-            "sub-live": [f"B {START} live", *stream[3:], *events, f"E {end + 2} 143"],
-            **{f"replay-{n}": [f"B {end} start", *stream, f"E {end} 0"] for n in range(3)},
-            "marks": [f"{START + DOWN} down", f"{START + UP} up", f"{end + 1} finished"],
-            "node-0.log": ["2027-01-15 Node 0 follows node 1", "2027-02-24 Node 0 leads"]}
+    return {
+        "pub-100": published + [f"E {end} 0"],
+        "sub-start": [f"B {START} start", *stream, *events, f"E {end + 2} 143"],
+        "sub-live": [f"B {START} live", *stream[3:], *events, f"E {end + 2} 143"],
+        **{f"replay-{n}": [f"B {end} start", *stream, f"E {end} 0"] for n in range(3)},
+        "marks": [f"{START + DOWN} down", f"{START + UP} up", f"{end + 1} finished"],
+        "node-0.log": ["2027-01-15 Node 0 follows node 1", "2027-02-24 Node 0 leads"],
+    }
 
 
 def span(began, ended):
@@ -36,8 +41,17 @@ def result(status, lines=(), text=""):
 
 def messages(client, first, count, position=64, duplicate=False):
     """Serves both as the outcomes of `pub` and as the lines of `sub`."""
-    return [{"client": client, "seq": first + i, "position": position + 64 * i, "digest": f"{client}-{first + i}",
-             "outcome": "sequenced", "duplicate": duplicate} for i in range(count)]
+    return [
+        {
+            "client": client,
+            "seq": first + i,
+            "position": position + 64 * i,
+            "digest": f"{client}-{first + i}",
+            "outcome": "sequenced",
+            "duplicate": duplicate,
+        }
+        for i in range(count)
+    ]
 
 
 def failure(outcome, reason, earlier=()):
@@ -45,8 +59,11 @@ def failure(outcome, reason, earlier=()):
 
 
 def status(*roles):
-    return {"leader": roles.index("leader") if "leader" in roles else None, "epoch": 1,
-            "nodes": [{"id": n, "role": role} for n, role in enumerate(roles)]}
+    return {
+        "leader": roles.index("leader") if "leader" in roles else None,
+        "epoch": 1,
+        "nodes": [{"id": n, "role": role} for n, role in enumerate(roles)],
+    }
 
 
 LED, WAITING = status("unreachable", "leader", "follower"), status("unreachable", "recovering", "candidate")
@@ -54,26 +71,51 @@ NO_MAJORITY = failure("unknown", "no majority")
 
 
 def of_nodes():
-    return {"status": LED, "caught up": {"nodes": [0], "seconds": 1}, "closing verify": result(0),
-            "stall": {"readers": ["sub-start", "sub-live"], **span(20, 30)}, "clocks right again": span(40, 45),
-            "with another member list": {"strays": [1, 3, 4], "statuses": [WAITING], "pub": NO_MAJORITY, "logs": ["3 members, not 5"]},
-            "publish through the moved node": result(0, messages(1, 1, 10)),
-            "with a name missing": {"pub": result(0), "sub": result(0, messages(1, 1, 200)), "status": result(0, [LED])},
-            "publish to a full archive": failure("refused", "no room"), "replay of a full archive": 0,
-            "with a forgetful node": {"fault": "wipe", "statuses": [WAITING]}, "read from a forgetful node": result(None),
-            "with the old host": {"statuses": [WAITING]},
-            "publish after a restart without the first witness": result(0, messages(1, 1, 1)),
-            "verify of a damaged folder": result(1, text="The first bad position is 64.")}
+    return {
+        "status": LED,
+        "caught up": {"nodes": [0], "seconds": 1},
+        "closing verify": result(0),
+        "stall": {"readers": ["sub-start", "sub-live"], **span(20, 30)},
+        "clocks right again": span(40, 45),
+        "with another member list": {
+            "strays": [1, 3, 4],
+            "statuses": [WAITING],
+            "pub": NO_MAJORITY,
+            "logs": ["3 members, not 5"],
+        },
+        "publish through the moved node": result(0, messages(1, 1, 10)),
+        "with a name missing": {"pub": result(0), "sub": result(0, messages(1, 1, 200)), "status": result(0, [LED])},
+        "publish to a full archive": failure("refused", "no room"),
+        "replay of a full archive": 0,
+        "with a forgetful node": {"fault": "wipe", "statuses": [WAITING]},
+        "read from a forgetful node": result(None),
+        "with the old host": {"statuses": [WAITING]},
+        "publish after a restart without the first witness": result(0, messages(1, 1, 1)),
+        "verify of a damaged folder": result(1, text="The first bad position is 64."),
+    }
 
 
 def of_clients():
-    return {"read an expired position": result(1, text="expired"), "conflict": failure("refused", "other bytes"),
-            "fence": {"newer": result(0, messages(2, 2, 1)), "older": failure("unknown", "fenced", messages(2, 1, 1))},
-            "twins": {"sent": 3, "results": [result(0, messages(3, 1, 3)) for _ in range(2)], "replay": result(0, messages(3, 1, 3))},
-            "retry after expiry": {"retry": result(0, messages(1, 1, 3, duplicate=True)), "replay": result(0)},
-            "rightful key": result(0, messages(1, 1, 1)), "false key": result(1), "lesser key": result(1), "revoked key": result(1),
-            "revoked in use": {"gateway": failure("unknown", "revoked", messages(2, 1, 1)), "subscriber": result(1, messages(2, 1, 1))},
-            "messages of intruders": result(0, messages(2, 1, 1))}
+    return {
+        "read an expired position": result(1, text="expired"),
+        "conflict": failure("refused", "other bytes"),
+        "fence": {"newer": result(0, messages(2, 2, 1)), "older": failure("unknown", "fenced", messages(2, 1, 1))},
+        "twins": {
+            "sent": 3,
+            "results": [result(0, messages(3, 1, 3)) for _ in range(2)],
+            "replay": result(0, messages(3, 1, 3)),
+        },
+        "retry after expiry": {"retry": result(0, messages(1, 1, 3, duplicate=True)), "replay": result(0)},
+        "rightful key": result(0, messages(1, 1, 1)),
+        "false key": result(1),
+        "lesser key": result(1),
+        "revoked key": result(1),
+        "revoked in use": {
+            "gateway": failure("unknown", "revoked", messages(2, 1, 1)),
+            "subscriber": result(1, messages(2, 1, 1)),
+        },
+        "messages of intruders": result(0, messages(2, 1, 1)),
+    }
 
 
 def of_losses():
@@ -81,35 +123,85 @@ def of_losses():
         return result(0, messages(1, 1, 2) + messages(50, 1, 2, 10**6))
 
     later = messages(51, 1, 1, 2 * 10**6)
-    return {"with a majority of disks empty": {"case": "a copy", "statuses": [WAITING], "advice": "--accept-loss", "pub": NO_MAJORITY},
-            "advice with one disk empty and one node down": "Another empty folder would lose messages.",
-            "format behind the cold tier": result(1, text="The cold tier has this cluster's stream."),
-            "verify behind the cold tier": result(1),
-            "behind the cold tier": {"statuses": [WAITING], "pub": NO_MAJORITY, "logs": ["The cold tier is ahead."]},
-            "log of the node that accepted the loss": "All after position 123456 is lost.",
-            "new history": {"kept": messages(1, 1, 2), "old": messages(1, 1, 4), "new": messages(50, 1, 2, 10**6),
-                            "replays": [history() for _ in range(3)]},
-            "after a needless --accept-loss": {"acknowledged": messages(1, 1, 2), "replays": [history()]},
-            "read from a lost position": result(1, text="That position was lost."),
-            "subscriber that had read lost messages": result(1, messages(2, 1, 2), "That position was lost."),
-            "gateway that lived through the loss": failure("refused", "messages were lost", messages(3, 1, 2)),
-            "publish after lost numbers": failure("refused", "messages were lost"),
-            "with a disk of the old history": {"node": 0, "statuses": [LED], "pub beside it": result(0, later), "pub that needs it": NO_MAJORITY,
-                                               "before": history(), "after": result(0, history()["lines"] + later)}}
+    return {
+        "with a majority of disks empty": {
+            "case": "a copy",
+            "statuses": [WAITING],
+            "advice": "--accept-loss",
+            "pub": NO_MAJORITY,
+        },
+        "advice with one disk empty and one node down": "Another empty folder would lose messages.",
+        "format behind the cold tier": result(1, text="The cold tier has this cluster's stream."),
+        "verify behind the cold tier": result(1),
+        "behind the cold tier": {"statuses": [WAITING], "pub": NO_MAJORITY, "logs": ["The cold tier is ahead."]},
+        "log of the node that accepted the loss": "All after position 123456 is lost.",
+        "new history": {
+            "kept": messages(1, 1, 2),
+            "old": messages(1, 1, 4),
+            "new": messages(50, 1, 2, 10**6),
+            "replays": [history() for _ in range(3)],
+        },
+        "after a needless --accept-loss": {"acknowledged": messages(1, 1, 2), "replays": [history()]},
+        "read from a lost position": result(1, text="That position was lost."),
+        "subscriber that had read lost messages": result(1, messages(2, 1, 2), "That position was lost."),
+        "gateway that lived through the loss": failure("refused", "messages were lost", messages(3, 1, 2)),
+        "publish after lost numbers": failure("refused", "messages were lost"),
+        "with a disk of the old history": {
+            "node": 0,
+            "statuses": [LED],
+            "pub beside it": result(0, later),
+            "pub that needs it": NO_MAJORITY,
+            "before": history(),
+            "after": result(0, history()["lines"] + later),
+        },
+    }
 
 
 def seconds(client, size, rate, sequenced, count=SECONDS):
-    return [{"time": START + second, "client": client, "bytes": size, "rate": rate, "sequenced": sequenced(second), "failed": 0,
-             "unanswered": 10, "p99_ms": 3} for second in range(1, count + 1)]
+    return [
+        {
+            "time": START + second,
+            "client": client,
+            "bytes": size,
+            "rate": rate,
+            "sequenced": sequenced(second),
+            "failed": 0,
+            "unanswered": 10,
+            "p99_ms": 3,
+        }
+        for second in range(1, count + 1)
+    ]
 
 
 def of_overload():
     def until_blocked(second):
         return 200 * (second <= 8)
 
-    runaways = [line for client, size in enumerate((200, 200, 2000, 20000), 1) for line in seconds(client, size, 0, lambda _: 100_000 // size)]
-    phases = [{"readers": readers, "printed bytes": [1], **span(10 * i, 10 * i + 8)} for i, readers in enumerate(("none", "live", "none"))]
-    return {"runaway": {"flooded": span(0, 8), "blocked": span(8, 11), "node memory KiB": [500_000], "statuses": [None, None],
-                        "seconds": [line for client, rate in ((1, 0), (2, 200), (11, 200)) for line in seconds(client, 120, rate, until_blocked, 11)]},
-            "slow store": {"measured": span(10, 51), "objects": 10, "seconds": runaways + seconds(11, 200, 20, lambda _: 20)},
-            "crowded links": {"phases": phases, "seconds": seconds(1, 1000, 750, lambda _: 750)}}
+    runaways = [
+        line
+        for client, size in enumerate((200, 200, 2000, 20000), 1)
+        for line in seconds(client, size, 0, lambda _: 100_000 // size)
+    ]
+    phases = [
+        {"readers": readers, "printed bytes": [1], **span(10 * i, 10 * i + 8)}
+        for i, readers in enumerate(("none", "live", "none"))
+    ]
+    return {
+        "runaway": {
+            "flooded": span(0, 8),
+            "blocked": span(8, 11),
+            "node memory KiB": [500_000],
+            "statuses": [None, None],
+            "seconds": [
+                line
+                for client, rate in ((1, 0), (2, 200), (11, 200))
+                for line in seconds(client, 120, rate, until_blocked, 11)
+            ],
+        },
+        "slow store": {
+            "measured": span(10, 51),
+            "objects": 10,
+            "seconds": runaways + seconds(11, 200, 20, lambda _: 20),
+        },
+        "crowded links": {"phases": phases, "seconds": seconds(1, 1000, 750, lambda _: 750)},
+    }

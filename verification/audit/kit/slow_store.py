@@ -7,8 +7,12 @@ import time
 import urllib.parse
 
 PIECE_BYTES = 16384
-CREDENTIALS = {"AWS_ACCESS_KEY_ID": "audit", "AWS_SECRET_ACCESS_KEY": "audit", "AWS_REGION": "us-east-1",
-               "AWS_EC2_METADATA_DISABLED": "true"}
+CREDENTIALS = {
+    "AWS_ACCESS_KEY_ID": "audit",
+    "AWS_SECRET_ACCESS_KEY": "audit",
+    "AWS_REGION": "us-east-1",
+    "AWS_EC2_METADATA_DISABLED": "true",
+}
 
 
 class SlowStore(http.server.ThreadingHTTPServer):
@@ -21,7 +25,9 @@ class SlowStore(http.server.ThreadingHTTPServer):
         """Waits for as long as they take, in small pieces, so that concurrent calls share the rate."""
         for at in range(0, count, PIECE_BYTES):
             with self.lock:
-                done_at = self.free_at = max(self.free_at, time.monotonic() - 0.01) + min(PIECE_BYTES, count - at) / self.bytes_per_second
+                done_at = self.free_at = (
+                    max(self.free_at, time.monotonic() - 0.01) + min(PIECE_BYTES, count - at) / self.bytes_per_second
+                )
             time.sleep(max(0, done_at - time.monotonic()))
 
     def handle_error(self, request, client_address):
@@ -59,7 +65,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         if not span:
             return self.answer(200, body)
         first, last = int(span[1]), min(int(span[2] or len(body)), len(body) - 1)
-        return self.answer(206, body[first:last + 1], {"Content-Range": f"bytes {first}-{last}/{len(body)}"})
+        return self.answer(206, body[first : last + 1], {"Content-Range": f"bytes {first}-{last}/{len(body)}"})
 
     do_HEAD = do_GET
 
@@ -72,8 +78,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         prefix, delimiter, entries = query.get("prefix", ""), query.get("delimiter"), {}
         for key, body in sorted(self.server.objects.copy().items()):
             if key.startswith(prefix) and key > query.get("start-after", ""):
-                if delimiter and delimiter in key[len(prefix):]:
-                    folder = key[:key.index(delimiter, len(prefix)) + 1]
+                if delimiter and delimiter in key[len(prefix) :]:
+                    folder = key[: key.index(delimiter, len(prefix)) + 1]
                     entries[folder] = f"<CommonPrefixes><Prefix>{folder}</Prefix></CommonPrefixes>"
                 else:
                     entries[key] = f"<Contents><Key>{key}</Key><Size>{len(body)}</Size></Contents>"
@@ -100,5 +106,5 @@ def without_chunk_headers(body):
         size = int(body[at:start].split(b";")[0], 16)
         if size == 0:
             return b"".join(chunks)
-        chunks.append(body[start:start + size])
+        chunks.append(body[start : start + size])
         at = start + size + 2

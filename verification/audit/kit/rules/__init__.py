@@ -22,6 +22,7 @@ class Broken(Exception):
 
 def rule(promise, text, scope, *doctorings, figure="{}", combine=max, known_limit=False):
     """Registers a rule. `scope` may be scenarios' names with spaces between. `combine` makes one figure of theirs."""
+
     def register(judge):
         RULES.append(Rule(promise, text, judge, scope, doctorings, figure, combine, known_limit))
         return judge
@@ -63,12 +64,14 @@ def summary(result):
 
 def leaders(statuses):
     """Every node that was called the leader, or called itself one."""
-    return ({status["leader"] for status in statuses} - {None}
-            | {node["id"] for status in statuses for node in status["nodes"] if node["role"] == "leader"})
+    return {status["leader"] for status in statuses} - {None} | {
+        node["id"] for status in statuses for node in status["nodes"] if node["role"] == "leader"
+    }
 
 
 def forged(name, path, value):
-    """A doctoring of the last observation of that name. `path` leads into it, and `value` may be a function of the old one."""
+    """A doctoring that sets `path` in the last observation of that name. `value` may be a function of the old one."""
+
     def doctor(record):
         values = record.every(name)[:-1] + [copy.deepcopy(record.one(name))]
         parent, key = values, -1

@@ -40,7 +40,9 @@ def with_field(line, index, change):
 def further_process(record, *lines):
     """Adds a run of `pub`, long after the rest, to the victim's file. In a line, {0} is a time and {1} is 9 s later."""
     when = victim(record).sent + 100_000
-    return appended(record, f"pub-{victim(record).client}", f"B {when - 10} 5", *(line.format(when, when + 9) for line in lines))
+    return appended(
+        record, f"pub-{victim(record).client}", f"B {when - 10} 5", *(line.format(when, when + 9) for line in lines)
+    )
 
 
 def lose_a_message(record):
@@ -87,7 +89,11 @@ def end_a_subscriber_early(record):
 
 
 def fail_a_replay(record):
-    return rewritten(record, record.named("replay-")[-1:], lambda line: [with_field(line, 2, lambda _: 1)] if line[0] == "E" else [line])
+    return rewritten(
+        record,
+        record.named("replay-")[-1:],
+        lambda line: [with_field(line, 2, lambda _: 1)] if line[0] == "E" else [line],
+    )
 
 
 def lower_a_position(record):
@@ -100,16 +106,24 @@ def turn_time_back(record):
 
 def freeze_timestamps(record):
     frozen = record.stream[-1].stamp_ns + 40 * 86400 * 10**9
-    return rewritten(record, record.named("replay-"), lambda line: [with_field(line, 4, lambda _: frozen)] if line[0] == "M" else [line])
+    return rewritten(
+        record,
+        record.named("replay-"),
+        lambda line: [with_field(line, 4, lambda _: frozen)] if line[0] == "M" else [line],
+    )
 
 
 def sequence_twice(record):
-    return in_readers(record, record.named("replay-"), lambda line: [line, with_field(line, 1, lambda position: int(position) + 1)])
+    return in_readers(
+        record, record.named("replay-"), lambda line: [line, with_field(line, 1, lambda position: int(position) + 1)]
+    )
 
 
 def call_a_retry_new(record):
     offer = victim(record)
-    return further_process(record, f"S {{0}} {offer.seq} {offer.digest}", f"O {{0}} {offer.seq} sequenced {offer.position} False ")
+    return further_process(
+        record, f"S {{0}} {offer.seq} {offer.digest}", f"O {{0}} {offer.seq} sequenced {offer.position} False "
+    )
 
 
 def refuse_what_got_in(record):
@@ -118,7 +132,9 @@ def refuse_what_got_in(record):
 
 def refuse_a_retry(record):
     offer = victim(record)
-    return further_process(record, f"S {{0}} {offer.seq} {offer.digest}", f"O {{0}} {offer.seq} refused None None made up")
+    return further_process(
+        record, f"S {{0}} {offer.seq} {offer.digest}", f"O {{0}} {offer.seq} refused None None made up"
+    )
 
 
 def give_no_answer(record):
@@ -135,7 +151,8 @@ def answer_out_of_turn(record):
 
 def acknowledge_without_a_majority(record):
     offer = victim(record)
-    return appended(record, "marks", f"{offer.sent - 0.00001:.5f} down", f"{offer.answered + 0.00001:.5f} up")
+    marks = [f"{offer.sent - 0.00001:.5f} down", f"{offer.answered + 0.00001:.5f} up"]
+    return Record({**record.files, "marks": marks}, record.observations)
 
 
 def never_resume(record):

@@ -2,6 +2,7 @@
 import bisect
 import collections
 import datetime
+import itertools
 import re
 import statistics
 
@@ -24,33 +25,74 @@ def wait_s(offer):
     return offer.answered - max(offer.sent, offer.began + JVM_START_S)
 
 
-@rule(1, "an acknowledged message is in the stream, at its position and with its bytes", WHOLE_STREAM,
-      d.lose_a_message, d.move_an_acknowledgment, d.tear_a_message, figure="{:,} acknowledgments", combine=sum)
+@rule(
+    1,
+    "an acknowledged message is in the stream, at its position and with its bytes",
+    WHOLE_STREAM,
+    d.lose_a_message,
+    d.move_an_acknowledgment,
+    d.tear_a_message,
+    figure="{:,} acknowledgments",
+    combine=sum,
+)
 def acknowledged_stays(record):
     def is_kept(offer):
         message = record.by_number.get((offer.client, offer.seq))
         return message and (message.position, message.digest) == (offer.position, offer.digest)
 
-    demand_none((f"client {offer.client} seq {offer.seq} at {offer.position}" for offer in acknowledged(record) if not is_kept(offer)),
-                "acknowledged messages are lost, moved or changed")
+    demand_none(
+        (
+            f"client {offer.client} seq {offer.seq} at {offer.position}"
+            for offer in acknowledged(record)
+            if not is_kept(offer)
+        ),
+        "acknowledged messages are lost, moved or changed",
+    )
     return len(acknowledged(record))
 
 
-@rule(2, "every subscriber and replay gets the same messages, with no gap, duplicate or reordering", WHOLE_STREAM,
-      d.change_one_nodes_bytes, d.skip_a_delivery, d.deliver_twice, d.reorder_deliveries, d.deliver_something_uncommitted,
-      figure="{:,} deliveries", combine=sum)
+@rule(
+    2,
+    "every subscriber and replay gets the same messages, with no gap, duplicate or reordering",
+    WHOLE_STREAM,
+    d.change_one_nodes_bytes,
+    d.skip_a_delivery,
+    d.deliver_twice,
+    d.reorder_deliveries,
+    d.deliver_something_uncommitted,
+    figure="{:,} deliveries",
+    combine=sum,
+)
 def readers_agree(record):
     positions = [message.position for message in record.stream]
     for reader in record.readers:
-        at = bisect.bisect_left(positions, int(reader.lines[0].split()[1])) if reader.start == "live" and reader.lines else 0
-        expected = record.stream_lines[at:at + len(reader.lines)] + ["its end"]
-        demand_none((f"'{got}' where the stream has '{wanted}'" for got, wanted in zip(reader.lines, expected) if got != wanted),
-                    f"deliveries to {reader.name} differ")
+        at = (
+            bisect.bisect_left(positions, int(reader.lines[0].split()[1]))
+            if reader.start == "live" and reader.lines
+            else 0
+        )
+        expected = itertools.chain(record.stream_lines[at:], itertools.repeat("ended"))
+        demand_none(
+            (
+                f"'{got}' where the stream has '{wanted}'"
+                for got, wanted in zip(reader.lines, expected)
+                if got != wanted
+            ),
+            f"deliveries to {reader.name} differ",
+        )
     return sum(len(reader.lines) for reader in record.readers)
 
 
-@rule(2, "every subscriber resumes by itself, and it and a replay from every node reach the end", WHOLE_STREAM,
-      d.cut_a_subscriber_short, d.end_a_subscriber_early, d.fail_a_replay, figure="{} readers", combine=sum)
+@rule(
+    2,
+    "every subscriber resumes by itself, and it and a replay from every node reach the end",
+    WHOLE_STREAM,
+    d.cut_a_subscriber_short,
+    d.end_a_subscriber_early,
+    d.fail_a_replay,
+    figure="{} readers",
+    combine=sum,
+)
 def readers_reach_the_end(record):
     finished = max((when for when, text in record.marks if text == "finished"), default=0)
     for reader in record.readers:
@@ -62,34 +104,61 @@ def readers_reach_the_end(record):
     return len(record.readers)
 
 
-@rule(2, "positions rise, and timestamps never go back", WHOLE_STREAM, d.lower_a_position, d.turn_time_back,
-      figure="{:,} messages", combine=sum)
+@rule(
+    2,
+    "positions rise, and timestamps never go back",
+    WHOLE_STREAM,
+    d.lower_a_position,
+    d.turn_time_back,
+    figure="{:,} messages",
+    combine=sum,
+)
 def positions_and_time_rise(record):
-    demand_none((later for earlier, later in zip(record.stream, record.stream[1:])
-                 if later.position <= earlier.position or later.stamp_ns < earlier.stamp_ns), "messages go back")
+    demand_none(
+        (
+            later
+            for earlier, later in zip(record.stream, record.stream[1:])
+            if later.position <= earlier.position or later.stamp_ns < earlier.stamp_ns
+        ),
+        "messages go back",
+    )
     return len(record.stream)
 
 
-@rule(2, "after a leader's clock was 40 days ahead, timestamps are within 2 s of the time again", "wrong-clock",
-      d.freeze_timestamps, figure="at most {:.3f} s off")
+@rule(
+    2,
+    "after a leader's clock was 40 days ahead, timestamps are within 2 s of the time again",
+    "wrong-clock",
+    d.freeze_timestamps,
+    figure="at most {:.3f} s off",
+)
 def timestamps_recover(record):
     days = sorted(re.findall(r"(?m)^\d{4}-\d\d-\d\d", "\n".join(record.files.get("node-0.log", []))))
     if not days or (datetime.date.fromisoformat(days[-1]) - datetime.date.fromisoformat(days[0])).days < 39:
         raise NoEvidence("the dates in the node's log do not show that its clock was ever ahead")
     errors_s = []
     for span in record.every("clocks right again"):
-        offers = [offer for offer in acknowledged(record) if span["from"] < offer.sent < span["to"] and not offer.duplicate]
+        offers = [
+            offer for offer in acknowledged(record) if span["from"] < offer.sent < span["to"] and not offer.duplicate
+        ]
         demand(offers, "nothing was acknowledged after the clock was right again")
         for offer in offers:
             stamp_s = record.by_number[offer.client, offer.seq].stamp_ns / 1e9
             errors_s.append(max(0, offer.sent - stamp_s, stamp_s - offer.answered))
-    demand(max(errors_s) <= CLOCK_ERROR_S,
-           f"{sum(error > CLOCK_ERROR_S for error in errors_s):,} of {len(errors_s):,} timestamps are off, by up to {max(errors_s):,.0f} s")
+    wrong = sum(error > CLOCK_ERROR_S for error in errors_s)
+    demand(not wrong, f"{wrong:,} of {len(errors_s):,} timestamps are off, by up to {max(errors_s):,.0f} s")
     return max(errors_s)
 
 
-@rule(3, "a client's numbers are in the stream once each, and in order", WHOLE_STREAM, d.sequence_twice, d.lose_a_message,
-      figure="{:,} messages", combine=sum)
+@rule(
+    3,
+    "a client's numbers are in the stream once each, and in order",
+    WHOLE_STREAM,
+    d.sequence_twice,
+    d.lose_a_message,
+    figure="{:,} messages",
+    combine=sum,
+)
 def once_and_in_order(record):
     last = collections.Counter()
     for message in record.stream:
@@ -98,15 +167,24 @@ def once_and_in_order(record):
     return len(record.stream)
 
 
-@rule(3, "a retry of an acknowledged number is called a duplicate", WHOLE_STREAM, d.call_a_retry_new,
-      figure="{:,} retries", combine=sum)
+@rule(
+    3,
+    "a retry of an acknowledged number is called a duplicate",
+    WHOLE_STREAM,
+    d.call_a_retry_new,
+    figure="{:,} retries",
+    combine=sum,
+)
 def retries_are_duplicates(record):
     seen, retries = set(), []
     for offer in acknowledged(record):
         if (offer.client, offer.seq) in seen:
             retries.append(offer)
         seen.add((offer.client, offer.seq))
-    demand_none((f"client {offer.client} seq {offer.seq}" for offer in retries if not offer.duplicate), "were acknowledged as new twice")
+    demand_none(
+        (f"client {offer.client} seq {offer.seq}" for offer in retries if not offer.duplicate),
+        "were acknowledged as new twice",
+    )
     return len(retries)
 
 
@@ -117,18 +195,31 @@ def told_and_resumes(record):
             events = [(when, event) for when, event in readers[name].events if when >= stall["to"]]
             told = [when for when, event in events if event == "fell-behind"]
             demand(told, f"{name} got no fell-behind event after a stall of {stall['to'] - stall['from']:.0f} s")
-            demand(any(event == "caught-up" and when >= told[0] for when, event in events), f"{name} got no caught-up event")
+            demand(
+                any(event == "caught-up" and when >= told[0] for when, event in events),
+                f"{name} got no caught-up event",
+            )
             delays_s.append(told[0] - stall["to"])
     return max(delays_s)
 
 
 for traffic, how in ("heavy", "falls out of the nodes' memory"), ("light", "is stopped for 10 s in light traffic"):
-    rule(4, f"a subscriber that {how} is told, and catches up", f"stalled-in-{traffic}-traffic", d.tell_nobody, d.never_catch_up,
-         figure="told {:.2f} s after it woke")(told_and_resumes)
+    rule(
+        4,
+        f"a subscriber that {how} is told, and catches up",
+        f"stalled-in-{traffic}-traffic",
+        d.tell_nobody,
+        d.never_catch_up,
+        figure="told {:.2f} s after it woke",
+    )(told_and_resumes)
 
 
-@rule(4, "a stopped subscriber does not slow publishers: their median wait stays within twice its value and 5 ms",
-      "stalled-in-heavy-traffic", d.slow_publishers_in_the_stall)
+@rule(
+    4,
+    "a stopped subscriber does not slow publishers: their median wait stays within twice its value and 5 ms",
+    "stalled-in-heavy-traffic",
+    d.slow_publishers_in_the_stall,
+)
 def stall_slows_nobody(record):
     stall, waits_ms = record.one("stall"), {True: [], False: []}
     for offer in acknowledged(record):
@@ -141,8 +232,15 @@ def stall_slows_nobody(record):
     return figure
 
 
-@rule(5, "every message gets one outcome, in its turn, within its timeout and 3 s", WHOLE_STREAM,
-      d.give_no_answer, d.answer_late, d.answer_out_of_turn, figure="the slowest with a timeout of 5 s took {:.1f} s")
+@rule(
+    5,
+    "every message gets one outcome, in its turn, within its timeout and 3 s",
+    WHOLE_STREAM,
+    d.give_no_answer,
+    d.answer_late,
+    d.answer_out_of_turn,
+    figure="the slowest with a timeout of 5 s took {:.1f} s",
+)
 def one_prompt_outcome(record):
     offers = [offer for offer in record.offers if offer.outcome != "killed"]
     demand_none((offer for offer in offers if offer.outcome == "none"), "messages had no outcome")
@@ -151,8 +249,16 @@ def one_prompt_outcome(record):
     return max((wait_s(offer) for offer in offers if offer.timeout == DEFAULT_TIMEOUT_S), default=0)
 
 
-@rule(5, "a refused message is absent, and the stream has only whole messages that were sent", WHOLE_STREAM,
-      d.refuse_what_got_in, d.refuse_a_retry, d.tear_a_message, figure="{:,} refusals", combine=sum)
+@rule(
+    5,
+    "a refused message is absent, and the stream has only whole messages that were sent",
+    WHOLE_STREAM,
+    d.refuse_what_got_in,
+    d.refuse_a_retry,
+    d.tear_a_message,
+    figure="{:,} refusals",
+    combine=sum,
+)
 def refused_is_absent(record):
     may_be_in, known_in, refusals = set(), set(), 0
     for offer in record.offers:
@@ -165,33 +271,64 @@ def refused_is_absent(record):
         if offer.outcome == "sequenced":
             known_in.add(message)
     recorded = {offer.client for offer in record.offers}
-    demand_none((m for m in record.stream if m.client in recorded and (m.client, m.seq, m.digest) not in may_be_in),
-                "messages in the stream were refused, or never sent")
+    demand_none(
+        (m for m in record.stream if m.client in recorded and (m.client, m.seq, m.digest) not in may_be_in),
+        "messages in the stream were refused, or never sent",
+    )
     return refusals
 
 
-@rule(5, "nothing is sequenced without a majority", WHOLE_STREAM, d.acknowledge_without_a_majority,
-      figure="{} spells with none", combine=sum)
+@rule(
+    5,
+    "nothing is sequenced without a majority",
+    WHOLE_STREAM,
+    d.acknowledge_without_a_majority,
+    figure="{} spells with none",
+    combine=sum,
+)
 def nothing_without_a_majority(record):
     spells = [outage for outage in record.outages if outage.kind == "down"]
-    demand_none((f"client {offer.client} seq {offer.seq}" for offer in acknowledged(record) if not offer.duplicate
-                 and any(spell.began < offer.sent and offer.answered < spell.ended for spell in spells)),
-                "messages were sent and acknowledged while there was no majority")
+    demand_none(
+        (
+            f"client {offer.client} seq {offer.seq}"
+            for offer in acknowledged(record)
+            if not offer.duplicate
+            and any(spell.began < offer.sent and offer.answered < spell.ended for spell in spells)
+        ),
+        "messages were sent and acknowledged while there was no majority",
+    )
     return len(spells)
 
 
-@rule(5, "while a minority fails, every message is sequenced within 5 s", WHOLE_STREAM, d.refuse_a_retry, d.answer_late,
-      figure="the longest wait was {:.2f} s")
+@rule(
+    5,
+    "while a minority fails, every message is sequenced within 5 s",
+    WHOLE_STREAM,
+    d.refuse_a_retry,
+    d.answer_late,
+    figure="the longest wait was {:.2f} s",
+)
 def a_majority_serves(record):
-    offers = [offer for offer in record.offers if offer.outcome != "killed"
-              and not any(offer.answered > outage.began and offer.sent < outage.ended + RESUME_S for outage in record.outages)]
-    demand_none((offer for offer in offers if offer.outcome != "sequenced" or wait_s(offer) > DEFAULT_TIMEOUT_S),
-                "messages failed or waited longer")
+    offers = [
+        offer
+        for offer in record.offers
+        if offer.outcome != "killed"
+        and not any(offer.answered > outage.began and offer.sent < outage.ended + RESUME_S for outage in record.outages)
+    ]
+    demand_none(
+        (offer for offer in offers if offer.outcome != "sequenced" or wait_s(offer) > DEFAULT_TIMEOUT_S),
+        "messages failed or waited longer",
+    )
     return max([0] + [wait_s(offer) for offer in offers])
 
 
-@rule(5, "when a majority is back, waiting gateways are served within 10 s", WHOLE_STREAM, d.never_resume,
-      figure="the slowest after {:.1f} s")
+@rule(
+    5,
+    "when a majority is back, waiting gateways are served within 10 s",
+    WHOLE_STREAM,
+    d.never_resume,
+    figure="the slowest after {:.1f} s",
+)
 def service_resumes(record):
     answers = {offer.client: [] for offer in record.offers if offer.timeout == PATIENT_TIMEOUT_S}
     for offer in acknowledged(record):

@@ -1,4 +1,4 @@
-"""A scenario is a function that is given a `Cluster`, does things to it, and records what it sees. It judges nothing."""
+"""A scenario is a function that does things to a `Cluster`, and records what it sees. It judges nothing."""
 import collections
 
 Scenario = collections.namedtuple("Scenario", "name play summary seconds needs whole_stream")
@@ -15,6 +15,7 @@ def scenario(seconds, needs=(), whole_stream=True):
         "this machine"  loopback, even if hosts are given, because it serves the cold tier itself
         "quiet"         no other scenario beside it, because it measures speed
     """
+
     def register(play):
         name = play.__name__.replace("_", "-")
         SCENARIOS[name] = Scenario(name, play, play.__doc__.splitlines()[0], seconds, set(needs), whole_stream)
@@ -23,4 +24,11 @@ def scenario(seconds, needs=(), whole_stream=True):
     return register
 
 
-from kit.scenarios import failures, disks, clients, operators, disasters, overload  # noqa: E402 (they register themselves)
+from kit.scenarios import (
+    failures,
+    disks,
+    clients,
+    operators,
+    disasters,
+    overload,
+)  # noqa: E402 (they register themselves)

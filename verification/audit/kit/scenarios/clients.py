@@ -31,7 +31,7 @@ def stalled_in_heavy_traffic(cluster):
 
 @scenario(45, whole_stream=False)
 def numbers(cluster):
-    """Numbers are sent again with the same and other bytes, by twins and fenced gateways, and after they have expired."""
+    """Numbers are sent again: with other bytes, by twins and fenced gateways, and after they have expired."""
     cluster.found(segment="1MiB", retention="20s")
     clients = cluster.clients
     first = cluster.must(clients.publish(1, 1, 100), "publishing")
@@ -43,7 +43,9 @@ def numbers(cluster):
     cluster.observe("fence", {"newer": newer, "older": older.send([b"older again"]).result()})
 
     messages = [recorder.payload(3, seq) for seq in range(1, 2001)]
-    twins = [clients.kestrel("pub", "--json", "--client", 3, "--twin", "--seq", 1).send(messages[:1000]) for _ in range(2)]
+    twins = [
+        clients.kestrel("pub", "--json", "--client", 3, "--twin", "--seq", 1).send(messages[:1000]) for _ in range(2)
+    ]
     twins[0].await_lines(1)
     leader = cluster.leader()
     cluster.node(leader, "kill")
@@ -64,7 +66,9 @@ def numbers(cluster):
     kill_all(cluster)
     end_outage(cluster, cluster.ids, "forget start")
     cluster.observe("read an expired position", clients.replay(start=position))
-    cluster.observe("retry after expiry", {"retry": clients.publish(1, 1, 100), "replay": clients.replay("--client", 1)})
+    cluster.observe(
+        "retry after expiry", {"retry": clients.publish(1, 1, 100), "replay": clients.replay("--client", 1)}
+    )
 
 
 @scenario(60)
@@ -94,30 +98,46 @@ def keys(cluster):
             cluster.observe(name, {"what": what, **program.result()})
 
     writer, reader = add("writer.key", "--role", "publish", "--client", "1-9"), add("reader.key", "--role", "subscribe")
-    cluster.must(clients.run("init", "--dir", folder / "other", *(f"--node={cluster.address(n)}" for n in cluster.ids)), "init")
+    cluster.must(
+        clients.run("init", "--dir", folder / "other", *(f"--node={cluster.address(n)}" for n in cluster.ids)), "init"
+    )
     foreign = folder / "other" / "operator.key"
     # With this cluster's ID, the key gets past the client's own check and reaches the nodes.
     disguised = altered(foreign, "disguised.key", "cluster", re.search(r"(?m)^id = (.*)$", cluster.template)[1])
     promoted = altered(writer, "promoted.key", "role", '"admin"')
 
     try_all("rightful key", {"publish": publish(writer, 1), "read": read(reader)})
-    try_all("false key", {
-        "publish with another cluster's key": publish(foreign, 11),
-        "publish with a disguised foreign key": publish(disguised, 12),
-        "read with a disguised foreign key": read(disguised),
-        "publish with a widened range": publish(altered(writer, "widened.key", "last_client", 99), 13)})
-    try_all("false key", {
-        "read with a raised role": read(promoted),
-        "step down with a raised role": clients.kestrel("step-down", "--key", promoted)})
-    try_all("lesser key", {
-        "publish outside the range": publish(writer, 14),
-        "publish with a subscriber's key": publish(reader, 15),
-        "read with a publisher's key": read(writer),
-        "step down with a publisher's key": clients.kestrel("step-down", "--key", writer),
-        "revoke with a subscriber's key": clients.kestrel("key", "revoke", "--key", reader, writer)})
+    try_all(
+        "false key",
+        {
+            "publish with another cluster's key": publish(foreign, 11),
+            "publish with a disguised foreign key": publish(disguised, 12),
+            "read with a disguised foreign key": read(disguised),
+            "publish with a widened range": publish(altered(writer, "widened.key", "last_client", 99), 13),
+        },
+    )
+    try_all(
+        "false key",
+        {
+            "read with a raised role": read(promoted),
+            "step down with a raised role": clients.kestrel("step-down", "--key", promoted),
+        },
+    )
+    try_all(
+        "lesser key",
+        {
+            "publish outside the range": publish(writer, 14),
+            "publish with a subscriber's key": publish(reader, 15),
+            "read with a publisher's key": read(writer),
+            "step down with a publisher's key": clients.kestrel("step-down", "--key", writer),
+            "revoke with a subscriber's key": clients.kestrel("key", "revoke", "--key", reader, writer),
+        },
+    )
 
     gateway = clients.kestrel("pub", "--json", "--key", writer, "--client", 2, "--timeout", "3s").send([b"before"])
-    subscriber = clients.kestrel("sub", "--json", "--key", reader, "--from", "start", "--via", "udp", "--client", 2, "--client", 3)
+    subscriber = clients.kestrel(
+        "sub", "--json", "--key", reader, "--from", "start", "--via", "udp", "--client", 2, "--client", 3
+    )
     gateway.await_lines(1)
     subscriber.await_lines(1)
     for key in writer, reader:
@@ -127,5 +147,9 @@ def keys(cluster):
     cluster.observe("revoked in use", {"gateway": gateway.result(), "subscriber": subscriber.result(5)})
     kill_all(cluster)
     end_outage(cluster, cluster.ids, "forget start")
-    try_all("revoked key", {"publish after a reboot of all": publish(writer, 4), "read after a reboot of all": read(reader)})
-    cluster.observe("messages of intruders", clients.replay(*(f"--client={client}" for client in (2, 4, *range(11, 16)))))
+    try_all(
+        "revoked key", {"publish after a reboot of all": publish(writer, 4), "read after a reboot of all": read(reader)}
+    )
+    cluster.observe(
+        "messages of intruders", clients.replay(*(f"--client={client}" for client in (2, 4, *range(11, 16))))
+    )

@@ -15,9 +15,15 @@ def acknowledged(cluster, client, first, count, scale=1):
 def observe_waiting(cluster, case):
     await_answers(cluster, cluster.ids)
     statuses = cluster.watch(OUTAGE_S - 3)
-    cluster.observe("with a majority of disks empty", {
-        "case": case, "statuses": statuses, "advice": cluster.clients.run("status")["text"],
-        "pub": cluster.clients.publish(90, 1, 1, "--timeout", "3s")})
+    cluster.observe(
+        "with a majority of disks empty",
+        {
+            "case": case,
+            "statuses": statuses,
+            "advice": cluster.clients.run("status")["text"],
+            "pub": cluster.clients.publish(90, 1, 1, "--timeout", "3s"),
+        },
+    )
 
 
 def accept_loss(cluster, n, kept, old):
@@ -34,10 +40,15 @@ def accept_loss(cluster, n, kept, old):
         if "AUDIT" in cluster.node(n, "log").rpartition("start=--accept-loss")[2]:
             raise Stuck(f"the node that was given --accept-loss stopped: {cluster.log_since_start(n).strip()[-300:]}")
         # A leader that is behind the cold tier may serve for a moment before it stops. It has less than `kept`.
-        return (status["leader"] is not None and status["commit"] > kept[-1]["position"]
-                and all(node["role"] in ("leader", "follower") for node in status["nodes"]))
+        return (
+            status["leader"] is not None
+            and status["commit"] > kept[-1]["position"]
+            and all(node["role"] in ("leader", "follower") for node in status["nodes"])
+        )
 
-    cluster.await_status(has_joined, "after --accept-loss, the nodes had not all joined a leader that has the longest copy")
+    cluster.await_status(
+        has_joined, "after --accept-loss, the nodes had not all joined a leader that has the longest copy"
+    )
     cluster.observe("log of the node that accepted the loss", cluster.log_since_start(n))
     new = acknowledged(cluster, 50, 1, len(old) + 1000, scale=2)
     replays = [cluster.clients.replay("--node", node) for node in cluster.ids]
@@ -47,8 +58,9 @@ def accept_loss(cluster, n, kept, old):
     if not gone:
         raise Stuck("nothing was lost, so the scenario did not do what it means to")
     for message in gone[0], gone[len(gone) // 2], gone[-1]:
-        cluster.observe("read from a lost position",
-                        cluster.clients.run("sub", "--json", "--from", message["position"], seconds=15))
+        cluster.observe(
+            "read from a lost position", cluster.clients.run("sub", "--json", "--from", message["position"], seconds=15)
+        )
     return gone
 
 
@@ -97,9 +109,17 @@ def bring_old_disk_back(cluster):
     statuses += cluster.watch(1)
     cluster.node(1, "start")
     cluster.await_level([1, 2])
-    cluster.observe("with a disk of the old history", {
-        "node": 0, "statuses": statuses, "pub beside it": beside, "pub that needs it": in_place,
-        "before": before, "after": cluster.clients.replay()})
+    cluster.observe(
+        "with a disk of the old history",
+        {
+            "node": 0,
+            "statuses": statuses,
+            "pub beside it": beside,
+            "pub that needs it": in_place,
+            "before": before,
+            "after": cluster.clients.replay(),
+        },
+    )
 
 
 @scenario(50, whole_stream=False)
@@ -130,8 +150,10 @@ def needless_accept_loss(cluster):
         sleep(2)
         old += [line for line in cluster.clients.publish(1, first, 10)["lines"] if line["outcome"] == "sequenced"]
     bring_back(cluster, [stale], "kill start")
-    cluster.observe("after a needless --accept-loss",
-                    {"acknowledged": old, "replays": [cluster.clients.replay("--node", n) for n in cluster.ids]})
+    cluster.observe(
+        "after a needless --accept-loss",
+        {"acknowledged": old, "replays": [cluster.clients.replay("--node", n) for n in cluster.ids]},
+    )
 
 
 @scenario(75, needs=["this machine"], whole_stream=False)
@@ -157,7 +179,13 @@ def behind_the_cold_tier(cluster):
     cluster.observe("verify behind the cold tier", clients.run("verify", seconds=60))
     sleep(10)  # A leader checks the store in the background, and may serve until it has proof.
     cluster.observe("verify behind the cold tier", clients.run("verify", seconds=60))
-    cluster.observe("behind the cold tier", {"statuses": cluster.watch(2), "pub": clients.publish(90, 1, 1, "--timeout", "3s"),
-                                             "logs": [cluster.log_since_start(n) for n in cluster.ids]})
+    cluster.observe(
+        "behind the cold tier",
+        {
+            "statuses": cluster.watch(2),
+            "pub": clients.publish(90, 1, 1, "--timeout", "3s"),
+            "logs": [cluster.log_since_start(n) for n in cluster.ids],
+        },
+    )
     cluster.nodes(cluster.ids, "kill")
     accept_loss(cluster, 0, [message for message in old if message["position"] < full_segments * SEGMENT_BYTES], old)

@@ -37,7 +37,9 @@ def bad_disks(cluster):
     bring_back(cluster, [leader], f"kill {garble_tail(cluster, leader)} start")
     bring_back(cluster, [cluster.leader()], "kill garble=ballot:16 garble=ballot:4112 start")
 
-    cluster.await_status(lambda status: (status.get("commit") or 0) > 10 * SEGMENT_BYTES, "ten segments were not filled")
+    cluster.await_status(
+        lambda status: (status.get("commit") or 0) > 10 * SEGMENT_BYTES, "ten segments were not filled"
+    )
     victim = cluster.roles()[1]
     cluster.node(victim, f"stop {garble(SEGMENT_BYTES + 70000)}")
     cluster.observe("verify of a damaged folder", cluster.attempt(victim, "verify"))
@@ -70,8 +72,10 @@ def forgetful_node(cluster):
 
 def await_answers(cluster, ids):
     """Waits until those nodes' processes are up, so that a time without a leader is not just a slow start."""
-    cluster.await_status(lambda status: status["nodes"] and all(status["nodes"][n]["role"] != "unreachable" for n in ids),
-                         f"nodes {ids} did not answer")
+    cluster.await_status(
+        lambda status: status["nodes"] and all(status["nodes"][n]["role"] != "unreachable" for n in ids),
+        f"nodes {ids} did not answer",
+    )
 
 
 @scenario(40)

@@ -28,15 +28,19 @@ def missing_name(cluster):
     cluster.node(2, "kill")
     resolve([0, 1])
     cluster.node(0, "kill start")
-    cluster.observe("with a name missing", {
-        "pub": cluster.clients.publish(1, 101, 100, "--timeout", "15s"),
-        "sub": cluster.clients.replay(),
-        "status": cluster.clients.run("status", "--json")})
+    cluster.observe(
+        "with a name missing",
+        {
+            "pub": cluster.clients.publish(1, 101, 100, "--timeout", "15s"),
+            "sub": cluster.clients.replay(),
+            "status": cluster.clients.run("status", "--json"),
+        },
+    )
 
 
 @scenario(30)
 def unlinked_witness(cluster):
-    """A running node's witness is unlinked; 5 s later its process is killed and restarted while another node is down."""
+    """A running node's witness is unlinked; 5 s later its process is restarted while another node is down."""
     cluster.found()
     cluster.load(rate=500)
     _, victim, absent = cluster.roles()
@@ -46,7 +50,9 @@ def unlinked_witness(cluster):
     cluster.node(victim, "kill")
     cluster.mark("break")
     cluster.node(victim, "start")
-    cluster.observe("publish after a restart without the first witness", cluster.clients.publish(1, 1, 1, "--timeout", "10s"))
+    cluster.observe(
+        "publish after a restart without the first witness", cluster.clients.publish(1, 1, 1, "--timeout", "10s")
+    )
     end_outage(cluster, [absent])
 
 
@@ -66,8 +72,15 @@ def split_by_member_lists(cluster, members, converts, newcomers):
     cluster.mark("down")
     statuses = cluster.watch(OUTAGE_S - 3, "--cluster", other_file)
     published = cluster.clients.publish(1, 1, 10, "--cluster", other_file, "--timeout", "3s")
-    cluster.observe("with another member list", {"strays": strays, "statuses": statuses, "pub": published,
-                                                 "logs": [cluster.log_since_start(n) for n in converts]})
+    cluster.observe(
+        "with another member list",
+        {
+            "strays": strays,
+            "statuses": statuses,
+            "pub": published,
+            "logs": [cluster.log_since_start(n) for n in converts],
+        },
+    )
     cluster.nodes(strays, "kill")
     cluster.mark("up")
     cluster.nodes(loyal, "resume")
