@@ -160,12 +160,12 @@ def never_resume(record):
     return appended(record, "marks", f"{when} down", f"{when + 1} up")
 
 
-def tell_nobody(record):
-    return rewritten(record, ["sub-live"], lambda line: [] if "fell-behind" in line else [line])
+def leave_a_reader_untold(record):
+    return rewritten(record, record.one("stall")["readers"][-1:], lambda line: [] if "fell-behind" in line else [line])
 
 
 def never_catch_up(record):
-    return rewritten(record, ["sub-start"], lambda line: [] if "caught-up" in line else [line])
+    return rewritten(record, record.one("stall")["readers"][:1], lambda line: [] if "caught-up" in line else [line])
 
 
 def slow_publishers_in_the_stall(record):

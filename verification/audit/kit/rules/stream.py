@@ -208,7 +208,7 @@ for traffic, how in ("heavy", "falls out of the nodes' memory"), ("light", "is s
         4,
         f"a subscriber that {how} is told, and catches up",
         f"stalled-in-{traffic}-traffic",
-        d.tell_nobody,
+        d.leave_a_reader_untold,
         d.never_catch_up,
         figure="told {:.2f} s after it woke",
     )(told_and_resumes)
