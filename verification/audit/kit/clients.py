@@ -14,6 +14,8 @@ from pathlib import Path
 from kit import recorder
 
 KIT = Path(__file__).resolve().parent.parent
+# A dozen client JVMs would leave the nodes of a small machine no time to run, so there they are fewer and cheaper.
+IS_SMALL_MACHINE = len(os.sched_getaffinity(0)) < 8
 JAVA_FLAGS = [
     "--add-opens",
     "java.base/jdk.internal.misc=ALL-UNNAMED",
@@ -94,6 +96,8 @@ class Clients:
     def __init__(self, launcher, prefix, cluster_file):
         self.launcher, self.prefix, self.folder, self.programs = launcher, prefix, cluster_file.parent, []
         self.environment = dict(os.environ, KESTREL=launcher, KESTREL_CLUSTER=str(cluster_file))
+        if IS_SMALL_MACHINE:
+            self.environment["KESTREL_JAVA_OPTS"] = "-XX:TieredStopAtLevel=1"
 
     def start(self, *command):
         self.programs.append(Program([*self.prefix, *command], self.environment, self.folder))

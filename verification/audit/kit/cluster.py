@@ -7,7 +7,7 @@ import sys
 import time
 
 from kit import hosts, recorder
-from kit.clients import KIT, Clients
+from kit.clients import IS_SMALL_MACHINE, KIT, Clients
 
 # Small segments bound the disk. The other settings spare the cores, so that clusters can share a machine.
 SETTINGS = {"segment": "4MiB", "election_timeout": "100ms", "lanes": 2, "spin": "0ms"}
@@ -173,6 +173,8 @@ class Cluster:
 
     def load(self, *flags, clients=4, rate=2000):
         """Starts the recorder, and waits until every gateway has had an answer and every subscriber a message."""
+        if IS_SMALL_MACHINE:
+            clients, rate = min(clients, 4), min(rate, 1000)
         self.clients.start(
             sys.executable, KIT / "record", self.record, "load", "--clients", clients, "--rate", rate, *flags
         )

@@ -106,7 +106,7 @@ def leader_stops(record):
 def verify_fails(record):
     results = record.every("verify behind the cold tier")
     demand_none((summary(result) for result in results if result["status"] != 1), "runs did not exit 1")
-    return f"exit 1, {len(results)} times"
+    return f"exit 1: '{results[-1]['text']}'"
 
 
 @rule(
