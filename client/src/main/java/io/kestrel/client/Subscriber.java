@@ -42,10 +42,14 @@ public final class Subscriber implements AutoCloseable {
     public interface Handler {
         void onMessage(Message message);
 
-        /** What comes next has left memory, and will be read from the archive. */
+        /**
+         * The subscriber was live, and its next message has been committed for longer than {@code behind_after}, or has
+         * left memory and will come from the archive. This comes before that message, and nothing is skipped.
+         * {@link Subscriber#lagBytes} and {@link Subscriber#lagNs} say how far behind it is.
+         */
         default void onFellBehind(long position) {}
 
-        /** After falling behind, the subscriber is live again. */
+        /** After falling behind, the subscriber has read all there is, or is within half of {@code behind_after}. */
         default void onCaughtUp(long position) {}
     }
 
@@ -67,6 +71,7 @@ public final class Subscriber implements AutoCloseable {
     private final LocalStream local;
     private final Ring ring;
     private final Chain chain;
+    private final Backlog backlog;
     private final Cursor cursor;
 
     private Upstream upstream;
@@ -99,7 +104,8 @@ public final class Subscriber implements AutoCloseable {
         this.local = new LocalStream(host.memory(), via == Via.UDP ? List.of() : feeds.mapped(), geometry);
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.chain = new Chain(geometry);
-        this.cursor = new Cursor(chain.batch(), from);
+        this.backlog = new Backlog(clock, cluster.settings().behindAfterNs());
+        this.cursor = new Cursor(chain.batch(), from, backlog);
     }
 
     /**
@@ -117,10 +123,15 @@ public final class Subscriber implements AutoCloseable {
             return cursor.isClosed() ? 0 : cycle(handler, clock.nanoTime());
         } finally {
             polling = false;
+            // The source may have changed, and the lag may be asked for before the next poll.
+            if (located && !cursor.isClosed()) {
+                backlog.readFrom(local.terms() != null ? local.terms().commitTimes() : upstream.commitTimes());
+            }
         }
     }
 
     private int cycle(Handler handler, long nowNs) {
+        backlog.onPoll();
         int work;
         if (!cursor.isInBatch() && followHistory(nowNs)) {
             work = 1;
@@ -144,6 +155,38 @@ public final class Subscriber implements AutoCloseable {
     /** Every message before this has been delivered. A new subscriber can resume here. */
     public long position() {
         return cursor.position();
+    }
+
+    /**
+     * How many bytes of the stream are known to be committed beyond {@link #position}. Over UDP that is as of the
+     * last poll, and may be too low just after a pause. For the thread that polls, which may ask from its handler.
+     */
+    public long lagBytes() {
+        return located ? backlog.bytes(cursor.offset()) : 0;
+    }
+
+    /**
+     * For how long the bytes at {@link #position} have been committed, or 0 if nothing is known to be waiting. No wall
+     * clock is involved. The answer is never too high. It may be low by an eighth for each hop, and a node knows only
+     * of the last eight minutes, and of nothing before it started. For the thread that polls, which may ask from its
+     * handler; it takes up to a microsecond.
+     */
+    public long lagNs() {
+        return located ? backlog.ageNs(cursor.offset()) : 0;
+    }
+
+    /** Whether it has been level, and has not fallen behind since. */
+    boolean isLive() {
+        return cursor.isLive();
+    }
+
+    /** What {@link #backlog} calls that position. */
+    long offsetOf(long position) {
+        return cursor.history().offsetOf(position);
+    }
+
+    Backlog backlog() {
+        return backlog;
     }
 
     /** Once it has read a batch: the {@link Message#number} of the last message before {@link #position}. */
@@ -180,6 +223,7 @@ public final class Subscriber implements AutoCloseable {
     public void close() {
         if (!cursor.isClosed()) {
             cursor.close();
+            backlog.leaveSource(cursor.offset());
             locator.close();
             local.close();
             if (upstream != null) {
@@ -211,6 +255,7 @@ public final class Subscriber implements AutoCloseable {
             throw Locator.lost("This subscriber's position " + position(), later);
         }
         isUnjoined = located;
+        backlog.onNewHistory();
         locator.enter(later);
         local.keepTo(later.id());
         if (upstream != null) {
@@ -223,7 +268,7 @@ public final class Subscriber implements AutoCloseable {
         if (from.kind() == From.Kind.LIVE && local.tryAttach(-1, nowNs)) {
             enter(local.terms().history());
             long commit = local.terms().commit();
-            if (commit > 0 && local.isOfOwnHistory()) {
+            if (local.terms().isCurrent(nowNs) && local.isOfOwnHistory()) {
                 start(Place.at(commit));
                 stopUpstream();
             } else {
@@ -254,9 +299,12 @@ public final class Subscriber implements AutoCloseable {
         TermBuffers terms = local.terms();
         long start = chain.position();
         long commit = terms.commit();
+        long endAskedNs = cursor.isLive() || terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE;
         if (commit <= start) {
             if (!local.isTended(nowNs) && nowNs - busyNs >= standstillNs) {
                 leaveMemory(nowNs);
+            } else {
+                cursor.noteProgress(handler, commit, endAskedNs);
             }
             return 0;
         }
@@ -273,7 +321,7 @@ public final class Subscriber implements AutoCloseable {
                 return 1;
             }
         }
-        cursor.noteProgress(handler, commit);
+        cursor.noteProgress(handler, commit, endAskedNs);
         return 1;
     }
 
@@ -295,6 +343,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private void leaveMemory(long nowNs) {
+        backlog.leaveSource(cursor.offset());
         local.close();
         if (!local.tryAttach(chain.position(), nowNs)) {
             upstream().follow(ring, chain.position(), nowNs);
@@ -329,7 +378,7 @@ public final class Subscriber implements AutoCloseable {
             work++;
         }
         if (!cursor.isClosed() && upstream.isCurrent() && !upstream.cameFromArchive(chain.position() - 1)) {
-            cursor.noteProgress(handler, upstream.commit());
+            cursor.noteProgress(handler, upstream.commit(), upstream.endAskedNs());
         }
         if (!cursor.isClosed() && work == 0 && upstream.expiredBefore() >= 0) {
             throw Locator.expired(cursor.history().positionOf(upstream.expiredBefore()));

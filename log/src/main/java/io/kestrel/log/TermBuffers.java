@@ -11,7 +11,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class TermBuffers {
     private static final int HEADER_BYTES = 4096;
-    private static final long MAGIC_AND_VERSION = 0x4B45_5354_5452_0001L;
+    private static final long MAGIC_AND_VERSION = 0x4B45_5354_5452_0002L;
     private static final int MAGIC = 0;
     private static final int TERM_BYTES = 8;
     private static final int FLOOR = 128;
@@ -20,15 +20,18 @@ public final class TermBuffers {
     private static final int SERVED_UNTIL = 392;
     private static final int HISTORY_ID = 512;
     private static final int HISTORY = 520;
+    private static final int COMMIT_TIMES = 960;
     private static final long BEING_CHANGED = -1;
 
     private final UnsafeBuffer header;
     private final Ring ring;
+    private final CommitTimes commitTimes;
     private final int termBytes;
 
     private TermBuffers(UnsafeBuffer region, int termBytes) {
         this.header = new UnsafeBuffer(region, 0, HEADER_BYTES);
         this.ring = new Ring(new UnsafeBuffer(region, HEADER_BYTES, region.capacity() - HEADER_BYTES));
+        this.commitTimes = new CommitTimes(new UnsafeBuffer(region, COMMIT_TIMES, CommitTimes.BYTES));
         this.termBytes = termBytes;
     }
 
@@ -56,6 +59,11 @@ public final class TermBuffers {
 
     public Ring ring() {
         return ring;
+    }
+
+    /** The writer records a commit here before it calls {@link #publish}. */
+    public CommitTimes commitTimes() {
+        return commitTimes;
     }
 
     /** The oldest position that is still here. */
@@ -95,6 +103,7 @@ public final class TermBuffers {
         header.putLongVolatile(HISTORY_ID, BEING_CHANGED);
         VarHandle.storeStoreFence();
         history.write(header, HISTORY);
+        commitTimes.clear();
         header.putLongVolatile(HISTORY_ID, history.id());
         VarHandle.storeStoreFence();
     }

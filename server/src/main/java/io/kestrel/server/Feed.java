@@ -61,6 +61,7 @@ final class Feed implements Worker {
     final Socket socket;
     final Counters counters;
     final TermBuffers terms;
+    final CommitTimeCache commitTimes;
     final StreamReader reader;
     final Replays replays;
     final Stragglers stragglers;
@@ -109,6 +110,7 @@ final class Feed implements Worker {
         this.librarian = librarian;
         this.counters = counters;
         this.terms = station.terms;
+        this.commitTimes = new CommitTimeCache(terms.commitTimes());
         this.nowNs = clock.nanoTime();
         this.sweepDueNs = nowNs;
         this.wire = new Wire(settings.datagramBytes());
@@ -214,7 +216,7 @@ final class Feed implements Worker {
         if (type == DemandDecoder.TEMPLATE_ID && wire.read(demand)) {
             outlet.onDemand(demand, nowNs);
             if (demand.wantsOffer() != 0) {
-                sendOffer(outlet);
+                sendOffer(outlet, demand.timeNs());
             }
             return true;
         }
@@ -255,7 +257,7 @@ final class Feed implements Worker {
         return session.grant().role() == Grant.Role.NODE ? reader.oldest() : librarian.oldest();
     }
 
-    private void sendOffer(Outlet outlet) {
+    private void sendOffer(Outlet outlet, long echoNs) {
         History history = terms.history();
         if (history == null) {
             return;
@@ -273,7 +275,10 @@ final class Feed implements Worker {
                 .serial(++serial)
                 .flow(outlet.flow)
                 .spreadUs(outlets.spreadUs())
-                .flags((byte) flags);
+                .flags((byte) flags)
+                .knownCommit(terms.commitTimes().end())
+                .timeNs(clock.nanoTime())
+                .echoNs(echoNs);
         history.write(wire.out(), wire.extend(history.bytes()));
         outlet.session.send(wire, socket);
     }
