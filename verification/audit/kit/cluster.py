@@ -160,7 +160,13 @@ class Cluster:
         self.observe("caught up", {"nodes": ids, "seconds": round(time.time() - began, 1)})
 
     def lead(self, n):
-        self.must(self.clients.run("step-down", "--to", n), f"handing the lead to node {n}")
+        """Sets the stage for a fault. It tries three times, as an overloaded host may unseat the new leader."""
+        for _ in range(3):
+            result = self.clients.run("step-down", "--to", n)
+            if result["status"] == 0:
+                return
+            self.observe("failed hand-over", result)
+        self.must(result, f"handing the lead to node {n}")
 
     # Recording
 

@@ -102,7 +102,11 @@ def stale_survivor(cluster):
 def bring_old_disk_back(cluster):
     before = cluster.clients.replay()
     cluster.node(0, "kill swap-host start")
-    statuses = cluster.watch(8)
+    looks = []
+    for _ in range(10):  # They overlap, because the node may stop within a second of its start.
+        looks.append(cluster.clients.kestrel("status", "--json"))
+        sleep(0.25)
+    statuses = [line for look in looks for line in look.result()["lines"]] + cluster.watch(5)
     beside = cluster.clients.publish(51, 1, 10)
     cluster.node(1, "kill")  # If the old disk counted, it would now make a majority with node 2.
     in_place = cluster.clients.publish(52, 1, 10, "--timeout", "3s")
