@@ -5,6 +5,7 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.Counter;
+import io.kestrel.server.DamagedMemoryException;
 import io.kestrel.server.Node;
 import io.kestrel.server.StartMode;
 import io.kestrel.sim.check.Holder;
@@ -12,16 +13,19 @@ import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
-import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** One node with its host and its disk, through all its lives. Whatever it says of itself is checked. */
 final class Member {
     private static final int PORT = 7000;
     private static final Map<Counter, Moment> MOMENTS = new EnumMap<>(Map.of(
             Counter.TRUNCATIONS, Moment.TRUNCATED,
+            Counter.RESETS, Moment.DROPPED_LOG,
             Counter.CATCH_UPS, Moment.BEGAN_CATCH_UP,
             Counter.SEGMENTS_RECYCLED, Moment.RECYCLED,
             Counter.REPAIRED_STRIDES, Moment.REPAIRED));
@@ -30,6 +34,7 @@ final class Member {
     final Machine machine;
     final Drive drive;
     final Holder holder;
+    final Standing standing;
 
     /** What its own cluster file says, if that is not what the others' do. */
     Cluster ownCluster;
@@ -42,22 +47,17 @@ final class Member {
     private Node node;
     private NodeState state;
     private long observedNs;
-
-    /** What it must hold before it may leave recovery, if it started without a witness. */
-    private long owedEnd;
-
-    /** It was seen to hold that when it first served. Like any other node, it may be overtaken by recycling afterwards. */
-    private boolean hasPaid;
-
-    private boolean hasStanding;
+    private long seenResets;
+    private long droppedCommit;
 
     /** Its disk has healed once it has all of the stream up to here. */
     private long damagedEnd;
 
-    private boolean mustRestartToHeal;
+    /** It stays faulty while any of these holds, or until its next process starts. */
+    private final List<BooleanSupplier> defects = new ArrayList<>();
 
-    /** In this life it had a witness whose name was taken from it, so a missing name does not mean that it recovers. */
-    private boolean witnessWasUnlinked;
+    /** Null unless somebody has asked for it since the present process started. */
+    private MemoryDamage memory;
 
     Member(Venue venue, int id) {
         this.venue = venue;
@@ -66,6 +66,7 @@ final class Member {
         this.machine = venue.fabric.addMachine();
         this.drive = new Drive(world, venue.plan.diskLatencyNs(), venue.plan.interleaving());
         this.holder = new Holder(drive);
+        this.standing = new Standing(venue, this);
     }
 
     long address() {
@@ -89,15 +90,12 @@ final class Member {
             willBeDamaged(venue.chronicle.end(), false);
         }
         retireCounters();
-        holder.setCounts(false);
+        standing.onStarting();
         state = null;
-        hasStanding = false;
-        hasPaid = false;
-        mustRestartToHeal = false;
-        witnessWasUnlinked = false;
-        owedEnd = hasWitness() ? 0 : venue.chronicle.end();
+        defects.clear();
+        memory = null;
         program = machine.start(toString());
-        program.mayDieOf(this::isDiskFailure);
+        program.mayDieOf(this::isExcused);
         Disk disk = drive.mount(program);
         Store store = venue.plan.settings().cold().exists() ? venue.bucket.connect(program) : null;
         if (program.execute(() -> node = new Node(
@@ -108,18 +106,30 @@ final class Member {
                 disk,
                 store,
                 StartMode.NORMAL))) {
+            standing.onStarted();
             node.workers().forEach(program::run);
-            program.tasks().stream()
-                    .filter(task -> task.name().equals("core"))
-                    .forEach(core -> core.afterEachCycle(this::observe));
+            afterEachCoreCycle(this::observe);
             venue.commits.watchNode(program);
         }
+    }
+
+    /** For as long as the present process lives. */
+    void afterEachCoreCycle(Runnable action) {
+        program.tasks().stream()
+                .filter(task -> task.name().equals("core"))
+                .forEach(core -> core.afterEachCycle(action));
+    }
+
+    /** Only while it is running. */
+    MemoryDamage memory() {
+        memory = memory == null ? new MemoryDamage(venue, this) : memory;
+        return memory;
     }
 
     void kill() {
         if (isRunning()) {
             world.note("%s is killed", this);
-            if (!hasStanding) {
+            if (!hasStanding()) {
                 world.mark(Mark.KILLED_WHILE_RECOVERING);
             }
             program.kill();
@@ -137,7 +147,8 @@ final class Member {
     void unlinkWitness() {
         if (hasWitness()) {
             world.note("%s has its witness unlinked", this);
-            witnessWasUnlinked = true;
+            world.mark(Mark.WITNESS_UNLINKED);
+            standing.onWitnessUnlinked();
             Program cleaner = machine.start("cleaner");
             cleaner.host().memory().remove(Cluster.witnessName(id));
             cleaner.kill();
@@ -163,15 +174,31 @@ final class Member {
     void willBeDamaged(long before, boolean needsRestart) {
         holder.willBeDamaged();
         damagedEnd = Math.max(damagedEnd, before);
-        mustRestartToHeal |= needsRestart;
-        hasStanding &= !needsRestart;
-        hasPaid &= !needsRestart;
+        if (needsRestart) {
+            isFaultyWhile(() -> true);
+            standing.forfeit();
+        }
+    }
+
+    /** For damage that its segments do not show. The next process starts without it. */
+    void isFaultyWhile(BooleanSupplier defect) {
+        defects.add(defect);
+    }
+
+    /** It stays faulty until it has synced more than any disk holds now, which shows that a leader has taken it back. */
+    void isFaultyUntilItHoldsMore() {
+        long longest = venue.members.stream()
+                .mapToLong(peer -> peer.state == null ? 0 : peer.state.durable())
+                .max()
+                .orElse(0);
+        damagedEnd = Math.max(damagedEnd, Math.max(longest, venue.chronicle.end()) + 1);
     }
 
     /** Notices when a damaged node is back in good standing with its files repaired. */
     void checkHealing() {
-        boolean mayHaveHealed = holder.isFaulty() && !mustRestartToHeal && venue.chronicle.end() >= damagedEnd;
-        if (mayHaveHealed && isRunning() && hasStanding && firstLacking(damagedEnd) < 0) {
+        defects.removeIf(defect -> !defect.getAsBoolean());
+        boolean mayHaveHealed = holder.isFaulty() && defects.isEmpty() && venue.chronicle.end() >= damagedEnd;
+        if (mayHaveHealed && isRunning() && hasStanding() && firstLacking(damagedEnd) < 0) {
             world.note("%s has healed", this);
             world.mark(Mark.STORAGE_HEALED);
             holder.hasHealed();
@@ -181,7 +208,7 @@ final class Member {
 
     /** The first position before {@code end} that it says it has, or that must be kept, but that its disk lacks. */
     long firstLacking(long end) {
-        return venue.chronicle.firstLacking(holder, state.oldest(), end);
+        return state == null ? 0 : venue.chronicle.firstLacking(holder, state.oldest(), end);
     }
 
     boolean isRunning() {
@@ -190,7 +217,7 @@ final class Member {
 
     /** Whether its latest life reached good standing. */
     boolean hasStanding() {
-        return hasStanding;
+        return standing.isReached();
     }
 
     boolean hasWitness() {
@@ -220,10 +247,11 @@ final class Member {
         if (!isRunning() || state == null) {
             return this + " is down";
         }
-        return "%s is %s in epoch %d of leader %d: oldest %d, commit %d, durable %d, first lacking %d"
+        return "%s is %s with a %s disk in epoch %d of leader %d: oldest %d, commit %d, durable %d, first lacking %d"
                 .formatted(
                         this,
                         state.role(),
+                        state.disk(),
                         state.epoch(),
                         state.leader(),
                         state.oldest(),
@@ -239,7 +267,12 @@ final class Member {
         node = null;
     }
 
-    private boolean isDiskFailure(Throwable failure) {
+    /** A node may stop only for a fault of its own disk, or of its own memory. */
+    private boolean isExcused(Throwable failure) {
+        if (failure instanceof DamagedMemoryException && memory != null && memory.isDamaged()) {
+            world.mark(Mark.STOPPED_BY_MEMORY);
+            return true;
+        }
         if (!Drive.caused(failure)) {
             return false;
         }
@@ -257,18 +290,25 @@ final class Member {
         observedNs = world.nowNs();
         state = node.state();
         venue.chronicle.claim(state.commit(), this);
+        requireOwnBytes();
         if (state.role() == NodeState.Role.LEADER) {
             venue.onLeading(this, state.epoch());
         }
         if (state.role() == NodeState.Role.RECOVERING) {
-            hasStanding = false;
-        } else if (!hasStanding && !mustRestartToHeal) {
-            if (!hasPaid && !venue.chronicle.reaches(holder, owedEnd)) {
-                throw new Violation("%s left recovery without the stream up to %d", this, owedEnd);
-            }
-            hasStanding = true;
-            holder.setCounts(true);
+            standing.onDisclaimed();
+        } else if (standing.onClaimed()) {
             venue.announce(Moment.GAINED_STANDING, this);
+        }
+    }
+
+    /** A node refreshes its state only now and then, so for a while it may still describe a log that it has dropped. */
+    private void requireOwnBytes() {
+        if (count(Counter.RESETS) > seenResets) {
+            seenResets = count(Counter.RESETS);
+            droppedCommit = state.commit();
+        }
+        if (state.commit() != droppedCommit) {
+            venue.chronicle.requireOn(holder, state.oldest(), Math.min(state.commit(), state.durable()), this);
         }
     }
 
@@ -276,18 +316,6 @@ final class Member {
         if (count(counter) > seenCounts[counter.ordinal()]) {
             seenCounts[counter.ordinal()] = count(counter);
             venue.announce(moment, this);
-        }
-    }
-
-    /** It has just sent part of the stream or an answer, or has claimed good standing to a peer. */
-    void onServed(String what) {
-        holder.setCounts(true);
-        if (!hasStanding && !hasPaid && owedEnd > 0 && !venue.chronicle.reaches(holder, owedEnd)) {
-            throw new Violation("%s sent %s before it had caught up to %d", this, what, owedEnd);
-        }
-        hasPaid = !mustRestartToHeal;
-        if (!hasWitness() && !witnessWasUnlinked) {
-            throw new Violation("%s sent %s while recovering", this, what);
         }
     }
 

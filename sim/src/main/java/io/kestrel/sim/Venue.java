@@ -6,6 +6,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.log.Counter;
 import io.kestrel.server.Relay;
 import io.kestrel.sim.check.Chronicle;
+import io.kestrel.sim.check.Clocks;
 import io.kestrel.sim.check.CommitHistory;
 import io.kestrel.sim.check.Elections;
 import io.kestrel.sim.check.History;
@@ -77,6 +78,7 @@ final class Venue {
         this.chronicle = new Chronicle(
                 disks,
                 new Vault(bucket, plan.settings().segmentBytes()),
+                new Clocks(members.stream().map(member -> member.machine).toList()),
                 plan.settings().segmentBytes(),
                 plan::keptFrom);
         this.history = new History(world, chronicle);
@@ -154,6 +156,9 @@ final class Venue {
 
     void onLeading(Member member, int epoch) {
         if (elections.onLeading(member.id, epoch)) {
+            if (member.standing.isSuperseded()) {
+                throw new Violation("%s leads epoch %d from a host that has been replaced", member, epoch);
+            }
             announce(Moment.ELECTED, member);
         }
     }

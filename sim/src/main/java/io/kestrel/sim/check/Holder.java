@@ -11,7 +11,11 @@ public final class Holder {
     private final Drive drive;
     private final List<Folder> beforeDamage = new ArrayList<>();
 
+    /** How many of those copies were made before the present process started. */
+    private int earlierCopies;
+
     private boolean counts;
+    private boolean mayBeStale;
 
     public Holder(Drive drive) {
         this.drive = drive;
@@ -26,6 +30,11 @@ public final class Holder {
         beforeDamage.add(drive.folder().copyBeforeDamage());
     }
 
+    /** The damage may bring back batches that the node has truncated, and so no longer vouches for. */
+    public void mayHoldStaleBatches() {
+        mayBeStale = true;
+    }
+
     /** Whether the node, in its present life, has acted as one in good standing. */
     public boolean counts() {
         return counts;
@@ -35,8 +44,15 @@ public final class Holder {
         counts = nowCounts;
     }
 
+    public void onRestart() {
+        counts = false;
+        earlierCopies = beforeDamage.size();
+    }
+
     public void hasHealed() {
         beforeDamage.clear();
+        earlierCopies = 0;
+        mayBeStale = false;
     }
 
     public boolean isFaulty() {
@@ -53,7 +69,14 @@ public final class Holder {
 
     /** What a damaged node copies while it recovers may come from a deposed leader, and decides nothing. */
     boolean vouchesFor(StoredBatch batch) {
-        return (counts || !isFaulty()) && batch.isIn(drive.folder());
+        return (counts || !isFaulty()) && !mayBeStale && batch.isIn(drive.folder());
+    }
+
+    /** Whether the present process has it. Only damage done under that process excuses a disk that lacks it. */
+    boolean holdsInThisLife(StoredBatch batch) {
+        return batch.isIn(drive.folder())
+                || beforeDamage.subList(earlierCopies, beforeDamage.size()).stream()
+                        .anyMatch(batch::isIn);
     }
 
     boolean holdsOrWasRobbedOf(StoredBatch batch) {

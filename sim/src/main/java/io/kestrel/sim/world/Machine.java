@@ -19,7 +19,11 @@ public final class Machine {
 
     private long clockOffsetNs;
     private long wallOffsetNs;
+    private long furthestWallOffsetNs;
     private int nextPort = 20_000;
+
+    /** What lasts until a host is rebooted: its shared memory, and the origin of its monotonic clock. */
+    public record Uptime(Map<String, byte[]> regions, long clockOffsetNs) {}
 
     Machine(World world, Fabric fabric, int index) {
         this.world = world;
@@ -51,11 +55,29 @@ public final class Machine {
     }
 
     public void jumpWallClock(long byNs) {
+        furthestWallOffsetNs = Math.max(furthestWallOffsetNs, wallOffsetNs);
         wallOffsetNs += byNs;
+    }
+
+    /** What its wall clock would say if it were now as far ahead as it has ever been. */
+    public long furthestWallTimeNs() {
+        return world.nowNs() + Math.max(furthestWallOffsetNs, wallOffsetNs);
     }
 
     public boolean hasRegion(String name) {
         return regions.containsKey(name);
+    }
+
+    /** A later loss of power leaves the result alone. */
+    public Uptime uptime() {
+        return new Uptime(new TreeMap<>(regions), clockOffsetNs);
+    }
+
+    /** Becomes a host that was set aside without a reboot. Nothing may be running. */
+    public void resume(Uptime uptime) {
+        regions.clear();
+        regions.putAll(uptime.regions);
+        clockOffsetNs = uptime.clockOffsetNs;
     }
 
     long nanoTime() {

@@ -46,6 +46,12 @@ public final class Task {
         heldUntilNs = Math.max(heldUntilNs, world.nowNs() + durationNs);
     }
 
+    /** Cuts a hold short, or makes it last, so that it ends after that time. */
+    public void endHoldAfter(long delayNs) {
+        heldUntilNs = world.nowNs() + delayNs;
+        resume();
+    }
+
     /** As {@link #hold}, for a call to the store, which {@link #onStoreAnswered} can end early. */
     void awaitStore(long durationNs) {
         storeAnswersNs = Math.max(storeAnswersNs, world.nowNs() + durationNs);
