@@ -136,7 +136,7 @@ def turns_go_by_bytes(record):
     return figure
 
 
-SLOWER = forged("crowded links", "", beside_readers(lambda second: {"sequenced": 0.8 * second["sequenced"]}))
+SLOWER = forged("crowded links", "", beside_readers(lambda second: {"sequenced": second["sequenced"] / 2}))
 LATER = forged("crowded links", "", beside_readers(lambda second: {"p99_ms": 1000}))
 
 
