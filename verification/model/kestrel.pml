@@ -1,0 +1,709 @@
+/*
+ * Kestrel's election, commit, truncation and standing, for the model checker Spin.
+ * README.md maps each step to the code, and lists what is abstracted. The script `run` checks it.
+ *
+ * Each option of the two loops at the end of this file is one step, and Spin tries every order of steps.
+ */
+
+/* ---- Bounds. Each can be set with -D. ---- */
+
+#ifndef N
+#define N 3          /* nodes */
+#endif
+#ifndef EPOCHS
+#define EPOCHS 2     /* the highest epoch */
+#endif
+#ifndef LOG
+#define LOG 2        /* entries in a log */
+#endif
+#ifndef LOSSES
+#define LOSSES 1     /* disks that are wiped, or restored from an old copy */
+#endif
+#ifndef RESTARTS
+#define RESTARTS 0   /* restarts of a process, and reboots of a host */
+#endif
+#ifndef MOVES
+#define MOVES 0      /* moves of a node to a new host, or back to its old one */
+#endif
+#ifndef DELAYS
+#define DELAYS 0     /* messages that the network holds back, one at a time, to deliver at any later moment */
+#endif
+
+/*
+ * A narrow search tries only some of the model's behaviours, to get deep on five nodes. Two nodes stand, and no leader
+ * reaches a candidate. A heartbeat, its entries and its report go together, no answer is lost, and old copies are blank.
+ */
+#ifndef NARROW
+#define NARROW 0
+#endif
+
+/* ---- Rules. Setting one to 0 takes it out. ---- */
+
+#ifndef UNANIMITY
+#define UNANIMITY 1      /* Every node's vote elects a leader. Without this, rejoining is checked alone. */
+#endif
+#ifndef SECOND_ROUND
+#define SECOND_ROUND 1   /* A candidate that needs every vote collects them all twice before it leads. */
+#endif
+#ifndef CONFIRMATION
+#define CONFIRMATION 1   /* A unanimous winner admits a voter only after every voter has reported. */
+#endif
+#ifndef SUPERSEDING
+#define SUPERSEDING 1    /* A higher admission number voids the standing that was gained under a lower one. */
+#endif
+#ifndef VOID_VOTE
+#define VOID_VOTE 1      /* A node that follows a leader without standing can vote no more in that epoch. */
+#endif
+#ifndef LOST_MARK
+#define LOST_MARK 1      /* A unanimous election needs a majority of disks that are not marked lost. */
+#endif
+
+/* ---- State ---- */
+
+#define MAJORITY (N / 2 + 1)
+
+#define FOLLOWER 0
+#define CANDIDATE 1
+#define LEADER 2
+
+/* A life (incarnation) is named by its age: 1 is the node's present life, 2 the one before, and 0 is none. */
+#define PRESENT 1
+
+/* An admission number is a pair (epoch, counter) in one byte, so that pairs compare lexicographically. */
+#define NUMBER(epoch, counter) (16 * (epoch) + (counter))
+
+/* What one node keeps about another, or about itself. */
+typedef Peer {
+    /* On disk, in the ballot. */
+    byte admission;           /* the highest admission number that this node knows the peer to have been given */
+    bit votedFor;             /* this epoch's vote went to the peer's present life */
+
+    /* In a candidate's tally. */
+    unsigned voteLife : 3;    /* the life that granted its vote; a unanimous winner remembers it */
+    bit voteCounts;           /* the vote counts toward a majority in good standing */
+    bit voteLost;             /* the voter's disk was marked lost */
+    bit votedTwice;           /* the same life has granted its vote in the second round */
+
+    /* In a leader's quorum. */
+    bit standing;
+    unsigned life : 3;        /* the life that has reported */
+    unsigned durable : 3;
+    unsigned rejoinAt : 3;    /* the end of the marker at which that life is to be admitted */
+    byte number;              /* the admission number that this leader gave to that life */
+    byte saved;               /* the highest admission number that that life has saved */
+    byte savedByVoter         /* the same, but of the life that voted */
+}
+
+typedef Node {
+    /* On disk. An entry is the epoch in which it was appended, and every entry can serve as a marker. */
+    byte log[LOG];
+    unsigned length : 3;
+    unsigned epoch : 3;
+    bit voted;
+    bit lost;
+
+    /* In the witness. */
+    bit standing;
+
+    /* In memory. */
+    unsigned role : 2;
+    bit secondRound;
+    bit unanimous;
+    unsigned markerEnd : 3;
+    unsigned commit : 3;
+    unsigned numbersGiven : 4;
+
+    /* Known only to the checker: the disk may have forgotten something, and the node has not been admitted since. */
+    bit faulty;
+
+    Peer peer[N]
+}
+
+#define VOTE_REQUEST 1
+#define VOTE 2
+#define HEARTBEAT 3
+#define ENTRIES 4
+#define REPORT 5
+
+typedef Message {
+    byte kind, from, to, epoch;
+    byte fromLife, toLife;
+    byte admissions[N];       /* in votes and heartbeats */
+    byte log[LOG], length;    /* in vote requests and entries */
+    byte secondRound;         /* in vote requests and votes */
+    byte standing, lost;      /* in votes; a report has standing too */
+    byte number;              /* a report's sender's own number, or the one under which a heartbeat admits */
+    byte position;            /* how far a report's sender has synced, or where a heartbeat admits */
+    byte saved                /* in reports */
+}
+
+Node node[N];
+#if MOVES > 0
+Node oldHost[N];              /* the disk and the witness that a node left behind; all zero if it has not moved */
+#endif
+#if DELAYS > 0
+Message held;
+#endif
+
+/* What is left of each bound. */
+byte losses = LOSSES, restarts = RESTARTS, moves = MOVES, delays = DELAYS, candidacies = 2;
+
+/* History, for the invariants. */
+byte epochsLed;               /* one bit for each epoch that has had a leader */
+byte committed[LOG];
+byte committedIn[LOG];        /* the earliest epoch in which that position was committed, or 0 */
+
+/* Scratch space, which is not part of a state. */
+hidden Message m;
+hidden byte k, p, count, ok, shared, swapped, superseded;
+hidden byte name[N];          /* what a trace calls each node, however symmetry.h has renamed it */
+
+#define LAST_EPOCH(x) (x.length == 0 -> 0 : x.log[x.length - 1])
+#define IS_BEHIND(x, y) (LAST_EPOCH(x) < LAST_EPOCH(y) || (LAST_EPOCH(x) == LAST_EPOCH(y) && x.length < y.length))
+#define HOLDS(x, position, entry) ((position) <= x.length && x.log[(position) - 1] == (entry))
+
+#define EACH_NODE(index) for (index : 0 .. N - 1)
+#define EACH_ENTRY(index) for (index : 0 .. LOG - 1)
+#define WHEN(condition, action) if :: (condition) -> action :: else fi
+
+/* ---- Invariants ---- */
+
+inline checkOneLeaderAnEpoch(i) {
+    ok = !(epochsLed & (1 << node[i].epoch));
+    WHEN(!ok, printf("VIOLATION: two leaders in one epoch\n"));
+    assert(ok);
+    epochsLed = epochsLed | (1 << node[i].epoch)
+}
+
+inline checkOneEntryAPosition(i) {
+    for (p : 0 .. node[i].commit - 1) {
+        ok = committed[p] == 0 || committed[p] == node[i].log[p];
+        WHEN(!ok, printf("VIOLATION: two entries committed at one position\n"));
+        assert(ok);
+        committed[p] = node[i].log[p];
+        WHEN(committedIn[p] == 0 || committedIn[p] > node[i].epoch, committedIn[p] = node[i].epoch)
+    }
+}
+
+/*
+ * Raft's leader completeness. With the second round it is required of every leader. Without it, it is required only of
+ * a leader that can commit, because a majority in good standing has reported to it.
+ */
+inline checkLeadersAreComplete() {
+    EACH_NODE(k) {
+        count = node[k].standing;
+        EACH_NODE(p) { count = count + node[k].peer[p].standing }
+        if
+        :: node[k].role == LEADER && (SECOND_ROUND || count >= MAJORITY) ->
+            EACH_ENTRY(p) {
+                ok = committedIn[p] == 0 || committedIn[p] >= node[k].epoch || node[k].log[p] == committed[p];
+                WHEN(!ok, printf("VIOLATION: a leader lacks a committed entry\n"));
+                assert(ok)
+            }
+        :: else
+        fi
+    }
+}
+
+/* ---- What every role does ---- */
+
+inline forgetReports(x) {
+    x.life = 0; x.standing = 0; x.durable = 0; x.rejoinAt = 0; x.number = 0; x.saved = 0
+}
+
+inline becomeFollower(i) {
+    node[i].role = FOLLOWER; node[i].secondRound = 0; node[i].unanimous = 0;
+    node[i].markerEnd = 0; node[i].commit = 0; node[i].numbersGiven = 0;
+    EACH_NODE(k) {
+        forgetReports(node[i].peer[k]);
+        node[i].peer[k].voteLife = 0; node[i].peer[k].voteCounts = 0; node[i].peer[k].voteLost = 0;
+        node[i].peer[k].votedTwice = 0; node[i].peer[k].savedByVoter = 0
+    }
+}
+
+/* The vote is for nobody: it is still free if `cast` is 0, and void if it is 1. */
+inline resetVote(i, cast) {
+    node[i].voted = cast;
+    EACH_NODE(k) { node[i].peer[k].votedFor = 0 }
+}
+
+inline enterEpoch(i, newEpoch) {
+    WHEN(newEpoch > node[i].epoch, node[i].epoch = newEpoch; resetVote(i, 0); becomeFollower(i))
+}
+
+inline cutLog(i, newLength) {
+    node[i].length = newLength;
+    EACH_ENTRY(p) { WHEN(p >= node[i].length, node[i].log[p] = 0) }
+}
+
+inline appendEntry(i, entry) {
+    node[i].log[node[i].length] = entry;
+    node[i].length++
+}
+
+/* Two past lives need to be told apart only if a message from one of them can still arrive. */
+inline age(x) {
+    WHEN(x == PRESENT || (x != 0 && DELAYS > 0), x++)
+}
+
+inline restart(i) {
+    becomeFollower(i);
+    EACH_NODE(k) {
+        node[k].peer[i].votedFor = 0;
+#if MOVES > 0
+        oldHost[k].peer[i].votedFor = 0;
+#endif
+        age(node[k].peer[i].voteLife);
+        age(node[k].peer[i].life)
+    }
+#if DELAYS > 0
+    WHEN(held.from == i, age(held.fromLife));
+    WHEN(held.to == i, age(held.toLife))
+#endif
+}
+
+/* A vote carries its voter's own number, so it is outdated exactly when the candidate learns of a higher one. */
+inline mergeAdmissions(i) {
+    superseded = SUPERSEDING && node[i].standing && m.admissions[i] > node[i].peer[i].admission;
+    EACH_NODE(k) {
+        if
+        :: m.admissions[k] > node[i].peer[k].admission ->
+            node[i].peer[k].admission = m.admissions[k];
+            WHEN(SUPERSEDING, node[i].peer[k].voteCounts = 0)
+        :: else
+        fi
+    }
+    WHEN(superseded,
+        printf("  node %d is superseded\n", name[i]);
+        restart(i); m.toLife = 0; node[i].standing = 0; node[i].lost = 1)
+}
+
+inline gainStandingIfAdmitted(i) {
+    if
+    :: !node[i].standing && m.position > 0 && m.toLife == PRESENT &&
+            HOLDS(node[i], m.position, m.epoch) && node[i].peer[i].admission == m.number ->
+        printf("  node %d gains standing\n", name[i]);
+        node[i].lost = 0; node[i].standing = 1; node[i].faulty = 0
+    :: else
+    fi
+}
+
+inline clearMessage(x) {
+    x.kind = 0; x.from = 0; x.to = 0; x.epoch = 0; x.fromLife = 0; x.toLife = 0; x.length = 0;
+    x.secondRound = 0; x.standing = 0; x.lost = 0; x.number = 0; x.position = 0; x.saved = 0;
+    EACH_NODE(k) { x.admissions[k] = 0 }
+    EACH_ENTRY(k) { x.log[k] = 0 }
+}
+
+inline beginMessage(messageKind, i, j) {
+    clearMessage(m);
+    m.kind = messageKind; m.from = i; m.to = j; m.epoch = node[i].epoch
+}
+
+inline attachAdmissions(i) {
+    EACH_NODE(k) { m.admissions[k] = node[i].peer[k].admission }
+}
+
+inline attachLog(i) {
+    m.length = node[i].length;
+    EACH_ENTRY(k) { m.log[k] = node[i].log[k] }
+}
+
+/* ---- Election ---- */
+
+inline stand(i) {
+    node[i].epoch++;
+    becomeFollower(i);
+    resetVote(i, 1);
+    node[i].role = CANDIDATE
+}
+
+inline writeVoteRequest(i, j) {
+    beginMessage(VOTE_REQUEST, i, j);
+    m.fromLife = PRESENT; m.secondRound = node[i].secondRound;
+    attachLog(i)
+}
+
+/* Node j answers candidate i. Afterwards m is the vote if it was granted, and has no kind if it was refused. */
+inline onVoteRequest(j, i) {
+    enterEpoch(j, m.epoch);
+    if
+    :: m.epoch == node[j].epoch && !IS_BEHIND(m, node[j]) &&
+            (!node[j].voted || (node[j].peer[i].votedFor && m.fromLife == PRESENT)) ->
+        printf("  node %d grants its vote\n", name[j]);
+        node[j].voted = 1; node[j].peer[i].votedFor = (m.fromLife == PRESENT);
+        count = m.fromLife; ok = m.secondRound;
+        beginMessage(VOTE, j, i);
+        m.fromLife = PRESENT; m.toLife = count; m.secondRound = ok;
+        m.standing = node[j].standing; m.lost = node[j].lost;
+        attachAdmissions(j)
+    :: else -> m.kind = 0
+    fi
+}
+
+inline onVote(i, j) {
+    mergeAdmissions(i);
+    if
+    :: node[i].role == CANDIDATE && m.epoch == node[i].epoch && m.toLife == PRESENT ->
+        if
+        :: !node[i].secondRound ->
+            node[i].peer[j].voteLife = m.fromLife;
+            node[i].peer[j].voteLost = m.lost;
+            node[i].peer[j].voteCounts = m.standing && (!SUPERSEDING || m.admissions[j] >= node[i].peer[j].admission)
+        :: node[i].secondRound && m.secondRound && m.fromLife == node[i].peer[j].voteLife ->
+            node[i].peer[j].votedTwice = 1
+        :: else
+        fi
+    :: else
+    fi
+}
+
+/* Sums an expression over the nodes. A candidate's record of itself is all zero, but for its admission number. */
+#if N == 3
+#define SUM(f, i) (f(i, 0) + f(i, 1) + f(i, 2))
+#else
+#define SUM(f, i) (f(i, 0) + f(i, 1) + f(i, 2) + f(i, 3) + f(i, 4))
+#endif
+#define VOTED(i, j) (node[i].peer[j].voteLife != 0)
+#define VOTE_COUNTS(i, j) node[i].peer[j].voteCounts
+#define VOTE_LOST(i, j) node[i].peer[j].voteLost
+#define VOTED_TWICE(i, j) node[i].peer[j].votedTwice
+
+#define HAS_MAJORITY(i) (node[i].standing && 1 + SUM(VOTE_COUNTS, i) >= MAJORITY)
+#define HAS_EVERYONE(i) (UNANIMITY && 1 + SUM(VOTED, i) == N \
+        && (!LOST_MARK || N - node[i].lost - SUM(VOTE_LOST, i) >= MAJORITY))
+#define HAS_WON(i) (HAS_MAJORITY(i) || (HAS_EVERYONE(i) && (!SECOND_ROUND || 1 + SUM(VOTED_TWICE, i) == N)))
+
+/* ---- Leading ---- */
+
+#define VOTED_UNANIMOUSLY(i, j) (node[i].unanimous && node[i].peer[j].life == node[i].peer[j].voteLife)
+
+inline giveNumber(i, j) {
+    node[i].numbersGiven++;
+    node[i].peer[j].number = NUMBER(node[i].epoch, node[i].numbersGiven);
+    WHEN(VOTED_UNANIMOUSLY(i, j), node[i].peer[j].rejoinAt = node[i].markerEnd);
+    WHEN(node[i].peer[j].number > node[i].peer[j].admission, node[i].peer[j].admission = node[i].peer[j].number)
+}
+
+inline appendMarker(i) {
+    appendEntry(i, node[i].epoch);
+    EACH_NODE(k) {
+        WHEN(node[i].peer[k].number != 0 && node[i].peer[k].rejoinAt == 0, node[i].peer[k].rejoinAt = node[i].length)
+    }
+}
+
+inline lead(i) {
+    checkOneLeaderAnEpoch(i);
+    node[i].unanimous = HAS_EVERYONE(i);
+    node[i].role = LEADER; node[i].secondRound = 0;
+    EACH_NODE(k) {
+        node[i].peer[k].voteCounts = 0; node[i].peer[k].voteLost = 0; node[i].peer[k].votedTwice = 0;
+        WHEN(!node[i].unanimous, node[i].peer[k].voteLife = 0)
+    }
+    WHEN(!node[i].standing, giveNumber(i, i));
+    appendMarker(i);
+    node[i].markerEnd = node[i].length
+}
+
+#define HAS_SYNCED_MORE(i, j) (node[i].peer[j].standing && node[i].peer[j].durable > node[i].commit)
+#define CAN_COMMIT(i) (node[i].commit < node[i].length && node[i].standing + SUM(HAS_SYNCED_MORE, i) >= MAJORITY)
+
+/* A report gives a position only from this epoch's first marker on, so earlier entries are never committed by counting. */
+inline commitNext(i) {
+    node[i].commit = (node[i].commit == 0 -> node[i].markerEnd : node[i].commit + 1);
+    checkOneEntryAPosition(i)
+}
+
+/* Puts into m where, and under which number, leader i admits node j, if it does. Node j may be the leader itself. */
+inline attachAdmission(i, j) {
+    count = node[i].standing;     /* the nodes in good standing that have saved the number */
+    ok = VOTED_UNANIMOUSLY(i, j);
+    EACH_NODE(k) {
+        count = count + (k != j && node[i].peer[k].standing && node[i].peer[k].saved >= node[i].peer[j].number);
+        ok = ok && (!CONFIRMATION || k == i || node[i].peer[k].savedByVoter >= node[i].peer[j].number)
+    }
+    WHEN(ok || (node[i].commit >= node[i].peer[j].rejoinAt && count >= MAJORITY), m.position = node[i].peer[j].rejoinAt);
+    WHEN(m.position != 0, m.number = node[i].peer[j].number; m.toLife = (i == j -> PRESENT : node[i].peer[j].life))
+}
+
+inline writeHeartbeat(i, j) {
+    beginMessage(HEARTBEAT, i, j);
+    attachAdmissions(i);
+    attachAdmission(i, j)
+}
+
+inline writeEntries(i, j) {
+    beginMessage(ENTRIES, i, j);
+    attachLog(i)
+}
+
+inline onReport(i, j) {
+    if
+    :: node[i].role == LEADER && m.epoch == node[i].epoch ->
+        WHEN(m.fromLife != node[i].peer[j].life, forgetReports(node[i].peer[j]); node[i].peer[j].life = m.fromLife);
+        if
+        :: m.standing && (!SUPERSEDING || m.number >= node[i].peer[j].admission) -> node[i].peer[j].standing = 1
+        :: else -> WHEN(node[i].peer[j].number == 0, node[i].peer[j].standing = 0; giveNumber(i, j))
+        fi;
+        WHEN(m.position > node[i].peer[j].durable, node[i].peer[j].durable = m.position);
+        WHEN(m.saved > node[i].peer[j].saved, node[i].peer[j].saved = m.saved);
+        WHEN(m.fromLife == node[i].peer[j].voteLife && m.saved > node[i].peer[j].savedByVoter,
+            node[i].peer[j].savedByVoter = m.saved)
+    :: else
+    fi
+}
+
+/* ---- Following ---- */
+
+#define MAY_FOLLOW(j, leaderEpoch) (node[j].epoch == (leaderEpoch) && node[j].role == FOLLOWER)
+
+inline voidVoteIfRecovering(j) {
+    WHEN(VOID_VOTE && !node[j].standing, resetVote(j, 1))
+}
+
+inline onHeartbeat(j) {
+    enterEpoch(j, m.epoch);
+    if
+    :: m.epoch == node[j].epoch ->
+        becomeFollower(j);
+        mergeAdmissions(j);
+        voidVoteIfRecovering(j);
+        gainStandingIfAdmitted(j)
+    :: else
+    fi
+}
+
+inline measureSharedPrefix(j) {
+    shared = 0;
+    EACH_ENTRY(k) { WHEN(shared == k && k < m.length && node[j].log[k] == m.log[k], shared++) }
+}
+
+/* The follower cuts its log where it leaves the leader's, or else copies one entry. */
+inline onEntries(j) {
+    measureSharedPrefix(j);
+    if
+    :: MAY_FOLLOW(j, m.epoch) && shared < node[j].length && LAST_EPOCH(node[j]) != m.epoch -> cutLog(j, shared)
+    :: MAY_FOLLOW(j, m.epoch) && shared == node[j].length && shared < m.length -> appendEntry(j, m.log[shared])
+    :: else
+    fi
+}
+
+/* The leader may have recycled anything that is committed. A follower that lacks some of that starts afresh. */
+inline dropLogIfOvertaken(j) {
+    measureSharedPrefix(j);
+    WHEN(MAY_FOLLOW(j, m.epoch) && shared < m.length && committed[shared] == m.log[shared], cutLog(j, 0))
+}
+
+/* A follower that is far behind copies committed entries from any node's feed. */
+#define CAN_CATCH_UP(i) (node[i].role == FOLLOWER && node[i].length < LOG && committed[node[i].length] != 0 \
+        && (node[i].length == 0 || LAST_EPOCH(node[i]) == committed[node[i].length - 1]))
+
+inline catchUp(i) {
+    appendEntry(i, committed[node[i].length]);
+    enterEpoch(i, node[i].log[node[i].length - 1])
+}
+
+inline writeReport(j, i) {
+    voidVoteIfRecovering(j);
+    beginMessage(REPORT, j, i);
+    m.fromLife = PRESENT;
+    m.standing = node[j].standing;
+    m.number = (node[j].standing -> node[j].peer[j].admission : 0);
+    m.position = (LAST_EPOCH(node[j]) == node[j].epoch -> node[j].length : 0);
+    EACH_NODE(k) {
+        WHEN(node[j].peer[k].admission > m.saved && node[j].peer[k].admission > NUMBER(node[j].epoch, 0),
+            m.saved = node[j].peer[k].admission)
+    }
+}
+
+/* ---- Faults ---- */
+
+inline forgetAdmissions(i) {
+    EACH_NODE(k) { node[i].peer[k].admission = 0 }
+}
+
+inline wipe(i) {
+    resetVote(i, 0); cutLog(i, 0); forgetAdmissions(i);
+    node[i].epoch = 0; node[i].standing = 0; node[i].lost = 1; node[i].faulty = 1
+}
+
+/* The faults that the protocol must bear: a minority of faulty nodes, or any number whose disks are all marked lost. */
+#define OTHER_FAULTY(i, j) (i != j && node[j].faulty)
+#define OTHER_UNMARKED(i, j) (i != j && node[j].faulty && !node[j].lost)
+#define MAY_FAIL_UNMARKED(i) (1 + SUM(OTHER_FAULTY, i) < MAJORITY)
+#define MAY_BE_WIPED(i) (MAY_FAIL_UNMARKED(i) || SUM(OTHER_UNMARKED, i) == 0)
+
+#if MOVES > 0
+inline swap(x, y) {
+    swapped = x; x = y; y = swapped
+}
+
+inline swapHosts(i) {
+    swap(node[i].length, oldHost[i].length); swap(node[i].epoch, oldHost[i].epoch);
+    swap(node[i].voted, oldHost[i].voted); swap(node[i].lost, oldHost[i].lost);
+    swap(node[i].standing, oldHost[i].standing);
+    EACH_ENTRY(k) { swap(node[i].log[k], oldHost[i].log[k]) }
+    EACH_NODE(k) {
+        swap(node[i].peer[k].admission, oldHost[i].peer[k].admission);
+        swap(node[i].peer[k].votedFor, oldHost[i].peer[k].votedFor)
+    }
+}
+
+/* No host can return any more, so states that differ only in the old hosts are the same. */
+inline discardOldHosts() {
+    EACH_NODE(k) {
+        oldHost[k].length = 0; oldHost[k].epoch = 0; oldHost[k].voted = 0; oldHost[k].lost = 0; oldHost[k].standing = 0;
+        EACH_ENTRY(p) { oldHost[k].log[p] = 0 }
+        EACH_NODE(p) { oldHost[k].peer[p].admission = 0; oldHost[k].peer[p].votedFor = 0 }
+    }
+}
+#endif
+
+/* ---- The network ---- */
+
+#if DELAYS > 0
+#define MAY_HOLD (delays > 0 && held.kind == 0)
+
+inline copyMessage(x, y) {
+    x.kind = y.kind; x.from = y.from; x.to = y.to; x.epoch = y.epoch; x.fromLife = y.fromLife; x.toLife = y.toLife;
+    x.length = y.length; x.secondRound = y.secondRound; x.standing = y.standing; x.lost = y.lost;
+    x.number = y.number; x.position = y.position; x.saved = y.saved;
+    EACH_NODE(k) { x.admissions[k] = y.admissions[k] }
+    EACH_ENTRY(k) { x.log[k] = y.log[k] }
+}
+
+inline hold() {
+    WHEN(m.kind != 0, printf("  the network holds that message back\n"); delays--; copyMessage(held, m))
+}
+
+/* The message stays in the network, so it can arrive any number of times. */
+inline deliverHeld(i, j) {
+    copyMessage(m, held);
+    if
+    :: m.kind == VOTE_REQUEST -> onVoteRequest(j, i); WHEN(m.kind == VOTE, onVote(i, j))
+    :: m.kind == VOTE -> onVote(j, i)
+    :: m.kind == HEARTBEAT -> onHeartbeat(j)
+    :: m.kind == ENTRIES -> onEntries(j)
+    :: m.kind == REPORT -> onReport(j, i)
+    fi
+}
+#endif
+
+/* ---- Steps ---- */
+
+#ifdef SYMMETRY
+c_code {
+\#include "symmetry.h"
+}
+#define END_STEP checkLeadersAreComplete(); c_code { sort_nodes(); }
+#else
+#define END_STEP checkLeadersAreComplete(); skip
+#endif
+
+#define STEP(guard, text, action) d_step { (guard) -> printf(text, name[I]); printf("\n"); action; END_STEP }
+#define LINK_STEP(guard, text, action) d_step { I != J && (guard) -> printf(text, name[I], name[J]); printf("\n"); action; END_STEP }
+
+/* The cluster starts as it is after formatting: empty logs, and every node in good standing. */
+init {
+    atomic {
+        d_step { EACH_NODE(k) { node[k].standing = 1; name[k] = k } skip }
+        do
+        :: _nr_pr <= N -> run Local()
+        :: _nr_pr > N && _nr_pr <= N * N -> run Link()
+        :: else -> break
+        od
+    }
+}
+
+/* What node I does, or suffers, by itself. */
+#define I (_pid - 1)
+proctype Local() {
+end:
+    do
+    :: STEP(node[I].epoch < EPOCHS && candidacies > 0, "node %d stands", WHEN(NARROW, candidacies--); stand(I))
+    :: STEP(SECOND_ROUND && node[I].role == CANDIDATE && !node[I].secondRound && HAS_EVERYONE(I) && !HAS_MAJORITY(I),
+            "node %d begins the second round", node[I].secondRound = 1)
+    :: STEP(node[I].role == CANDIDATE && HAS_WON(I) && node[I].length < LOG, "node %d wins", lead(I))
+    :: STEP(node[I].role == LEADER && node[I].length < LOG, "node %d appends", appendMarker(I))
+    :: STEP(node[I].role == LEADER && CAN_COMMIT(I), "node %d commits", commitNext(I))
+    :: STEP(node[I].role == LEADER && !node[I].standing, "node %d sees whether it may admit itself",
+            writeHeartbeat(I, I); gainStandingIfAdmitted(I))
+    :: STEP(!NARROW && CAN_CATCH_UP(I), "node %d copies a committed entry from a feed", catchUp(I))
+
+    :: STEP(restarts > 0, "node %d restarts", restarts--; restart(I))
+    :: STEP(restarts > 0 && node[I].standing, "node %d reboots", restarts--; restart(I); node[I].standing = 0)
+    :: STEP(losses > 0 && MAY_BE_WIPED(I), "node %d is wiped", losses--; restart(I); wipe(I))
+    :: atomic {
+            losses > 0 && MAY_FAIL_UNMARKED(I) ->
+            d_step {
+                losses--; restart(I); resetVote(I, 0);
+                node[I].standing = 0; node[I].lost = 0; node[I].faulty = 1
+            }
+            do
+            :: d_step { node[I].length > 0 -> node[I].length--; node[I].log[node[I].length] = 0 }
+            :: !NARROW || node[I].length == 0 -> break
+            od;
+            do
+            :: node[I].epoch > LAST_EPOCH(node[I]) -> node[I].epoch--
+            :: !NARROW || node[I].epoch == 0 -> break
+            od;
+            if
+            :: d_step { forgetAdmissions(I); skip }
+            :: !NARROW
+            fi;
+            d_step {
+                printf("node %d is restored to epoch %d and %d entries\n", name[I], node[I].epoch, node[I].length);
+                END_STEP
+            }
+        }
+#if MOVES > 0
+    :: STEP(moves > 1 && node[I].standing && MAY_BE_WIPED(I), "node %d moves to an empty host",
+            moves--; restart(I); swapHosts(I); wipe(I))
+    :: STEP(moves > 0 && oldHost[I].standing && MAY_FAIL_UNMARKED(I), "node %d returns to its old host",
+            moves--; restart(I); swapHosts(I); node[I].faulty = 1; WHEN(moves == 0, discardOldHosts()))
+#endif
+    od
+}
+#undef I
+
+/* What passes between node I and node J. A message that is lost is a step that is not taken. */
+#define I ((_pid - N - 1) / (N - 1))
+#define J ((I + 1 + (_pid - N - 1) % (N - 1)) % N)
+#define KNOWS_MORE(i, about) (node[i].peer[about].admission > node[J].peer[about].admission)
+#define ASKS (node[I].role == CANDIDATE && node[J].epoch <= node[I].epoch)
+#define REACHES (node[I].role == LEADER && node[J].epoch <= node[I].epoch)
+#define LEADS (node[I].role == LEADER && MAY_FOLLOW(J, node[I].epoch))
+proctype Link() {
+end:
+    do
+    :: LINK_STEP(!NARROW && node[I].epoch > node[J].epoch, "node %d shows its epoch to node %d",
+            enterEpoch(J, node[I].epoch))
+    :: LINK_STEP(!NARROW && SUM(KNOWS_MORE, I) > 0, "node %d shows its admission numbers to node %d",
+            attachAdmissions(I); mergeAdmissions(J))
+    :: LINK_STEP(!NARROW && ASKS, "node %d asks node %d for its vote, and the answer is lost",
+            writeVoteRequest(I, J); onVoteRequest(J, I))
+    :: LINK_STEP(ASKS, "node %d asks node %d for its vote",
+            writeVoteRequest(I, J); onVoteRequest(J, I); WHEN(m.kind == VOTE, onVote(I, J)))
+    :: LINK_STEP(!NARROW && REACHES, "node %d sends a heartbeat to node %d", writeHeartbeat(I, J); onHeartbeat(J))
+    :: LINK_STEP(!NARROW && LEADS, "node %d replicates to node %d", writeEntries(I, J); onEntries(J))
+    :: LINK_STEP(LEADS && node[J].length > 0, "node %d has recycled what node %d needs",
+            writeEntries(I, J); dropLogIfOvertaken(J))
+    :: LINK_STEP(!NARROW && LEADS, "node %d takes a report from node %d", writeReport(J, I); onReport(I, J))
+#if NARROW
+    :: LINK_STEP(REACHES && node[J].role == FOLLOWER, "node %d sends a heartbeat and entries to node %d, which reports",
+            writeHeartbeat(I, J); onHeartbeat(J); writeEntries(I, J); onEntries(J); writeReport(J, I); onReport(I, J))
+#endif
+#if DELAYS > 0
+    :: LINK_STEP(MAY_HOLD && node[I].role == CANDIDATE, "node %d writes a vote request to node %d",
+            writeVoteRequest(I, J); hold())
+    :: LINK_STEP(MAY_HOLD && ASKS, "node %d asks node %d for its vote", writeVoteRequest(I, J); onVoteRequest(J, I); hold())
+    :: LINK_STEP(MAY_HOLD && node[I].role == LEADER, "node %d writes a heartbeat to node %d", writeHeartbeat(I, J); hold())
+    :: LINK_STEP(MAY_HOLD && node[I].role == LEADER, "node %d writes entries to node %d", writeEntries(I, J); hold())
+    :: LINK_STEP(MAY_HOLD && LEADS, "node %d is sent a report by node %d", writeReport(J, I); hold())
+    :: LINK_STEP(held.kind != 0 && held.from == I && held.to == J, "the held message from node %d reaches node %d",
+            deliverHeld(I, J))
+    :: LINK_STEP(delays > 0 && held.kind != 0 && held.from == I && held.to == J,
+            "the held message from node %d to node %d is lost", clearMessage(held))
+#endif
+    od
+}
