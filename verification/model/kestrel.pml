@@ -37,6 +37,11 @@
 #define NARROW 0
 #endif
 
+/* Keeps a second leader of an epoch from winning, so that the search goes on to a violation that loses an entry. */
+#ifndef SEEK_LOSS
+#define SEEK_LOSS 0
+#endif
+
 /* ---- Rules. Setting one to 0 takes it out. ---- */
 
 #ifndef UNANIMITY
@@ -576,7 +581,7 @@ inline hold() {
     WHEN(m.kind != 0, printf("  the network holds that message back\n"); delays--; copyMessage(held, m))
 }
 
-/* The message stays in the network, so it can arrive any number of times. */
+/* The message stays in the network and can arrive again, except a report: a leader learns nothing from a duplicate. */
 inline deliverHeld(i, j) {
     copyMessage(m, held);
     if
@@ -584,7 +589,7 @@ inline deliverHeld(i, j) {
     :: m.kind == VOTE -> onVote(j, i)
     :: m.kind == HEARTBEAT -> onHeartbeat(j)
     :: m.kind == ENTRIES -> onEntries(j)
-    :: m.kind == REPORT -> onReport(j, i)
+    :: m.kind == REPORT -> onReport(j, i); clearMessage(held)
     fi
 }
 #endif
@@ -623,7 +628,8 @@ end:
     :: STEP(node[I].epoch < EPOCHS && candidacies > 0, "node %d stands", WHEN(NARROW, candidacies--); stand(I))
     :: STEP(SECOND_ROUND && node[I].role == CANDIDATE && !node[I].secondRound && HAS_EVERYONE(I) && !HAS_MAJORITY(I),
             "node %d begins the second round", node[I].secondRound = 1)
-    :: STEP(node[I].role == CANDIDATE && HAS_WON(I) && node[I].length < LOG, "node %d wins", lead(I))
+    :: STEP(node[I].role == CANDIDATE && HAS_WON(I) && node[I].length < LOG &&
+            !(SEEK_LOSS && (epochsLed & (1 << node[I].epoch))), "node %d wins", lead(I))
     :: STEP(node[I].role == LEADER && node[I].length < LOG, "node %d appends", appendMarker(I))
     :: STEP(node[I].role == LEADER && CAN_COMMIT(I), "node %d commits", commitNext(I))
     :: STEP(node[I].role == LEADER && !node[I].standing, "node %d sees whether it may admit itself",
