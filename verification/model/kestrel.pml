@@ -22,16 +22,27 @@
 #ifndef RESTARTS
 #define RESTARTS 0   /* restarts of a process, and reboots of a host */
 #endif
+#ifndef POWER_CUTS
+#define POWER_CUTS 0 /* reboots of all hosts at once */
+#endif
 #ifndef MOVES
 #define MOVES 0      /* moves of a node to a new host, or back to its old one */
 #endif
 #ifndef DELAYS
 #define DELAYS 0     /* messages that the network holds back, one at a time, to deliver at any later moment */
 #endif
+#ifndef LATE_SYNC
+#define LATE_SYNC 0  /* 1: entries reach the disk in a step of their own, and are lost in a crash before it */
+#endif
+
+/* Leaves out steps and state that cannot make a violation possible. README.md gives the argument for each. */
+#ifndef PRUNE
+#define PRUNE 1
+#endif
 
 /*
  * A narrow search tries only some of the model's behaviours, to get deep on five nodes. Two nodes stand, and no leader
- * reaches a candidate. A heartbeat, its entries and its report go together, no answer is lost, and old copies are blank.
+ * reaches a candidate. A heartbeat, its entries and its report go together, no feed is used, and old copies are blank.
  */
 #ifndef NARROW
 #define NARROW 0
@@ -40,6 +51,11 @@
 /* Keeps a second leader of an epoch from winning, so that the search goes on to a violation that loses an entry. */
 #ifndef SEEK_LOSS
 #define SEEK_LOSS 0
+#endif
+
+/* Stops when the cluster has recovered from every fault, to show that the model is not safe merely by being stuck. */
+#ifndef SEEK_RECOVERY
+#define SEEK_RECOVERY 0
 #endif
 
 /* ---- Rules. Setting one to 0 takes it out. ---- */
@@ -55,6 +71,9 @@
 #endif
 #ifndef SUPERSEDING
 #define SUPERSEDING 1    /* A higher admission number voids the standing that was gained under a lower one. */
+#endif
+#ifndef SAVED_NUMBER
+#define SAVED_NUMBER 1   /* A node rejoins only once a majority in good standing has saved its admission number. */
 #endif
 #ifndef VOID_VOTE
 #define VOID_VOTE 1      /* A node that follows a leader without standing can vote no more in that epoch. */
@@ -111,6 +130,7 @@ typedef Node {
     bit standing;
 
     /* In memory. */
+    unsigned unsynced : 3;    /* that many entries at the end of the log are not on disk yet */
     unsigned role : 2;
     bit secondRound;
     bit unanimous;
@@ -151,7 +171,7 @@ Message held;
 #endif
 
 /* What is left of each bound. */
-byte losses = LOSSES, restarts = RESTARTS, moves = MOVES, delays = DELAYS, candidacies = 2;
+byte losses = LOSSES, restarts = RESTARTS, powerCuts = POWER_CUTS, moves = MOVES, delays = DELAYS, candidacies = 2;
 
 /* History, for the invariants. */
 byte epochsLed;               /* one bit for each epoch that has had a leader */
@@ -160,16 +180,27 @@ byte committedIn[LOG];        /* the earliest epoch in which that position was c
 
 /* Scratch space, which is not part of a state. */
 hidden Message m;
-hidden byte k, p, count, ok, shared, swapped, superseded;
+hidden byte k, p, n, count, ok, shared, swapped, superseded;
 hidden byte name[N];          /* what a trace calls each node, however symmetry.h has renamed it */
 
 #define LAST_EPOCH(x) (x.length == 0 -> 0 : x.log[x.length - 1])
 #define IS_BEHIND(x, y) (LAST_EPOCH(x) < LAST_EPOCH(y) || (LAST_EPOCH(x) == LAST_EPOCH(y) && x.length < y.length))
-#define HOLDS(x, position, entry) ((position) <= x.length && x.log[(position) - 1] == (entry))
+#define DURABLE(x) (x.length - x.unsynced)
+
+/* How far the log is on disk, if that is at or past the first marker of the node's epoch, and otherwise 0. */
+#define DURABLE_IN_EPOCH(x) (DURABLE(x) > 0 && x.log[DURABLE(x) - 1] == x.epoch -> DURABLE(x) : 0)
 
 #define EACH_NODE(index) for (index : 0 .. N - 1)
 #define EACH_ENTRY(index) for (index : 0 .. LOG - 1)
 #define WHEN(condition, action) if :: (condition) -> action :: else fi
+
+/* The sum of f(i, j) over all nodes j. A node's record of itself has no vote and no report. */
+#if N == 3
+#define SUM(f, i) (f(i, 0) + f(i, 1) + f(i, 2))
+#else
+#define SUM(f, i) (f(i, 0) + f(i, 1) + f(i, 2) + f(i, 3) + f(i, 4))
+#endif
+#define REPORTS_STANDING(i, j) node[i].peer[j].standing
 
 /* ---- Invariants ---- */
 
@@ -194,20 +225,24 @@ inline checkOneEntryAPosition(i) {
  * Raft's leader completeness. With the second round it is required of every leader. Without it, it is required only of
  * a leader that can commit, because a majority in good standing has reported to it.
  */
-inline checkLeadersAreComplete() {
-    EACH_NODE(k) {
-        count = node[k].standing;
-        EACH_NODE(p) { count = count + node[k].peer[p].standing }
-        if
-        :: node[k].role == LEADER && (SECOND_ROUND || count >= MAJORITY) ->
-            EACH_ENTRY(p) {
-                ok = committedIn[p] == 0 || committedIn[p] >= node[k].epoch || node[k].log[p] == committed[p];
-                WHEN(!ok, printf("VIOLATION: a leader lacks a committed entry\n"));
-                assert(ok)
-            }
-        :: else
-        fi
-    }
+inline checkLeaderIsComplete(i) {
+    if
+    :: SECOND_ROUND || node[i].standing + SUM(REPORTS_STANDING, i) >= MAJORITY ->
+        EACH_ENTRY(p) {
+            ok = committedIn[p] == 0 || committedIn[p] >= node[i].epoch || node[i].log[p] == committed[p];
+            WHEN(!ok, printf("VIOLATION: a leader lacks a committed entry\n"));
+            assert(ok)
+        }
+    :: else
+    fi
+}
+
+#define IS_SOUND(unused, j) (node[j].standing && !node[j].faulty)
+
+inline checkNotYetRecovered() {
+    ok = losses + restarts + powerCuts + moves > 0 || SUM(IS_SOUND, 0) < N || committed[LOG - 1] == 0;
+    WHEN(!ok, printf("GOAL: the cluster has recovered\n"));
+    assert(ok)
 }
 
 /* ---- What every role does ---- */
@@ -237,13 +272,15 @@ inline enterEpoch(i, newEpoch) {
 }
 
 inline cutLog(i, newLength) {
+    node[i].unsynced = (newLength > DURABLE(node[i]) -> newLength - DURABLE(node[i]) : 0);
     node[i].length = newLength;
     EACH_ENTRY(p) { WHEN(p >= node[i].length, node[i].log[p] = 0) }
 }
 
 inline appendEntry(i, entry) {
     node[i].log[node[i].length] = entry;
-    node[i].length++
+    node[i].length++;
+    node[i].unsynced = node[i].unsynced + LATE_SYNC
 }
 
 /* Two past lives need to be told apart only if a message from one of them can still arrive. */
@@ -251,7 +288,7 @@ inline age(x) {
     WHEN(x == PRESENT || (x != 0 && DELAYS > 0), x++)
 }
 
-inline restart(i) {
+inline newLife(i) {
     becomeFollower(i);
     EACH_NODE(k) {
         node[k].peer[i].votedFor = 0;
@@ -280,13 +317,13 @@ inline mergeAdmissions(i) {
     }
     WHEN(superseded,
         printf("  node %d is superseded\n", name[i]);
-        restart(i); m.toLife = 0; node[i].standing = 0; node[i].lost = 1)
+        newLife(i); m.toLife = 0; node[i].standing = 0; node[i].lost = 1)
 }
 
 inline gainStandingIfAdmitted(i) {
     if
     :: !node[i].standing && m.position > 0 && m.toLife == PRESENT &&
-            HOLDS(node[i], m.position, m.epoch) && node[i].peer[i].admission == m.number ->
+            DURABLE_IN_EPOCH(node[i]) >= m.position && node[i].peer[i].admission == m.number ->
         printf("  node %d gains standing\n", name[i]);
         node[i].lost = 0; node[i].standing = 1; node[i].faulty = 0
     :: else
@@ -315,6 +352,16 @@ inline attachLog(i) {
 }
 
 /* ---- Election ---- */
+
+#define VOTED(i, j) (node[i].peer[j].voteLife != 0)
+#define VOTE_COUNTS(i, j) node[i].peer[j].voteCounts
+#define VOTE_LOST(i, j) node[i].peer[j].voteLost
+#define VOTED_TWICE(i, j) node[i].peer[j].votedTwice
+
+#define HAS_MAJORITY(i) (node[i].standing && 1 + SUM(VOTE_COUNTS, i) >= MAJORITY)
+#define HAS_EVERYONE(i) (UNANIMITY && 1 + SUM(VOTED, i) == N \
+        && (!LOST_MARK || N - node[i].lost - SUM(VOTE_LOST, i) >= MAJORITY))
+#define HAS_WON(i) (HAS_MAJORITY(i) || (HAS_EVERYONE(i) && (!SECOND_ROUND || 1 + SUM(VOTED_TWICE, i) == N)))
 
 inline stand(i) {
     node[i].epoch++;
@@ -346,8 +393,14 @@ inline onVoteRequest(j, i) {
     fi
 }
 
+/* Any vote, also a refusal or the answer to a pre-vote, shows its sender's epoch and admission numbers. */
+inline learnFromVote(i) {
+    enterEpoch(i, m.epoch);
+    WHEN(node[i].role != LEADER, mergeAdmissions(i))
+}
+
 inline onVote(i, j) {
-    mergeAdmissions(i);
+    learnFromVote(i);
     if
     :: node[i].role == CANDIDATE && m.epoch == node[i].epoch && m.toLife == PRESENT ->
         if
@@ -358,26 +411,11 @@ inline onVote(i, j) {
         :: node[i].secondRound && m.secondRound && m.fromLife == node[i].peer[j].voteLife ->
             node[i].peer[j].votedTwice = 1
         :: else
-        fi
+        fi;
+        WHEN(SECOND_ROUND && HAS_EVERYONE(i) && !HAS_MAJORITY(i), node[i].secondRound = 1)
     :: else
     fi
 }
-
-/* Sums an expression over the nodes. A candidate's record of itself is all zero, but for its admission number. */
-#if N == 3
-#define SUM(f, i) (f(i, 0) + f(i, 1) + f(i, 2))
-#else
-#define SUM(f, i) (f(i, 0) + f(i, 1) + f(i, 2) + f(i, 3) + f(i, 4))
-#endif
-#define VOTED(i, j) (node[i].peer[j].voteLife != 0)
-#define VOTE_COUNTS(i, j) node[i].peer[j].voteCounts
-#define VOTE_LOST(i, j) node[i].peer[j].voteLost
-#define VOTED_TWICE(i, j) node[i].peer[j].votedTwice
-
-#define HAS_MAJORITY(i) (node[i].standing && 1 + SUM(VOTE_COUNTS, i) >= MAJORITY)
-#define HAS_EVERYONE(i) (UNANIMITY && 1 + SUM(VOTED, i) == N \
-        && (!LOST_MARK || N - node[i].lost - SUM(VOTE_LOST, i) >= MAJORITY))
-#define HAS_WON(i) (HAS_MAJORITY(i) || (HAS_EVERYONE(i) && (!SECOND_ROUND || 1 + SUM(VOTED_TWICE, i) == N)))
 
 /* ---- Leading ---- */
 
@@ -387,7 +425,7 @@ inline giveNumber(i, j) {
     node[i].numbersGiven++;
     node[i].peer[j].number = NUMBER(node[i].epoch, node[i].numbersGiven);
     WHEN(VOTED_UNANIMOUSLY(i, j), node[i].peer[j].rejoinAt = node[i].markerEnd);
-    WHEN(node[i].peer[j].number > node[i].peer[j].admission, node[i].peer[j].admission = node[i].peer[j].number)
+    node[i].peer[j].admission = node[i].peer[j].number
 }
 
 inline appendMarker(i) {
@@ -411,11 +449,13 @@ inline lead(i) {
 }
 
 #define HAS_SYNCED_MORE(i, j) (node[i].peer[j].standing && node[i].peer[j].durable > node[i].commit)
-#define CAN_COMMIT(i) (node[i].commit < node[i].length && node[i].standing + SUM(HAS_SYNCED_MORE, i) >= MAJORITY)
+#define CAN_COMMIT(i) \
+        ((node[i].standing && DURABLE_IN_EPOCH(node[i]) > node[i].commit) + SUM(HAS_SYNCED_MORE, i) >= MAJORITY)
 
 /* A report gives a position only from this epoch's first marker on, so earlier entries are never committed by counting. */
 inline commitNext(i) {
     node[i].commit = (node[i].commit == 0 -> node[i].markerEnd : node[i].commit + 1);
+    printf("  node %d commits position %d\n", name[i], node[i].commit);
     checkOneEntryAPosition(i)
 }
 
@@ -427,7 +467,8 @@ inline attachAdmission(i, j) {
         count = count + (k != j && node[i].peer[k].standing && node[i].peer[k].saved >= node[i].peer[j].number);
         ok = ok && (!CONFIRMATION || k == i || node[i].peer[k].savedByVoter >= node[i].peer[j].number)
     }
-    WHEN(ok || (node[i].commit >= node[i].peer[j].rejoinAt && count >= MAJORITY), m.position = node[i].peer[j].rejoinAt);
+    WHEN(ok || (node[i].commit >= node[i].peer[j].rejoinAt && (!SAVED_NUMBER || count >= MAJORITY)),
+        m.position = node[i].peer[j].rejoinAt);
     WHEN(m.position != 0, m.number = node[i].peer[j].number; m.toLife = (i == j -> PRESENT : node[i].peer[j].life))
 }
 
@@ -446,10 +487,8 @@ inline onReport(i, j) {
     if
     :: node[i].role == LEADER && m.epoch == node[i].epoch ->
         WHEN(m.fromLife != node[i].peer[j].life, forgetReports(node[i].peer[j]); node[i].peer[j].life = m.fromLife);
-        if
-        :: m.standing && (!SUPERSEDING || m.number >= node[i].peer[j].admission) -> node[i].peer[j].standing = 1
-        :: else -> WHEN(node[i].peer[j].number == 0, node[i].peer[j].standing = 0; giveNumber(i, j))
-        fi;
+        WHEN(m.standing && (!SUPERSEDING || m.number >= node[i].peer[j].admission), node[i].peer[j].standing = 1);
+        WHEN(!node[i].peer[j].standing && node[i].peer[j].number == 0, giveNumber(i, j));
         WHEN(m.position > node[i].peer[j].durable, node[i].peer[j].durable = m.position);
         WHEN(m.saved > node[i].peer[j].saved, node[i].peer[j].saved = m.saved);
         WHEN(m.fromLife == node[i].peer[j].voteLife && m.saved > node[i].peer[j].savedByVoter,
@@ -514,21 +553,29 @@ inline writeReport(j, i) {
     m.fromLife = PRESENT;
     m.standing = node[j].standing;
     m.number = (node[j].standing -> node[j].peer[j].admission : 0);
-    m.position = (LAST_EPOCH(node[j]) == node[j].epoch -> node[j].length : 0);
-    EACH_NODE(k) {
-        WHEN(node[j].peer[k].admission > m.saved && node[j].peer[k].admission > NUMBER(node[j].epoch, 0),
-            m.saved = node[j].peer[k].admission)
-    }
+    m.position = DURABLE_IN_EPOCH(node[j]);
+    EACH_NODE(k) { WHEN(node[j].peer[k].admission > m.saved, m.saved = node[j].peer[k].admission) }
 }
 
 /* ---- Faults ---- */
 
-inline forgetAdmissions(i) {
-    EACH_NODE(k) { node[i].peer[k].admission = 0 }
+inline forgetAdmissionsFrom(i, firstEpoch) {
+    EACH_NODE(k) { WHEN(node[i].peer[k].admission >= NUMBER(firstEpoch, 0), node[i].peer[k].admission = 0) }
+}
+
+inline crash(i) {
+    newLife(i);
+    count = DURABLE(node[i]);
+    cutLog(i, count)
+}
+
+inline reboot(i) {
+    crash(i);
+    node[i].standing = 0
 }
 
 inline wipe(i) {
-    resetVote(i, 0); cutLog(i, 0); forgetAdmissions(i);
+    resetVote(i, 0); cutLog(i, 0); forgetAdmissionsFrom(i, 0);
     node[i].epoch = 0; node[i].standing = 0; node[i].lost = 1; node[i].faulty = 1
 }
 
@@ -594,21 +641,71 @@ inline deliverHeld(i, j) {
 }
 #endif
 
-/* ---- Steps ---- */
+/* ---- The end of every step ---- */
+
+/* Rounds a saved number down to the highest one that a node of leader i still waits for. */
+inline roundSaved(i, x) {
+    count = 0;
+    EACH_NODE(p) { WHEN(node[i].peer[p].number <= x && node[i].peer[p].number > count, count = node[i].peer[p].number) }
+    x = count
+}
+
+/* Zeroes what leader i will never read again, so that states which differ only in that are stored once. */
+inline pruneQuorum(i) {
+    EACH_NODE(k) {
+        WHEN(DELAYS == 0 && node[i].peer[k].voteLife != PRESENT, node[i].peer[k].voteLife = 0);
+        WHEN(DELAYS == 0 && node[i].peer[k].life != PRESENT, node[i].peer[k].life = 0);
+        WHEN(node[i].peer[k].standing || (k == i && node[i].standing) || (k != i && node[i].peer[k].life == 0),
+            node[i].peer[k].number = 0; node[i].peer[k].rejoinAt = 0)
+    }
+    EACH_NODE(k) {
+        WHEN(!node[i].peer[k].standing, node[i].peer[k].saved = 0);
+        WHEN(!node[i].peer[k].standing || node[i].peer[k].durable <= node[i].commit, node[i].peer[k].durable = 0);
+        WHEN(node[i].peer[k].saved != 0, roundSaved(i, node[i].peer[k].saved));
+        WHEN(node[i].peer[k].savedByVoter != 0, roundSaved(i, node[i].peer[k].savedByVoter))
+    }
+}
+
+/* Only a candidate asks for its vote again, so whom a node voted for matters only while that one stands. */
+inline pruneVotesFor(i) {
+    EACH_NODE(k) { node[k].peer[i].votedFor = 0 }
+}
+
+/* A leader commits as soon as it can, which can only add to what the invariants protect. */
+inline endStep() {
+    EACH_NODE(n) {
+        do
+        :: node[n].role == LEADER && CAN_COMMIT(n) -> commitNext(n)
+        :: else -> break
+        od
+    }
+    EACH_NODE(n) {
+        WHEN(node[n].role == LEADER, checkLeaderIsComplete(n); WHEN(PRUNE, pruneQuorum(n)));
+        WHEN(PRUNE && DELAYS == 0 && node[n].role != CANDIDATE, pruneVotesFor(n))
+    }
+#if SEEK_RECOVERY
+    checkNotYetRecovered();
+#endif
+#ifdef SYMMETRY
+    c_code { sort_nodes(); }
+#else
+    skip
+#endif
+}
 
 #ifdef SYMMETRY
 c_code {
 \#include "symmetry.h"
 }
-#define END_STEP checkLeadersAreComplete(); c_code { sort_nodes(); }
-#else
-#define END_STEP checkLeadersAreComplete(); skip
 #endif
 
-#define STEP(guard, text, action) d_step { (guard) -> printf(text, name[I]); printf("\n"); action; END_STEP }
-#define LINK_STEP(guard, text, action) d_step { I != J && (guard) -> printf(text, name[I], name[J]); printf("\n"); action; END_STEP }
+/* ---- Steps ---- */
 
-/* The cluster starts as it is after formatting: empty logs, and every node in good standing. */
+#define STEP(guard, text, action) d_step { (guard) -> printf(text, name[I]); printf("\n"); action; endStep() }
+#define LINK_STEP(guard, text, action) \
+        d_step { (guard) -> printf(text, name[I], name[J]); printf("\n"); action; endStep() }
+
+/* The cluster starts with empty logs and in good standing. A power cut at once makes it one that was just formatted. */
 init {
     atomic {
         d_step { EACH_NODE(k) { node[k].standing = 1; name[k] = k } skip }
@@ -625,48 +722,49 @@ init {
 proctype Local() {
 end:
     do
-    :: STEP(node[I].epoch < EPOCHS && candidacies > 0, "node %d stands", WHEN(NARROW, candidacies--); stand(I))
-    :: STEP(SECOND_ROUND && node[I].role == CANDIDATE && !node[I].secondRound && HAS_EVERYONE(I) && !HAS_MAJORITY(I),
-            "node %d begins the second round", node[I].secondRound = 1)
+    :: STEP(node[I].epoch < EPOCHS && candidacies > 0 && (!PRUNE || node[I].length < LOG), "node %d stands",
+            WHEN(NARROW, candidacies--); stand(I))
     :: STEP(node[I].role == CANDIDATE && HAS_WON(I) && node[I].length < LOG &&
             !(SEEK_LOSS && (epochsLed & (1 << node[I].epoch))), "node %d wins", lead(I))
     :: STEP(node[I].role == LEADER && node[I].length < LOG, "node %d appends", appendMarker(I))
-    :: STEP(node[I].role == LEADER && CAN_COMMIT(I), "node %d commits", commitNext(I))
     :: STEP(node[I].role == LEADER && !node[I].standing, "node %d sees whether it may admit itself",
             writeHeartbeat(I, I); gainStandingIfAdmitted(I))
+    :: STEP(node[I].unsynced > 0, "node %d syncs an entry", node[I].unsynced--)
     :: STEP(!NARROW && CAN_CATCH_UP(I), "node %d copies a committed entry from a feed", catchUp(I))
 
-    :: STEP(restarts > 0, "node %d restarts", restarts--; restart(I))
-    :: STEP(restarts > 0 && node[I].standing, "node %d reboots", restarts--; restart(I); node[I].standing = 0)
-    :: STEP(losses > 0 && MAY_BE_WIPED(I), "node %d is wiped", losses--; restart(I); wipe(I))
+    :: STEP(restarts > 0 && (!PRUNE || node[I].unsynced > 0), "node %d restarts", restarts--; crash(I))
+    :: STEP(restarts > 0, "node %d reboots", restarts--; reboot(I))
+#if POWER_CUTS > 0
+    :: STEP(powerCuts > 0 && I == 0, "node %d and all others lose power", powerCuts--; EACH_NODE(n) { reboot(n) })
+#endif
+    :: STEP(losses > 0 && MAY_BE_WIPED(I) && !(PRUNE && losses + moves == 1 && MAY_FAIL_UNMARKED(I)), "node %d is wiped",
+            losses--; crash(I); wipe(I))
     :: atomic {
+            /* An old copy has any prefix of the log, no vote, and none of the admission numbers or all up to its epoch. */
             losses > 0 && MAY_FAIL_UNMARKED(I) ->
-            d_step {
-                losses--; restart(I); resetVote(I, 0);
-                node[I].standing = 0; node[I].lost = 0; node[I].faulty = 1
-            }
+            d_step { losses--; reboot(I); resetVote(I, 0); node[I].lost = 0; node[I].faulty = 1 }
             do
             :: d_step { node[I].length > 0 -> node[I].length--; node[I].log[node[I].length] = 0 }
             :: !NARROW || node[I].length == 0 -> break
             od;
             do
             :: node[I].epoch > LAST_EPOCH(node[I]) -> node[I].epoch--
-            :: !NARROW || node[I].epoch == 0 -> break
+            :: !PRUNE || node[I].epoch == LAST_EPOCH(node[I]) -> break
             od;
             if
-            :: d_step { forgetAdmissions(I); skip }
-            :: !NARROW
+            :: d_step { forgetAdmissionsFrom(I, 0); skip }
+            :: d_step { !PRUNE -> forgetAdmissionsFrom(I, node[I].epoch + 1); skip }
             fi;
             d_step {
                 printf("node %d is restored to epoch %d and %d entries\n", name[I], node[I].epoch, node[I].length);
-                END_STEP
+                endStep()
             }
         }
 #if MOVES > 0
     :: STEP(moves > 1 && node[I].standing && MAY_BE_WIPED(I), "node %d moves to an empty host",
-            moves--; restart(I); swapHosts(I); wipe(I))
+            moves--; crash(I); swapHosts(I); wipe(I))
     :: STEP(moves > 0 && oldHost[I].standing && MAY_FAIL_UNMARKED(I), "node %d returns to its old host",
-            moves--; restart(I); swapHosts(I); node[I].faulty = 1; WHEN(moves == 0, discardOldHosts()))
+            moves--; crash(I); swapHosts(I); node[I].faulty = 1; WHEN(moves == 0, discardOldHosts()))
 #endif
     od
 }
@@ -675,24 +773,24 @@ end:
 /* What passes between node I and node J. A message that is lost is a step that is not taken. */
 #define I ((_pid - N - 1) / (N - 1))
 #define J ((I + 1 + (_pid - N - 1) % (N - 1)) % N)
-#define KNOWS_MORE(i, about) (node[i].peer[about].admission > node[J].peer[about].admission)
 #define ASKS (node[I].role == CANDIDATE && node[J].epoch <= node[I].epoch)
 #define REACHES (node[I].role == LEADER && node[J].epoch <= node[I].epoch)
 #define LEADS (node[I].role == LEADER && MAY_FOLLOW(J, node[I].epoch))
 proctype Link() {
 end:
     do
-    :: LINK_STEP(!NARROW && node[I].epoch > node[J].epoch, "node %d shows its epoch to node %d",
+    :: LINK_STEP(!PRUNE && node[I].epoch > node[J].epoch, "node %d shows its epoch to node %d",
             enterEpoch(J, node[I].epoch))
-    :: LINK_STEP(!NARROW && SUM(KNOWS_MORE, I) > 0, "node %d shows its admission numbers to node %d",
-            attachAdmissions(I); mergeAdmissions(J))
-    :: LINK_STEP(!NARROW && ASKS, "node %d asks node %d for its vote, and the answer is lost",
+    :: LINK_STEP(!PRUNE || (node[J].standing && node[I].peer[J].admission > node[J].peer[J].admission),
+            "node %d shows its admission numbers to node %d",
+            beginMessage(VOTE, I, J); attachAdmissions(I); learnFromVote(J))
+    :: LINK_STEP(!PRUNE && ASKS, "node %d asks node %d for its vote, and the answer is lost",
             writeVoteRequest(I, J); onVoteRequest(J, I))
     :: LINK_STEP(ASKS, "node %d asks node %d for its vote",
             writeVoteRequest(I, J); onVoteRequest(J, I); WHEN(m.kind == VOTE, onVote(I, J)))
     :: LINK_STEP(!NARROW && REACHES, "node %d sends a heartbeat to node %d", writeHeartbeat(I, J); onHeartbeat(J))
-    :: LINK_STEP(!NARROW && LEADS, "node %d replicates to node %d", writeEntries(I, J); onEntries(J))
-    :: LINK_STEP(LEADS && node[J].length > 0, "node %d has recycled what node %d needs",
+    :: LINK_STEP(!NARROW && LEADS && IS_BEHIND(node[J], node[I]), "node %d replicates to node %d", writeEntries(I, J); onEntries(J))
+    :: LINK_STEP(LEADS && node[J].length > 0 && IS_BEHIND(node[J], node[I]), "node %d has recycled what node %d needs",
             writeEntries(I, J); dropLogIfOvertaken(J))
     :: LINK_STEP(!NARROW && LEADS, "node %d takes a report from node %d", writeReport(J, I); onReport(I, J))
 #if NARROW
