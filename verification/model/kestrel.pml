@@ -28,6 +28,9 @@
 #ifndef MOVES
 #define MOVES 0      /* moves of a node to a new host, or back to its old one */
 #endif
+#ifndef COPIED_DISK
+#define COPIED_DISK 0 /* 1: the new host gets a copy of the old one's disk, not an empty one */
+#endif
 #ifndef DELAYS
 #define DELAYS 0     /* messages that the network holds back, one at a time, to deliver at any later moment */
 #endif
@@ -452,7 +455,7 @@ inline lead(i) {
 #define CAN_COMMIT(i) \
         ((node[i].standing && DURABLE_IN_EPOCH(node[i]) > node[i].commit) + SUM(HAS_SYNCED_MORE, i) >= MAJORITY)
 
-/* A report gives a position only from this epoch's first marker on, so earlier entries are never committed by counting. */
+/* A position counts only from this epoch's first marker on, so earlier entries are never committed by counting. */
 inline commitNext(i) {
     node[i].commit = (node[i].commit == 0 -> node[i].markerEnd : node[i].commit + 1);
     printf("  node %d commits position %d\n", name[i], node[i].commit);
@@ -601,6 +604,16 @@ inline swapHosts(i) {
     }
 }
 
+inline copyToOldHost(i) {
+    oldHost[i].length = node[i].length; oldHost[i].epoch = node[i].epoch; oldHost[i].voted = node[i].voted;
+    oldHost[i].lost = node[i].lost; oldHost[i].standing = node[i].standing;
+    EACH_ENTRY(k) { oldHost[i].log[k] = node[i].log[k] }
+    EACH_NODE(k) {
+        oldHost[i].peer[k].admission = node[i].peer[k].admission;
+        oldHost[i].peer[k].votedFor = node[i].peer[k].votedFor
+    }
+}
+
 /* No host can return any more, so states that differ only in the old hosts are the same. */
 inline discardOldHosts() {
     EACH_NODE(k) {
@@ -737,10 +750,10 @@ end:
 #if POWER_CUTS > 0
     :: STEP(powerCuts > 0 && I == 0, "node %d and all others lose power", powerCuts--; EACH_NODE(n) { reboot(n) })
 #endif
-    :: STEP(losses > 0 && MAY_BE_WIPED(I) && !(PRUNE && losses + moves == 1 && MAY_FAIL_UNMARKED(I)), "node %d is wiped",
-            losses--; crash(I); wipe(I))
+    :: STEP(losses > 0 && MAY_BE_WIPED(I) && !(PRUNE && losses + moves == 1 && MAY_FAIL_UNMARKED(I)),
+            "node %d is wiped", losses--; crash(I); wipe(I))
     :: atomic {
-            /* An old copy has any prefix of the log, no vote, and none of the admission numbers or all up to its epoch. */
+            /* An old copy has any prefix of the log, no vote, and no admission numbers or those up to its epoch. */
             losses > 0 && MAY_FAIL_UNMARKED(I) ->
             d_step { losses--; reboot(I); resetVote(I, 0); node[I].lost = 0; node[I].faulty = 1 }
             do
@@ -761,8 +774,10 @@ end:
             }
         }
 #if MOVES > 0
-    :: STEP(moves > 1 && node[I].standing && MAY_BE_WIPED(I), "node %d moves to an empty host",
+    :: STEP(!COPIED_DISK && moves > 1 && node[I].standing && MAY_BE_WIPED(I), "node %d moves to an empty host",
             moves--; crash(I); swapHosts(I); wipe(I))
+    :: STEP(COPIED_DISK && moves > 1 && node[I].standing, "node %d moves to a new host with a copy of its disk",
+            moves--; crash(I); copyToOldHost(I); node[I].standing = 0)
     :: STEP(moves > 0 && oldHost[I].standing && MAY_FAIL_UNMARKED(I), "node %d returns to its old host",
             moves--; crash(I); swapHosts(I); node[I].faulty = 1; WHEN(moves == 0, discardOldHosts()))
 #endif
@@ -789,7 +804,8 @@ end:
     :: LINK_STEP(ASKS, "node %d asks node %d for its vote",
             writeVoteRequest(I, J); onVoteRequest(J, I); WHEN(m.kind == VOTE, onVote(I, J)))
     :: LINK_STEP(!NARROW && REACHES, "node %d sends a heartbeat to node %d", writeHeartbeat(I, J); onHeartbeat(J))
-    :: LINK_STEP(!NARROW && LEADS && IS_BEHIND(node[J], node[I]), "node %d replicates to node %d", writeEntries(I, J); onEntries(J))
+    :: LINK_STEP(!NARROW && LEADS && IS_BEHIND(node[J], node[I]), "node %d replicates to node %d",
+            writeEntries(I, J); onEntries(J))
     :: LINK_STEP(LEADS && node[J].length > 0 && IS_BEHIND(node[J], node[I]), "node %d has recycled what node %d needs",
             writeEntries(I, J); dropLogIfOvertaken(J))
     :: LINK_STEP(!NARROW && LEADS, "node %d takes a report from node %d", writeReport(J, I); onReport(I, J))
@@ -800,8 +816,10 @@ end:
 #if DELAYS > 0
     :: LINK_STEP(MAY_HOLD && node[I].role == CANDIDATE, "node %d writes a vote request to node %d",
             writeVoteRequest(I, J); hold())
-    :: LINK_STEP(MAY_HOLD && ASKS, "node %d asks node %d for its vote", writeVoteRequest(I, J); onVoteRequest(J, I); hold())
-    :: LINK_STEP(MAY_HOLD && node[I].role == LEADER, "node %d writes a heartbeat to node %d", writeHeartbeat(I, J); hold())
+    :: LINK_STEP(MAY_HOLD && ASKS, "node %d asks node %d for its vote",
+            writeVoteRequest(I, J); onVoteRequest(J, I); hold())
+    :: LINK_STEP(MAY_HOLD && node[I].role == LEADER, "node %d writes a heartbeat to node %d",
+            writeHeartbeat(I, J); hold())
     :: LINK_STEP(MAY_HOLD && node[I].role == LEADER, "node %d writes entries to node %d", writeEntries(I, J); hold())
     :: LINK_STEP(MAY_HOLD && LEADS, "node %d is sent a report by node %d", writeReport(J, I); hold())
     :: LINK_STEP(held.kind != 0 && held.from == I && held.to == J, "the held message from node %d reaches node %d",
