@@ -320,7 +320,9 @@ inline mergeAdmissions(i) {
     }
     WHEN(superseded,
         printf("  node %d is superseded\n", name[i]);
-        newLife(i); m.toLife = 0; node[i].standing = 0; node[i].lost = 1)
+        newLife(i); m.toLife = 0; node[i].standing = 0;
+        /* A number that a later leader did not know of was never completed, and says nothing against this disk. */
+        node[i].lost = (m.admissions[i] >= NUMBER(LAST_EPOCH(node[i]), 0)))
 }
 
 inline gainStandingIfAdmitted(i) {
