@@ -1,18 +1,23 @@
 package io.kestrel.sim;
 
 import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Failure;
 import io.kestrel.log.From;
+import io.kestrel.sim.check.Clocks;
+import io.kestrel.sim.check.Elections;
 import io.kestrel.sim.check.Entry;
 import io.kestrel.sim.check.Holder;
 import io.kestrel.sim.check.Publishing;
 import io.kestrel.sim.check.Reading;
 import io.kestrel.sim.check.Timeliness;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The checks themselves must be able to fail. */
@@ -50,6 +55,29 @@ class CheckerTest {
         assertThatThrownBy(() -> venue.chronicle.requireOn(wiped.holder, 0, end, wiped))
                 .hasMessageContaining("has other bytes there");
         assertThatThrownBy(wiped.standing::onClaimed).hasMessageContaining("left recovery without the stream");
+    }
+
+    @Test
+    void aTimeThatOnlyAMinoritysClocksHaveReachedIsAViolation() {
+        List<Machine> hosts = Tools.hosts(venue.members);
+        Clocks clocks = new Clocks(hosts);
+        hosts.getFirst().jumpWallClock(60 * SECOND);
+        long aheadNs = hosts.getFirst().furthestWallTimeNs();
+
+        assertThatThrownBy(() -> clocks.requireReached(aheadNs, 0)).hasMessageContaining("no majority's clocks");
+        hosts.getLast().jumpWallClock(60 * SECOND);
+        clocks.requireReached(aheadNs, 0);
+    }
+
+    @Test
+    void aForgottenVoteMayBeCastAgainstItsLeaderOnlyWithoutStanding() {
+        Elections elections = new Elections(3);
+        elections.onVote(0, true, 7, 1);
+        elections.onLeading(1, 7);
+        elections.forgetVotesOf(0);
+
+        elections.onVote(0, false, 7, 2);
+        assertThatThrownBy(() -> elections.onVote(0, true, 7, 2)).hasMessageContaining("votes again in good standing");
     }
 
     @Test
