@@ -112,9 +112,13 @@ public final class Chronicle {
         }
         int next = firstBatchFrom(end);
         StoredBatch batch = batches.get(next - 1);
-        return holder.holdsInThisLife(batch)
-                || (batches.subList(next, batches.size()).stream().anyMatch(holder::holdsInThisLife)
-                        && (vault.holds(batch) || holder.holdsOrWasRobbedOf(batch)));
+        if (holder.holdsInThisLife(batch)) {
+            return true;
+        }
+        StoredBatch own = StoredBatch.read(holder.folder(), segmentBytes, end);
+        boolean goesOn = batches.subList(next, batches.size()).stream().anyMatch(holder::holdsInThisLife);
+        boolean joins = own != null && own.previousCrc() == batch.crc();
+        return (goesOn && vault.holds(batch)) || ((goesOn || joins) && holder.holdsOrWasRobbedOf(batch));
     }
 
     /**
