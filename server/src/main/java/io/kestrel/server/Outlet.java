@@ -250,10 +250,11 @@ final class Outlet implements Outflow.Source {
     }
 
     private void supply(StrideCache.Slot slot, long stride, int from, int to) {
-        long committedNs = feed.commitTimes.covering(stride + to - 1).timeNs;
         for (int at = from; at < to; ) {
-            Wire wire = beginSupply(stride + at, true, committedNs);
-            int bytes = Math.min(to - at, wire.room());
+            // A relay passes these times on to readers that are live, so here too old bytes and new share no datagram.
+            CommitTimes.Sample committed = feed.commitTimes.covering(stride + at);
+            Wire wire = beginSupply(stride + at, true, committed.timeNs);
+            int bytes = (int) Math.min(Math.min(to - at, wire.room()), committed.end - (stride + at));
             wire.out().putBytes(wire.extend(bytes), slot.bytes, at, bytes);
             session.send(wire, feed.socket);
             at += bytes;
