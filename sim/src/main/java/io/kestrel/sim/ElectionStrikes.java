@@ -38,13 +38,15 @@ final class ElectionStrikes {
     }
 
     /**
-     * Forces an election.
+     * Forces an election, unless so many are frozen that the rest could not go on.
      *
      * @param beforeThaw is told when a frozen candidate's time is up
      */
     void freezeNextCandidate(Consumer<Member> beforeThaw) {
-        nextFreeze = beforeThaw;
-        venue.leader().ifPresent(this::silence);
+        if (frozen.size() + 1 < venue.majority()) {
+            nextFreeze = beforeThaw;
+            venue.leader().ifPresent(this::silence);
+        }
     }
 
     void onMoment(Moment moment, Member member) {
@@ -82,7 +84,7 @@ final class ElectionStrikes {
         Faults own = new Faults(venue);
         Frozen entry = new Frozen(candidate, own);
         frozen.add(entry);
-        long lastsNs = world.random().nextLong(100 * MS, 100 * MS + 2 * outages.longestNs());
+        long lastsNs = 5 * venue.plan.settings().electionTimeoutNs() + outages.duration();
         Program process = candidate.program();
         own.cut(List.of(candidate.machine), somePeers(world.oneOf(List.of(0.0, 0.3, 1.0))), lastsNs);
         boolean diskHangs = world.chance(0.5);
