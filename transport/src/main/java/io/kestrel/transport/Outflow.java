@@ -3,7 +3,7 @@ package io.kestrel.transport;
 /**
  * The sending end of a stream of byte ranges, for one receiver: what may be sent, and what must be sent again.
  *
- * <p>The congestion window shrinks only when more than a sixteenth of a round had to be repaired. A full queue loses
+ * <p>The congestion window shrinks only when more than an eighth of a round had to be repaired. A full queue loses
  * far more than that; a merely lossy link far less, and halving on every loss would starve it.
  */
 public final class Outflow {
@@ -11,7 +11,7 @@ public final class Outflow {
     private static final int FIRST_WINDOW_BYTES = 256 << 10;
     private static final int MAX_WINDOW_BYTES = 4 << 20;
     private static final int MAX_REPAIRS = 32;
-    private static final int TOLERATED_LOSS_SHIFT = 4;
+    private static final int TOLERATED_LOSS_SHIFT = 3;
 
     /** Puts the stream on the wire. */
     @FunctionalInterface
