@@ -3,15 +3,25 @@ package io.kestrel.transport;
 /**
  * The sending end of a stream of byte ranges, for one receiver: what may be sent, and what must be sent again.
  *
- * <p>The congestion window shrinks only when more than an eighth of a round had to be repaired. A full queue loses
- * far more than that; a merely lossy link far less, and halving on every loss would starve it.
+ * <p>The congestion window is AIMD over rounds, and its one signal is how much of a round had to be repaired beyond the
+ * link's usual loss. A full queue loses nothing once the window has shrunk, so what stays in the better rounds is random
+ * loss, and backing off for it would only starve the flow.
  */
 public final class Outflow {
     private static final int MIN_WINDOW_BYTES = 8 << 10;
     private static final int FIRST_WINDOW_BYTES = 256 << 10;
     private static final int MAX_WINDOW_BYTES = 4 << 20;
     private static final int MAX_REPAIRS = 32;
-    private static final int TOLERATED_LOSS_SHIFT = 3;
+    private static final double TOLERATED_EXCESS_LOSS = 1.0 / 16;
+    private static final double SEVERE_LOSS = 1.0 / 4;
+
+    /** Others' congestion does not go away either, so only this much can be taken for random. */
+    private static final double MAX_USUAL_LOSS = 1.0 / 8;
+
+    /** The usual loss follows better rounds quickly and worse ones slowly, so it stays below the mean. */
+    private static final int ROUNDS_TO_FALL = 4;
+
+    private static final int ROUNDS_TO_RISE = 16;
 
     /** Puts the stream on the wire. */
     @FunctionalInterface
@@ -33,6 +43,7 @@ public final class Outflow {
     private long roundStart;
     private long roundEnd;
     private long roundRepairBytes;
+    private double usualLoss;
 
     public void restartAt(long position) {
         repairCount = 0;
@@ -150,11 +161,15 @@ public final class Outflow {
     }
 
     private void endRound() {
-        long roundBytes = acknowledged - roundStart;
-        if (roundRepairBytes > roundBytes >> TOLERATED_LOSS_SHIFT) {
+        double loss = (double) roundRepairBytes / (acknowledged - roundStart);
+        boolean congested = loss > usualLoss + TOLERATED_EXCESS_LOSS;
+        usualLoss +=
+                (Math.min(loss, MAX_USUAL_LOSS) - usualLoss) / (loss < usualLoss ? ROUNDS_TO_FALL : ROUNDS_TO_RISE);
+        if (congested) {
             sawCongestion = true;
-            boolean severe = roundRepairBytes > roundBytes / 4;
-            windowBytes = Math.max(MIN_WINDOW_BYTES, severe ? windowBytes / 2 : windowBytes - windowBytes / 4);
+
+            windowBytes =
+                    Math.max(MIN_WINDOW_BYTES, loss > SEVERE_LOSS ? windowBytes / 2 : windowBytes - windowBytes / 4);
         } else if (windowWasFull) {
             windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + (sawCongestion ? windowBytes / 8 : windowBytes));
         }
