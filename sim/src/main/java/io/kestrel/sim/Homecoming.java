@@ -26,6 +26,10 @@ final class Homecoming {
     /** Where each unfinished reader was when this moment began, or when it found its place. */
     private final Map<Reader, Long> starts = new HashMap<>();
 
+    private final Map<Reader, Long> positions = new HashMap<>();
+    /** How far the readers of each node have got in this moment, in all. */
+    private final Map<Member, Long> gains = new HashMap<>();
+
     private final Map<Member, Long> replayedBefore = new LinkedHashMap<>();
 
     Homecoming(Venue venue, String goal, Predicate<Reader> isAwaited) {
@@ -42,6 +46,8 @@ final class Homecoming {
         List<Member> excused = new ArrayList<>(venue.members);
         for (long waitedNs = MOMENT_NS; ; waitedNs += MOMENT_NS) {
             starts.clear();
+            positions.clear();
+            gains.clear();
             venue.members.forEach(member -> replayedBefore.put(member, member.count(Counter.REPLAY_BYTES_SENT)));
             boolean allAreThere = venue.world.runUntil(this::look, MOMENT_NS);
             boolean onlyTheExcusedAreLate = waitedNs <= limitNs || excused.containsAll(thatReplayed(1));
@@ -49,9 +55,7 @@ final class Homecoming {
                 return;
             }
             excused.retainAll(thatReplayed(nearlyAll));
-            if (progress() < nearlyAll * excused.size()) {
-                excused.clear();
-            }
+            excused.removeIf(member -> gains.getOrDefault(member, 0L) < nearlyAll);
             boolean heldByTheSetting = onlyTheExcusedAreLate && !excused.isEmpty() && eachHadHalfAShareOf(allowed);
             if (waitedNs >= limitNs && !heldByTheSetting) {
                 venue.describe();
@@ -68,14 +72,21 @@ final class Homecoming {
             if (!reader.isFinished() && reader.position() >= 0) {
                 starts.putIfAbsent(reader, reader.position());
             }
+            if (starts.containsKey(reader)) {
+                noteGain(reader);
+            }
         }
         return allAreThere;
     }
 
-    private long progress() {
-        return starts.entrySet().stream()
-                .mapToLong(start -> start.getKey().position() - start.getValue())
-                .sum();
+    /** A reader may change its node within a moment, so each step is put down to the node that it then reads from. */
+    private void noteGain(Reader reader) {
+        Long before = positions.put(reader, reader.position());
+        if (before != null && reader.position() > before) {
+            venue.members.stream()
+                    .filter(member -> venue.wiretap.readsFrom(reader.program, member))
+                    .forEach(member -> gains.merge(member, reader.position() - before, Long::sum));
+        }
     }
 
     private List<Member> thatReplayed(long bytes) {
