@@ -39,6 +39,9 @@ soon after. The process tests and the benchmark found none of them.
 | On a disk that was not yet full, the second look at the cold tier came long before the local copy went, so what the store lost in between was gone for good | independent check, deleting objects by hand | `Retention.fullFrom`; [cold-tier.md](cold-tier.md) |
 | Between two stores of one thread, another could see a segment as held but not yet checked, recycle it, and record that it had expired; its loss from the store would then have passed for expiry | an independent reading; argued, as the simulator cannot stop a thread there | `ColdTier.onChecked` |
 | A forged rejection could end a subscription | a test of forgeries | 8f2a09b |
+| A rolled-back host that was given a stale backup of its replacement was in good standing, without what it had acknowledged | [simulator](simulator-faults.md). No test had mixed one host's witness with another's disk | `Storage.bearsOut`; `StaleWitnessTest` |
+| After a change of source, or through a relay, a subscriber got stale messages without being told | [simulator](simulator-faults.md), 3 seeds in 50,000. Commit times had been assumed to arrive in order, and only 1,200 seeds had been run | `CommitTimes.generation`; `BacklogTest`, `CommitTimeCacheTest` |
+| A relay that read from the archive took a whole stride for as new as its last byte, with the same result | [simulator](simulator-faults.md). The tests of age never left memory | `Outlet.supply`; `TrailingRelayTest` |
 
 ## Could have stopped or starved something
 
@@ -106,6 +109,11 @@ soon after. The process tests and the benchmark found none of them.
 | On a slow cluster, a runaway gateway made the others time out for up to 56 s, on its own `Kestrel` and on its lane; and a twin that lagged held up its `Kestrel`'s gateways | independent check | [queues-bounded-in-time.md](queues-bounded-in-time.md) |
 | Readers of a follower whose link was full fell many seconds behind, and stayed there | independent check | [a-crowded-follower.md](a-crowded-follower.md) |
 | `verify --cluster` waited 3 s on each node for every segment that expired while it ran | independent check | [verifying-what-expires.md](verifying-what-expires.md) |
+| Recovery took an older copy of its first segment for committed, so the node crashed at every start | [simulator](simulator-faults.md). No fault had left valid but stale bytes | `Recovery.attempt`; `OlderSegmentTest` |
+| On a quiet stream a flipped bit stayed in memory, stalled the node's readers, and was written again with the tail | [simulator](simulator-faults.md). The one scenario flipped an uncommitted bit, under load | `Mender.scrubMemory`; `QuietMemoryDamageTest` |
+| After damage to its newer ballot slot, a node ran in good standing marked as lost, so one more lost disk blocked elections | [simulator](simulator-faults.md), in a swarm run. The mark was new, and the witness did not cover it | `Storage.bearsOut`; `DamagedBallotTest` |
+| A segment whose imprint no running peer had was never recycled, so the leader's disk filled | [simulator](simulator-faults.md), 2 seeds in 40,000. It takes several wipes in quick succession, or damaged imprints, which no fault had made | `Steward.hasDigest`; `OffloadScenarioTest` |
+| A recovering winner of a unanimous election that lost one voter never gave up, and kept two sound nodes from serving | [simulator](simulator-faults.md), 1 seed in 50,000. It counted itself toward its majority, which was right while it gained standing by its own sync | `Quorum.heardNs`; `RecoveringLeaderTest` |
 
 Seeds drift as the code changes, so 709 and 5991 are held by `followerThatIsCutOffFromTheLeaderAloneDoesNotKeepTheOtherFromUploading`
 and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with its fix taken out.
@@ -120,6 +128,7 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 | Three readers of one node were owed more than its `replay_per_second` allows in the 5 s that they were given | seed 14528 | `Homecoming`: more time, only while that node sends all that it may. Independent readers rejected three laxer forms; the last named the one change with which it would accept, and that was made. The wait for a bare majority's replay had the same flaw, met it on the same seed later, and now has the same rule |
 | The test that a short copy is hurried relied on chance: its slow disks slowed the stream too, so one start in four gained unaided, and it passed even if hurrying did nothing | a change to the client moved it onto such a start | Two tests: one in which the copy cannot gain, and the old case from 30 starts. An independent reader planted 27 faults, rejected our form as less strict, and gave the one that we took. We then [guessed wrong twice](returning-at-peak.md) about why the first sometimes never ended. A second reader confirmed the true cause, rejected our next form because it passed a hurry that began six segments late, and gave the two cases that are in |
 | The test that the stream goes on at a slow store's pace passed at an eighth of it | an independent reader | It now has a floor. On other seeds than its own it fails 4 times in 41, as a slow call outlasts its last wait; we did not lengthen that. When its own seed came to fail too, the slow calls were made to end with the fault. An independent reader accepted that: over 40 seeds the old form failed 6 times at 8b953cb and 5 times now, and the new form never. It does show that one follower's slow call can hold publishers up for over 5 s |
+| The rule for late readers summed progress over all nodes, so one node that sent more than its reader gained cost another its excuse | seed 14528 | `Homecoming` judges each node by its own readers |
 | A test listed the cold tier while an upload was renamed, and threw | the build | 68db45d |
 | Test clusters took ports from 17,000 to 32,000 even on a host whose kernel hands those out, so a node could find one of its own taken | `chaos` on such hosts, seeds 97001, 97200 and 97300 | `Ports.outside` |
 

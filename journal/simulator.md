@@ -65,6 +65,8 @@ An earlier build, over 1,500 seeds, also caught: no folder sync after a rename (
 checksums (1). It missed two, which are still open: taking reports from a node's earlier life, and calling a resent
 message refused. Other rules may make both harmless, but that is an argument and not a measurement.
 
+Later faults and rules, and what they find, are in [simulator-faults.md](simulator-faults.md).
+
 ## Limits
 
 A seed repeats only on the same build, so `failed-seeds.txt` decays into ordinary seeds; the scripted scenarios do not.
