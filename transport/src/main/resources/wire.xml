@@ -194,7 +194,7 @@
     <field name="sender" id="1" type="int32"/>
     <field name="lastEpoch" id="2" type="int32"/>
     <field name="members" id="3" type="int64"/>
-    <field name="incarnation" id="4" type="int64"/>
+    <field name="nonce" id="4" type="int64"/>
     <field name="timeNs" id="5" type="int64"/>
     <field name="logEnd" id="6" type="int64"/>
     <field name="knownEnd" id="7" type="int64"/>
@@ -207,6 +207,7 @@
     <field name="founders" id="14" type="perNode"/>
     <field name="wallTimeNs" id="15" type="int64"/>
     <field name="commit" id="16" type="int64"/>
+    <field name="commitEpoch" id="17" type="int32"/>
   </sbe:message>
 
   <!-- With a node's first port, without a session. The Inquiry is padded to the size of its answer. -->

@@ -168,8 +168,17 @@ final class Disaster {
         private final Map<Long, String> offered = new HashMap<>();
         private int unanswered;
 
+        final Program program;
+
+        /** Offers without waiting. */
+        void send(int count, int padding) {
+            for (int i = 0; i < count; i++) {
+                offer(++payloads + " ".repeat(padding));
+            }
+        }
+
         Writer(int client) {
-            Program program = outside.start("publisher " + client);
+            program = outside.start("publisher " + client);
             Network network = program.host().networks().get();
             Connection.Options options = new Connection.Options(Via.UDP, 5 * World.SECOND, 128 << 10);
             Connection connection =

@@ -42,6 +42,15 @@ record Advice(Cluster cluster, Operator.Answers answers) {
     private Optional<String> onLoss() {
         List<Integer> restored = those(state -> state.disk() == DiskState.RESTORED);
         boolean historyIsGone = awaited().isEmpty() && states().allMatch(state -> state.durable() < state.history());
+        long latest = states().mapToLong(NodeState::history).max().orElse(0);
+        List<Integer> leftOut = those(state -> state.history() != latest && state.durable() > 0);
+        if (!leftOut.isEmpty()) {
+            return Optional.of("A loss was accepted without " + names(leftOut)
+                    + ", and no history has a majority. Start the nodes"
+                    + " that are down if you can. Otherwise keep aside the folder of " + names(leftOut)
+                    + ", start it on an empty one,"
+                    + " and give a node `--accept-loss=" + latest + "`; whatever only that folder holds is then lost.");
+        }
         if (lost().size() >= majority()) {
             return Optional.of(
                     "The disks of " + names(lost()) + " are empty or old, and they are a majority, so acknowledged"

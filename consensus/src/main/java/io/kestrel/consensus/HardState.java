@@ -5,8 +5,8 @@ import io.kestrel.log.History;
 
 /** All that a node must have on disk, besides its log, before it tells a peer anything that rests on it. */
 public record HardState(Ballot ballot, Admissions admissions, DiskState disk, History history) {
-    /** Epochs jump here with the first accepted loss, so that a log shows by itself whether it has been through one. */
-    private static final int FIRST_EPOCH_AFTER_A_LOSS = 1_000_000_000;
+    /** Each history has so many epochs to itself, so that a log shows how many losses it has been through. */
+    private static final int EPOCHS_PER_HISTORY = 100_000_000;
 
     /** That of a folder that has not been used yet. */
     public static HardState blank(DiskState disk) {
@@ -27,14 +27,18 @@ public record HardState(Ballot ballot, Admissions admissions, DiskState disk, Hi
 
     /** The admissions of another history mean nothing in that one. */
     public HardState in(History other, DiskState asOfThen) {
-        boolean jumps = other.id() != 0 && ballot.epoch() < FIRST_EPOCH_AFTER_A_LOSS;
-        boolean returns = other.id() == 0 && ballot.epoch() >= FIRST_EPOCH_AFTER_A_LOSS;
-        Ballot next = jumps ? Ballot.blank(FIRST_EPOCH_AFTER_A_LOSS) : returns ? Ballot.blank(0) : ballot;
+        boolean isWithin = ballot.epoch() / EPOCHS_PER_HISTORY == lossesBefore(other);
+        Ballot next = isWithin ? ballot : Ballot.blank(lossesBefore(other) * EPOCHS_PER_HISTORY);
         return new HardState(next, Admissions.NONE, asOfThen, other);
     }
 
     /** Whether that log has been through a loss of which this knows nothing, as when the ballot file is missing or old. */
     public boolean lacksHistoryOf(LogEnd log) {
-        return history.id() == 0 && log.epoch() >= FIRST_EPOCH_AFTER_A_LOSS;
+        return log.epoch() / EPOCHS_PER_HISTORY > lossesBefore(history);
+    }
+
+    /** How many accepted losses the logs of that history have been through. */
+    public static int lossesBefore(History history) {
+        return history.id() == 0 ? 0 : history.epoch() / EPOCHS_PER_HISTORY + 1;
     }
 }

@@ -230,7 +230,7 @@ class ElectionTest {
         hall.seat(true, LogEnd.EMPTY, founded);
         assertThat(hall.timeOut(shorter)).isEmpty();
 
-        assertThat(hall.timeOut(hall.seat(true, LOG, founded))).endsWith("2 leads epoch 1000000001\n");
+        assertThat(hall.timeOut(hall.seat(true, LOG, founded))).endsWith("2 leads epoch 100000001\n");
     }
 
     @Test

@@ -10,15 +10,16 @@ import java.util.List;
 /**
  * What a node tells its peers of itself, whether or not there is a leader.
  *
+ * @param nonce drawn when the node starts, and again whenever it has had a leader
  * @param knownEnd how far it has evidence that the stream once reached
  * @param acceptsLoss it was started with {@code --accept-loss}, and that is not settled yet
  * @param founding how its history began, if it was there
  */
 record Announcement(
         int node,
-        long incarnation,
+        long nonce,
         LogEnd log,
-        long commit,
+        LogEnd commit,
         long knownEnd,
         long wallTimeNs,
         DiskState disk,
@@ -29,7 +30,7 @@ record Announcement(
         Founding founding) {
 
     /**
-     * @param founders by node, the incarnation that was present when the loss was accepted, or 0
+     * @param founders by node, the nonce of each that was present when the loss was accepted, or 0
      * @param fromStore the history starts from the cold tier's copy, of which the founders' logs may be no prefix
      */
     record Founding(List<Long> founders, boolean fromStore) {

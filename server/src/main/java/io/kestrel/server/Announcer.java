@@ -27,7 +27,7 @@ final class Announcer {
     private static final int TIMEOUTS_UNTIL_ABSENT = 20;
     private static final long COMPLAINT_GAP_NS = TimeUnit.SECONDS.toNanos(10);
 
-    /** @param echo the incarnation of this node that the sender had heard from, which shows that this is no replay */
+    /** @param echo the nonce of this node that the sender had heard, which shows that this is no replay */
     private record Heard(Announcement announcement, long sentNs, long echo, long atNs) {}
 
     private final Context node;
@@ -69,10 +69,11 @@ final class Announcer {
                 .sender(node.id())
                 .lastEpoch(own.log().epoch())
                 .members(members)
-                .incarnation(own.incarnation())
+                .nonce(own.nonce())
                 .timeNs(nowNs)
                 .logEnd(own.log().position())
-                .commit(own.commit())
+                .commit(own.commit().position())
+                .commitEpoch(own.commit().epoch())
                 .knownEnd(own.knownEnd())
                 .wallTimeNs(own.wallTimeNs())
                 .disk((byte) own.disk().ordinal())
@@ -81,7 +82,7 @@ final class Announcer {
                 .acceptsLoss(Wire.flag(own.acceptsLoss()))
                 .fromStore(Wire.flag(own.founding().fromStore()));
         for (int peer = 0; peer < Admissions.MAX_NODES; peer++) {
-            out.heard(peer, peer < heard.length && heard[peer] != null ? heard[peer].announcement.incarnation() : 0);
+            out.heard(peer, peer < heard.length && heard[peer] != null ? heard[peer].announcement.nonce() : 0);
             out.founders(peer, own.founding().founder(peer));
         }
         own.history().write(wire.out(), wire.extend(own.history().bytes()));
@@ -112,7 +113,7 @@ final class Announcer {
             return false;
         }
         Heard last = heard[sender];
-        if (last == null || last.announcement.incarnation() != in.incarnation() || in.timeNs() > last.sentNs) {
+        if (last == null || last.announcement.nonce() != in.nonce() || in.timeNs() > last.sentNs) {
             heard[sender] = new Heard(decode(history), in.timeNs(), in.heard(node.id()), nowNs);
         }
         return true;
@@ -127,7 +128,7 @@ final class Announcer {
                 .toList();
     }
 
-    /** This node, and the peers of its history that have lately answered its present life, by ID. */
+    /** This node, and the peers of its history that have lately echoed its nonce, by ID. */
     List<Announcement> present(Announcement own, long nowNs) {
         List<Announcement> present = new ArrayList<>();
         for (int id = 0; id < heard.length; id++) {
@@ -135,7 +136,7 @@ final class Announcer {
             if (id == node.id()) {
                 present.add(own);
             } else if (isRecent(peer, nowNs)
-                    && peer.echo == own.incarnation()
+                    && peer.echo == own.nonce()
                     && peer.announcement.history().id() == own.history().id()) {
                 present.add(peer.announcement);
             }
@@ -152,9 +153,9 @@ final class Announcer {
                 IntStream.range(0, heard.length).mapToObj(in::founders).toList();
         return new Announcement(
                 in.sender(),
-                in.incarnation(),
+                in.nonce(),
                 new LogEnd(in.lastEpoch(), in.logEnd()),
-                in.commit(),
+                new LogEnd(in.commitEpoch(), in.commit()),
                 in.knownEnd(),
                 in.wallTimeNs(),
                 DiskState.of(in.disk()),

@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.log.History;
@@ -28,8 +29,11 @@ final class HistoryStart {
         History old = replica.history();
         LogEnd log = replica.logEnd();
         long known = Math.max(old.id(), old.positionOf(Math.max(survivors.knownEnd(), log.position())));
-        // A peer that ran on an old copy may have committed what is no part of this log.
-        long stated = replica.isBatchEnd(survivors.commit()) ? survivors.commit() : replica.commit();
+        long stated = survivors
+                .commits()
+                .filter(replica::holds)
+                .mapToLong(LogEnd::position)
+                .reduce(replica.commit(), Math::max);
         // Readers that were level are past the marker that stated it. If that was cut off, a new leader's own took its
         // place.
         long commit = replica.afterLoneMarker(stated);
@@ -46,7 +50,7 @@ final class HistoryStart {
                 node.geometry().segmentStart(least - commit) + node.geometry().segmentBytes();
         History next = old.then(
                 new History.Jump(commit, replica.messagesBefore(commit), commit + shift), log.epoch(), log.position());
-        if (next.jumps().size() > History.MAX_JUMPS) {
+        if (HardState.lossesBefore(next) > History.MAX_JUMPS) {
             throw new KestrelException("A cluster can accept no more than " + History.MAX_JUMPS
                     + " losses; make a new one" + " with `kestrel init`.");
         }

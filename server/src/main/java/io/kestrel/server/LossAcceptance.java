@@ -53,6 +53,11 @@ final class LossAcceptance {
     /** Its ballot file was missing or damaged, so nothing says which history its log is of. */
     private boolean hasLostBallot;
 
+    /** An invitation names this, so it is void once the node has had a leader, under whom its log may have grown. */
+    private long nonce;
+
+    private boolean hasHadLeader = true;
+    private boolean hasWarnedOfSplit;
     private long knownEnd;
     private long stuckSinceNs = NOT_YET;
     private long damagedSinceNs = NOT_YET;
@@ -95,10 +100,12 @@ final class LossAcceptance {
     /** A leader of this node's history has committed that far. */
     void onLeader(long commit) {
         hasLostBallot = false;
+        hasHadLeader = true;
         knownEnd = Math.max(knownEnd, commit);
     }
 
     void poll(long nowNs) {
+        hasHadLeader |= election.phase() == Election.Phase.LEADER;
         if (!replica.isSettled()) {
             return;
         }
@@ -107,6 +114,8 @@ final class LossAcceptance {
         }
         awaitsStanding = false;
         if (announcer.isDue(election.hasLiveLeader(nowNs), nowNs)) {
+            nonce = hasHadLeader ? node.host().random().nextLong() | 1 : nonce;
+            hasHadLeader = false;
             Announcement own = announcement(nowNs);
             announcer.announce(own, nowNs);
             requireUsableCopy(nowNs);
@@ -121,9 +130,9 @@ final class LossAcceptance {
     private Announcement announcement(long nowNs) {
         return new Announcement(
                 node.id(),
-                election.incarnation(),
+                nonce,
                 replica.logEnd(),
-                replica.commit(),
+                replica.committedEnd(),
                 knownEnd,
                 node.host().wallClock().nanoTime(),
                 election.state().disk(),
@@ -168,13 +177,17 @@ final class LossAcceptance {
                             + " aside, as it may hold messages that were lost, and start the node on an empty one.");
             return true;
         }
+        if (!hasWarnedOfSplit && !survivors.areAMajority()) {
+            hasWarnedOfSplit = true;
+            LOG.warn(
+                    "Node {} is of another history, and neither has a majority; if that lasts, see `kestrel status`",
+                    foremost.node());
+        }
         return false;
     }
 
-    /** A log that has grown since it was announced may hold what the old history has acknowledged meanwhile. */
     private boolean invites(Announcement other) {
-        return other.founding().founder(node.id()) == election.incarnation()
-                && (other.founding().fromStore() || !startOf(other.history()).isBehind(replica.logEnd()));
+        return other.founding().founder(node.id()) == nonce;
     }
 
     private void review(Survivors survivors, long nowNs) {
@@ -192,8 +205,13 @@ final class LossAcceptance {
             stuckSinceNs = NOT_YET;
             return;
         }
+        if (survivors.commits().anyMatch(replica::tailContradicts)) {
+            // It would otherwise pass for the longest copy. The peer has whatever of it was committed.
+            replica.truncateTo(replica.commit());
+            return;
+        }
         if (stuckSinceNs == NOT_YET && !survivors.areEveryone()) {
-            LOG.warn("Waiting a moment for nodes {}, which may have a longer copy", absent(survivors.incarnations()));
+            LOG.warn("Waiting a moment for nodes {}, which may have a longer copy", absent(survivors.nonces()));
         }
         stuckSinceNs = Math.min(stuckSinceNs, nowNs);
         boolean isTime = survivors.areEveryone() || nowNs - stuckSinceNs >= WAIT_FOR_ABSENT_NS;
@@ -204,7 +222,7 @@ final class LossAcceptance {
                         "This log goes on past an earlier loss, and without its own file named ballot its"
                                 + " positions are unknown; put that file back, or start the node on an empty folder.");
             }
-            Founding how = new Founding(survivors.incarnations(), longest.disk() == DiskState.RESTORED);
+            Founding how = new Founding(survivors.nonces(), longest.disk() == DiskState.RESTORED);
             join(HistoryStart.after(replica, survivors, node), how, survivors, nowNs);
         }
     }
@@ -216,7 +234,7 @@ final class LossAcceptance {
             hasAskedForHistory = true;
             LOG.warn(
                     "A loss has been accepted before, so this one waits for nodes {}; to give them up, start with --accept-loss={}",
-                    absent(survivors.incarnations()),
+                    absent(survivors.nonces()),
                     replica.history().id());
         }
         return may;
@@ -224,7 +242,7 @@ final class LossAcceptance {
 
     private void join(History next, Founding how, Survivors survivors, long nowNs) {
         LogEnd log = replica.logEnd();
-        boolean isFounder = how.founder(node.id()) == election.incarnation();
+        boolean isFounder = how.founder(node.id()) == nonce;
         if (isFounder) {
             report(next, how, survivors.knownEnd());
             setAccepts(false);
@@ -298,9 +316,9 @@ final class LossAcceptance {
         return new LogEnd(history.epoch(), history.end());
     }
 
-    private static List<Integer> absent(List<Long> incarnations) {
-        return IntStream.range(0, incarnations.size())
-                .filter(id -> incarnations.get(id) == 0)
+    private static List<Integer> absent(List<Long> nonces) {
+        return IntStream.range(0, nonces.size())
+                .filter(id -> nonces.get(id) == 0)
                 .boxed()
                 .toList();
     }

@@ -80,6 +80,23 @@ final class Replica {
         return epoch == 0 ? LogEnd.EMPTY : new LogEnd(epoch, end());
     }
 
+    LogEnd committedEnd() {
+        return new LogEnd(ledger.epochs().before(commit()), commit());
+    }
+
+    /** Whether this log has the batch that ends there, and so all before it. */
+    boolean holds(LogEnd other) {
+        return isBatchEnd(other.position()) && ledger.epochs().before(other.position()) == other.epoch();
+    }
+
+    /** Whether this log's uncommitted tail is not what another log knows to be committed up to there. */
+    boolean tailContradicts(LogEnd committed) {
+        boolean differs = committed.position() <= end()
+                ? !holds(committed)
+                : ledger.epochs().last() > committed.epoch();
+        return committed.epoch() != 0 && commit() < Math.min(end(), committed.position()) && differs;
+    }
+
     long durable() {
         return durable;
     }
@@ -168,7 +185,7 @@ final class Replica {
     }
 
     /** Whether that is the log's end, or the start of a sound batch in memory. */
-    boolean isBatchEnd(long position) {
+    private boolean isBatchEnd(long position) {
         boolean isInMemory = position >= terms.floor() && position < end() && position % Long.BYTES == 0;
         return position == end() || (isInMemory && verifiesFrom(position, position + 1));
     }

@@ -208,8 +208,19 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                             + " the loss on an empty one, or move the cold tier's objects aside to keep this disk's stream.");
         }
         knownEnd = Math.max(knownEnd, cold.furthestEnd());
-        if (cold.end() > chain.position()) {
-            LOG.warn("The cold tier reaches position {}, and this disk only {}; copying", cold.end(), chain.position());
+        boolean hasIt = cold.end() == 0
+                || (cold.end() <= chain.position() && ledger.epochs().before(cold.end()) == cold.lastEpoch());
+        if (!hasIt) {
+            long onlyHere = cold.firstOnlyOnDisk();
+            if (onlyHere >= 0) {
+                throw new KestrelException(
+                        "This disk is far behind the cold tier, but has " + Segments.name(onlyHere) + ", which the"
+                                + " store lacks and copying would drop; keep the folder aside, and accept the loss on an empty one.");
+            }
+            LOG.warn(
+                    "The cold tier reaches position {}, and this disk is committed only to {}; copying",
+                    cold.end(),
+                    ledger.commit());
             witnessed = false;
             witness.discard();
             state = state.with(DiskState.RESTORED);
@@ -217,8 +228,6 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             cold.copy();
             recover();
         }
-        if (state.disk() == DiskState.RESTORED && chain.position() == cold.end()) {
-            ledger.onCommit(cold.end());
-        }
+        ledger.onCommit(Math.min(cold.end(), chain.position()));
     }
 }

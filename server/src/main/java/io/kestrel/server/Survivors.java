@@ -6,6 +6,7 @@ import io.kestrel.log.History;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What the nodes that are present have left of the stream. Each node judges this for itself, and those that hear each
@@ -59,8 +60,9 @@ record Survivors(List<Announcement> present, int clusterSize) {
         return best;
     }
 
-    long commit() {
-        return present.stream().mapToLong(Announcement::commit).max().orElseThrow();
+    /** How far each knows its own log to be committed. */
+    Stream<LogEnd> commits() {
+        return present.stream().map(Announcement::commit);
     }
 
     /** How far any of them has evidence that the stream once reached. */
@@ -74,11 +76,11 @@ record Survivors(List<Announcement> present, int clusterSize) {
     }
 
     /** By node; 0 for one that is absent. */
-    List<Long> incarnations() {
+    List<Long> nonces() {
         return IntStream.range(0, clusterSize)
                 .mapToObj(id -> present.stream()
                         .filter(it -> it.node() == id)
-                        .mapToLong(Announcement::incarnation)
+                        .mapToLong(Announcement::nonce)
                         .sum())
                 .toList();
     }

@@ -2,6 +2,7 @@ package io.kestrel.archive.cold;
 
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Segments;
+import io.kestrel.log.Batch;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import java.io.IOException;
@@ -53,6 +54,26 @@ public final class ColdImport {
         return furthestEnd;
     }
 
+    /** The epoch of the batch that ends at {@link #end}, which must not be 0. */
+    public int lastEpoch() {
+        UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
+        read(end - stride.capacity(), stride);
+        Batch batch = new Batch();
+        for (int offset = 0; offset < stride.capacity(); offset += batch.length()) {
+            batch.wrap(stride, offset);
+        }
+        return batch.epoch();
+    }
+
+    /** A segment that only this disk has, and that {@link #copy} would drop; or -1. */
+    public long firstOnlyOnDisk() {
+        long segment = Math.max(segments.oldest(), cold.first());
+        while (start != committed && segment < committed && isStored(segment)) {
+            segment += bytes(1);
+        }
+        return start != committed && segment < committed ? segment : -1;
+    }
+
     /** Whether the disk's last committed segment is in the store with other bytes. */
     public boolean hasParted() {
         long last = committed - bytes(1);
@@ -70,14 +91,18 @@ public final class ColdImport {
         for (long segment = start; segment < end; segment += bytes(1)) {
             Index index = cold.index(segment);
             for (long at = segment; at < segment + bytes(1); at += stride.capacity()) {
-                if (index == null || !cold.read(at, stride)) {
-                    String message = "position " + at + " is damaged in the cold tier; put back or remove "
-                            + Index.name(segment) + ", and try again";
-                    throw new UncheckedIOException(message, new IOException(message));
-                }
+                read(at, stride);
                 segments.overwrite(at, stride);
             }
             segments.catalog(memory).put(index.imprint());
+        }
+    }
+
+    private void read(long stride, UnsafeBuffer into) {
+        if (!cold.read(stride, into)) {
+            String message = "position " + stride + " is damaged in the cold tier; put back or remove "
+                    + Index.name(geometry.segmentStart(stride)) + ", and try again";
+            throw new UncheckedIOException(message, new IOException(message));
         }
     }
 
