@@ -30,7 +30,7 @@ round, and may have every vote as well. The configuration `no-confirmation` lose
 
 The review's own model, in C++, had 22.5 million states at 2 epochs, 3 entries, 2 lost disks and 1 restart. Ours adds
 admission numbers, lost marks, the second round, dropped logs and catch-up from a feed. These counts are in millions of
-states, on three nodes, with symmetry reduction. The first column was taken with the 32-bit hash that is described below.
+states, on three nodes, with symmetry reduction. All but the last row were taken with the 32-bit hash that is described below, so they are slightly low.
 
 | epochs, entries, losses, restarts | first version | after pruning |
 |---|--:|--:|
@@ -68,12 +68,15 @@ million states. What worked was to send a heartbeat, its entries and its report 
 candidates. That *narrow* search finds the double vote in 36,000 states, and the hole above in 1.8 million. It also runs to
 its end with the rules in, but that says nothing of the behaviours that it leaves out.
 
+Three larger searches reached their memory limits with no violation, and the model's page lists them as unfinished. One is a
+held message on five nodes, so that combination has only been sampled.
+
 ## What went wrong
 
 - **Hash compaction was not exhaustive.** Two builds of one configuration differed by 19 states. Spin 6.5.2 picks a 32-bit
   hash function whenever its table has at most 2^32 slots, even with `-DHC4`, and reports nothing. Against a search that stores
   whole states, it missed 610 of 1,850,581. At the review's largest bounds it missed 274,616 of 38,917,431. `run` now selects Spin's
-  wide hash in the generated C, and the count of 1,850,581 agrees exactly. All results on the model's page were taken after that.
+  wide hash in the generated C, and that count then agreed exactly. All results on the model's page were taken after that.
 - **A held report that could arrive many times** made a search run for minutes without ending. It alternated with the present
   incarnation's reports, and the leader gave out a new admission number each time. The code drops such a duplicate by the
   heartbeat time that it echoes, so the model now delivers a report once.
