@@ -14,18 +14,22 @@ import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A loss is accepted twice, with survivors that keep running, and one node is killed in the middle of it. */
 class AcceptLossCrashTest {
-    static LongStream seeds() {
-        return LongStream.rangeClosed(1, Long.getLong("loss.seeds", 40));
+    static Stream<Arguments> seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("loss.seeds", 40))
+                .boxed()
+                .flatMap(seed -> Stream.of(Arguments.of(seed, true), Arguments.of(seed, false)));
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void survivorsWithUncommittedTailsGoOnThoughANodeIsKilledInTheMiddle(long seed) {
+    void survivorsWithUncommittedTailsGoOnThoughANodeIsKilledInTheMiddle(long seed, boolean kills) {
         Disaster cluster = new Disaster(seed, seed % 3 == 0 ? 5 : 3, seed % 2 == 0);
         World world = cluster.world;
         List<Reader> readers = new ArrayList<>();
@@ -59,7 +63,7 @@ class AcceptLossCrashTest {
             lost.subList(1, lost.size()).forEach(Site::start);
             lost.getFirst().start(cluster.cluster, StartMode.ACCEPT_LOSS);
             String what = "nobody";
-            if (seed % 5 != 0) {
+            if (kills) {
                 Site victim = world.oneOf(order);
                 if (world.chance(0.5)) {
                     victim.drive.crashAfter(world.random().nextInt(1, 12), victim::kill);

@@ -105,7 +105,6 @@ class AcceptLossMishapTest {
         site(2).start();
         flag(0);
         cluster.awaitHealthy();
-
         long end = cluster.writer(2).publish(1).acknowledged.lastKey();
         TreeMap<Long, String> acknowledged = writer.acknowledged;
         SortedMap<Long, String> before = acknowledged.headMap((long) hole * Disaster.SEGMENT_BYTES);
@@ -121,6 +120,14 @@ class AcceptLossMishapTest {
         assertThat(reader.delivered)
                 .containsAllEntriesOf(isDamage ? after : before)
                 .containsKey(end);
+        if (isDamage) {
+            assertThat(cluster.trace)
+                    .as("the import names the hole")
+                    .anyMatch(line -> line.contains("lacks " + indexes.get(hole)));
+            Reader waiting = cluster.reader(From.START);
+            cluster.world.runFor(World.SECOND);
+            assertThat(waiting.delivered).as("nothing is skipped").isEqualTo(before);
+        }
     }
 
     @Test

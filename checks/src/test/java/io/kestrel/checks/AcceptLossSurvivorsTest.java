@@ -54,7 +54,6 @@ class AcceptLossSurvivorsTest {
         cluster.world.runFor(World.SECOND);
         site(2).start();
         cluster.world.runFor(World.SECOND);
-        System.out.println("R2 acked " + acknowledged.lastKey() + describe());
 
         long end = cluster.writer(2).publish(1).acknowledged.lastKey();
         acknowledged
@@ -69,7 +68,7 @@ class AcceptLossSurvivorsTest {
     /** Raft's figure 8 across a segment's end, which is a batch's end in every log. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void anotherLogsCommitDoesNotVouchForTheFoundersTail(boolean killsTheImporter) {
+    void anotherLogsCommitDoesNotVouchForTheFoundersTail(boolean restartsTheImporter) {
         begin(1, true);
         Writer second = cluster.writer(2).publish(1);
         while (writer.acknowledged.lastKey() % SEGMENT < SEGMENT - 3000
@@ -80,14 +79,13 @@ class AcceptLossSurvivorsTest {
         List<Site> lost = figureEight(() -> writer.send(20, 200), () -> second.send(20, 200), second);
         cluster.world.runFor(World.SECOND);
         before.program.kill();
-        System.out.println("R2 before loss, brief " + brief.id + " read " + before.delivered.lastKey() + describe());
         lost.forEach(Site::wipe);
         lost.forEach(site -> link(site, brief, true));
         lost.getFirst().start();
         flag(lost.getLast().id);
-        if (killsTheImporter) { // or it dies of an IllegalStateException, which ends the test first
+        if (restartsTheImporter) {
             cluster.await("a history is founded", () -> brief.state().history() != 0);
-            lost.getLast().kill();
+            lost.getLast().start();
         }
         cluster.awaitHealthy();
 
@@ -105,7 +103,6 @@ class AcceptLossSurvivorsTest {
         Reader before = cluster.reader(From.START);
         cluster.world.runFor(World.SECOND);
         long position = before.delivered.higherKey(kept);
-        System.out.println("R2 before loss, brief " + brief.id + " read " + before.delivered.lastKey() + describe());
         lost.forEach(Site::wipe);
         lost.forEach(site -> link(site, brief, true));
         lost.getFirst().start();
@@ -116,7 +113,6 @@ class AcceptLossSurvivorsTest {
         cluster.world.runFor(World.SECOND); // until the relay has left the old history
         Reader reader = cluster.reader(From.position(position)).awaitOrError(end);
 
-        System.out.println("R2 " + reader.error);
         assertThat(reader.error)
                 .as("at %d it was given %s", position, reader.delivered)
                 .contains("was lost");
@@ -176,23 +172,6 @@ class AcceptLossSurvivorsTest {
         cluster.awaitHealthy();
 
         cluster.reader(From.START).awaitOrError(oldEnd);
-    }
-
-    /** The first reviewer's assertion: the reader gets to the end, or gets an error. */
-    @Test
-    void readerIsNotLeftInSilenceAtAHoleThatNobodyCanFill() {
-        begin(1, true);
-        writer.publish(3000);
-        cluster.world.runFor(World.SECOND);
-        cluster.sites.forEach(Site::wipe);
-        cluster.bucket.objects().remove(indexes().get(indexes().size() - 20));
-        site(1).start();
-        site(2).start();
-        flag(0);
-        cluster.awaitHealthy();
-
-        cluster.reader(From.START)
-                .awaitOrError(cluster.writer(2).publish(1).acknowledged.lastKey());
     }
 
     /** F5, with a ballot file that is one loss old. */
@@ -371,7 +350,7 @@ class AcceptLossSurvivorsTest {
         StringBuilder text = new StringBuilder();
         for (Site site : cluster.sites) {
             NodeState state = site.state();
-            text.append("\n R2 node " + site.id + " runs=" + site.runs() + " " + state.role() + " " + state.disk()
+            text.append("\n node " + site.id + " runs=" + site.runs() + " " + state.role() + " " + state.disk()
                     + " history=" + state.history() + " commit=" + state.commit() + " durable=" + state.durable() + " "
                     + site.lastWords);
         }

@@ -87,6 +87,23 @@ class AcceptLossTest {
     }
 
     @Test
+    void tailThatTheLastCopyDoesNotKnowToBeCommittedIsKeptUnderNewPositions() {
+        cluster = new Disaster(1, 3, false);
+        writer = cluster.writer(1).publish(100);
+        Folder copy = settledCopyOf(2);
+        cluster.sites.forEach(Site::wipe);
+        site(2).comeBackWith(copy);
+
+        acceptLossOn(0);
+
+        long end = cluster.writer(2).publish(1).acknowledged.lastKey();
+        Map<Long, String> kept =
+                cluster.reader(From.START).awaitOrError(end).delivered.headMap(end);
+        assertThat(kept.values()).containsExactlyElementsOf(writer.acknowledged.values());
+        assertThat(kept).doesNotContainKey(writer.acknowledged.lastKey());
+    }
+
+    @Test
     void diskOfTheOldHistoryCannotJoinEvenWithAHigherEpoch() {
         begin(false);
         Folder stale = settledCopyOf(2);

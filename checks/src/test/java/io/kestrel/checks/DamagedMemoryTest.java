@@ -7,6 +7,7 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.log.From;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.DamagedMemoryException;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ class DamagedMemoryTest {
         Ring ring = TermBuffers.attach(reader.host().memory().open(name, true).buffer())
                 .ring();
         long third = sender.positions.get(3L);
+        rig.programs[follower].mayDieOf(DamagedMemoryException.class::isInstance);
         ring.putInt(third, ring.getInt(third) ^ 1);
         List<Long> delivered = new ArrayList<>();
 

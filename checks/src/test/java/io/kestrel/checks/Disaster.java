@@ -44,6 +44,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Disaster {
     static final int SEGMENT_BYTES = 16 << 10;
 
+    /** What the nodes have logged, among other events. */
+    final List<String> trace = new ArrayList<>();
+
     final World world;
     final Bucket bucket;
     final Fabric fabric;
@@ -58,7 +61,14 @@ final class Disaster {
     private int payloads;
 
     Disaster(long seed, int nodes, boolean hasColdTier) {
-        world = new World(seed, Boolean.getBoolean("sim.trace") ? System.err::println : null);
+        world = new World(
+                seed,
+                Boolean.getBoolean("sim.trace")
+                        ? line -> {
+                            System.err.println(line);
+                            trace.add(line);
+                        }
+                        : trace::add);
         TraceLogging.sendTo(world);
         fabric = new Fabric(world, 50 * World.US);
         bucket = new Bucket(world, 0);

@@ -50,10 +50,10 @@ final class LocalStream implements AutoCloseable {
         history = historyId;
     }
 
-    /** That of the buffers, if it is later than the reader's and something is committed in it; otherwise null. */
-    History laterHistory() {
+    /** That of the buffers, if it is later than the reader's and has a leader; otherwise null. */
+    History laterHistory(long nowNs) {
         History theirs = terms.history();
-        return theirs != null && theirs.id() > history && theirs.isBegunBy(terms.commit()) ? theirs : null;
+        return theirs != null && theirs.id() > history && terms.isCurrent(nowNs) ? theirs : null;
     }
 
     boolean isOfOwnHistory() {
@@ -70,7 +70,7 @@ final class LocalStream implements AutoCloseable {
             region = memory.open(name, false);
             terms = region == null ? null : TermBuffers.attach(region.buffer());
             boolean serves = terms != null && (position < 0 ? terms.isCurrent(nowNs) : canServe(position, nowNs));
-            if (serves && (isOfOwnHistory() || laterHistory() != null)) {
+            if (serves && (isOfOwnHistory() || laterHistory(nowNs) != null)) {
                 retryDueNs = Long.MIN_VALUE;
                 return true;
             }

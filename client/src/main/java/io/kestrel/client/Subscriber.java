@@ -235,7 +235,7 @@ public final class Subscriber implements AutoCloseable {
     /** Returns whether a source has turned out to be of another history, so that reading had to begin again. */
     private boolean followHistory(long nowNs) {
         if (located && local.terms() != null && !local.isOfOwnHistory()) {
-            enter(local.laterHistory());
+            enter(local.laterHistory(nowNs));
             leaveMemory(nowNs);
             return true;
         }
@@ -266,7 +266,7 @@ public final class Subscriber implements AutoCloseable {
 
     private int locate(long nowNs) {
         if (from.kind() == From.Kind.LIVE && local.tryAttach(-1, nowNs)) {
-            enter(local.laterHistory());
+            enter(local.laterHistory(nowNs));
             long commit = local.terms().commit();
             if (local.terms().isCurrent(nowNs) && local.isOfOwnHistory()) {
                 start(Place.at(commit));

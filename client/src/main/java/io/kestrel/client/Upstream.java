@@ -34,6 +34,7 @@ import org.agrona.DirectBuffer;
  */
 public final class Upstream implements AutoCloseable {
     private static final long ASK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long LEADERLESS_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long NEVER = Long.MAX_VALUE;
 
     private final RandomGenerator random;
@@ -53,6 +54,7 @@ public final class Upstream implements AutoCloseable {
     private final Borrower borrower;
 
     private History latestHistory = History.ORIGINAL;
+    private long leaderlessSinceNs = NEVER;
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
     private long reviewDueNs = Long.MIN_VALUE;
@@ -363,8 +365,7 @@ public final class Upstream implements AutoCloseable {
         if (history == null) {
             return;
         }
-        latestHistory =
-                history.id() > latestHistory.id() && history.isBegunBy(offer.commit()) ? history : latestHistory;
+        onHistory(history);
         source.isOfOtherHistory = history.id() != demands.history;
         if (source.serial == 0 || source != scout.active() || offer.flags() != source.flags) {
             reviewDueNs = Long.MIN_VALUE;
@@ -381,6 +382,16 @@ public final class Upstream implements AutoCloseable {
             spreadNs = TimeUnit.MICROSECONDS.toNanos(offer.spreadUs());
             inflow.delayNaks(spreadNs > 0 ? random.nextLong(spreadNs) : 0);
             inflow.onSent(Math.min(offer.sent(), limit), nowNs);
+        }
+    }
+
+    /** One disk of a dead history must not draw readers away, so a source without a leader counts only if no other has one. */
+    private void onHistory(History history) {
+        boolean isCurrent = (offer.flags() & Feeds.CURRENT) != 0;
+        leaderlessSinceNs = isCurrent ? NEVER : Math.min(leaderlessSinceNs, nowNs);
+        boolean counts = isCurrent || (demands.history == 0 && nowNs - leaderlessSinceNs >= LEADERLESS_NS);
+        if (counts && history.id() > latestHistory.id() && history.isBegunBy(offer.commit())) {
+            latestHistory = history;
         }
     }
 

@@ -17,7 +17,7 @@ public final class Election {
     public interface Member {
         LogEnd logEnd();
 
-        boolean logHasMessages();
+        boolean hasCommitted();
 
         /** Starts to make the state durable; {@link #onSaved} follows when it, and no later one, is outstanding. */
         void save(HardState state);
@@ -398,7 +398,7 @@ public final class Election {
 
     private void advanceIfWon(long nowNs) {
         boolean byMajority = tally.hasMajority(standing, state.admissions());
-        boolean unanimous = tally.isUnanimous(state.disk(), member.logHasMessages());
+        boolean unanimous = tally.isUnanimous(state.disk(), member.hasCommitted());
         if (!byMajority && !unanimous) {
             return;
         }

@@ -82,12 +82,12 @@ final class Tally {
     }
 
     /** Whether every node has granted, and a majority of their disks are not known to be lost. */
-    boolean isUnanimous(DiskState candidatesDisk, boolean logHasMessages) {
+    boolean isUnanimous(DiskState candidatesDisk, boolean hasCommitted) {
         int all = 1;
-        int credible = candidatesDisk.isCredible(logHasMessages) ? 1 : 0;
+        int credible = candidatesDisk.isCredible(hasCommitted) ? 1 : 0;
         for (Vote grant : grants) {
             all += grant != null ? 1 : 0;
-            credible += grant != null && grant.disk().isCredible(logHasMessages) ? 1 : 0;
+            credible += grant != null && grant.disk().isCredible(hasCommitted) ? 1 : 0;
         }
         return all == grants.length && credible > grants.length / 2;
     }

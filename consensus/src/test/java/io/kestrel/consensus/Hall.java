@@ -76,7 +76,7 @@ final class Hall {
         }
 
         @Override
-        public boolean logHasMessages() {
+        public boolean hasCommitted() {
             return !log.equals(LogEnd.EMPTY);
         }
 

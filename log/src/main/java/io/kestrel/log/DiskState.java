@@ -19,10 +19,10 @@ public enum DiskState {
     }
 
     /**
-     * Whether such a disk helps to make the majority that a unanimous election needs. No message is sequenced before
+     * Whether such a disk helps to make the majority that a unanimous election needs. Nothing is committed before
      * every founder has met a leader, so a disk that is still as {@code format} left it by then was formatted again.
      */
-    public boolean isCredible(boolean logHasMessages) {
-        return this == INTACT || (this == FORMATTED && !logHasMessages);
+    public boolean isCredible(boolean hasCommitted) {
+        return this == INTACT || (this == FORMATTED && !hasCommitted);
     }
 }

@@ -128,6 +128,14 @@ final class Announcer {
                 .toList();
     }
 
+    /** Whether a peer has lately announced a leader in that history. */
+    boolean hearsOfLeaderIn(History history, long nowNs) {
+        return Arrays.stream(heard)
+                .filter(peer -> isRecent(peer, nowNs))
+                .anyMatch(peer -> peer.announcement.hasLeader()
+                        && peer.announcement.history().id() == history.id());
+    }
+
     /** This node, and the peers of its history that have lately echoed its nonce, by ID. */
     List<Announcement> present(Announcement own, long nowNs) {
         List<Announcement> present = new ArrayList<>();

@@ -160,8 +160,8 @@ final class Core implements Worker, Election.Member {
     }
 
     @Override
-    public boolean logHasMessages() {
-        return replica.chain.messages() > 0;
+    public boolean hasCommitted() {
+        return replica.commit() > 0 || replica.chain.messages() > 0;
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.kestrel.consensus.MajorityClock;
 import io.kestrel.log.History;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /** Chooses the position at which a new history starts: beyond any that an earlier one can have reached. */
 final class HistoryStart {
@@ -38,14 +39,14 @@ final class HistoryStart {
         // place.
         long commit = replica.afterLoneMarker(stated);
         long ownNs = node.host().wallClock().nanoTime();
-        long wallNs = Math.min(ownNs, survivors.medianTimeNs() + MajorityClock.TOLERANCE_NS);
-        wallNs = Math.max(wallNs, survivors.medianTimeNs());
-        long byClock = wallNs - ORIGIN_NS;
-        boolean clockIsSane = byClock > known
-                && byClock < MAX_POSITION_BY_CLOCK
-                && wallNs > replica.chain.timeNs() - MajorityClock.TOLERANCE_NS;
-        long least =
-                clockIsSane ? byClock : known + node.host().random().nextLong(BLIND_JUMP_BYTES, 2 * BLIND_JUMP_BYTES);
+        long medianNs = survivors.medianTimeNs();
+        long least = LongStream.of(
+                        Math.clamp(ownNs, medianNs, Math.max(medianNs, medianNs + MajorityClock.TOLERANCE_NS)), ownNs)
+                .filter(wallNs -> wallNs > replica.chain.timeNs() - MajorityClock.TOLERANCE_NS)
+                .map(wallNs -> wallNs - ORIGIN_NS)
+                .filter(byClock -> byClock > known && byClock < MAX_POSITION_BY_CLOCK)
+                .findFirst()
+                .orElseGet(() -> known + node.host().random().nextLong(BLIND_JUMP_BYTES, 2 * BLIND_JUMP_BYTES));
         long shift =
                 node.geometry().segmentStart(least - commit) + node.geometry().segmentBytes();
         History next = old.then(

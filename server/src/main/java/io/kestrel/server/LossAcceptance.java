@@ -57,7 +57,10 @@ final class LossAcceptance {
     private long nonce;
 
     private boolean hasHadLeader = true;
-    private boolean hasWarnedOfSplit;
+    /** With the flag, it has joined a history that had not begun, so the flag is not one that was forgotten. */
+    private boolean isCompletingFounding;
+
+    private long splitSinceNs = NOT_YET;
     private long knownEnd;
     private long stuckSinceNs = NOT_YET;
     private long damagedSinceNs = NOT_YET;
@@ -145,8 +148,10 @@ final class LossAcceptance {
 
     /** For a node without a leader. Returns whether it has joined another history, or must stop because of one. */
     private boolean meet(List<Announcement> others, Survivors survivors, long nowNs) {
-        Announcement invitation =
-                others.stream().filter(this::invites).findFirst().orElse(null);
+        Announcement invitation = others.stream()
+                .filter(other -> invites(other, survivors))
+                .findFirst()
+                .orElse(null);
         Announcement foremost = others.stream()
                 .filter(other -> other.hasLeader()
                         || other.history().id() > replica.history().id())
@@ -157,7 +162,8 @@ final class LossAcceptance {
             join(invitation.history(), invitation.founding(), survivors, nowNs);
             return true;
         }
-        if (foremost == null || survivors.anyHasLeader()) {
+        if (foremost == null || announcer.hearsOfLeaderIn(replica.history(), nowNs)) {
+            splitSinceNs = NOT_YET;
             return false;
         }
         long holders = others.stream()
@@ -177,17 +183,38 @@ final class LossAcceptance {
                             + " aside, as it may hold messages that were lost, and start the node on an empty one.");
             return true;
         }
-        if (!hasWarnedOfSplit && !survivors.areAMajority()) {
-            hasWarnedOfSplit = true;
-            LOG.warn(
-                    "Node {} is of another history, and neither has a majority; if that lasts, see `kestrel status`",
-                    foremost.node());
-        }
-        return false;
+        return endSplit(foremost, survivors, nowNs);
     }
 
-    private boolean invites(Announcement other) {
-        return other.founding().founder(node.id()) == nonce;
+    /** A fellow founder that restarts misses its invitation, and neither history may then have a majority. */
+    private boolean endSplit(Announcement other, Survivors survivors, long nowNs) {
+        if (survivors.areAMajority()) {
+            splitSinceNs = NOT_YET;
+            return false;
+        }
+        if (splitSinceNs == NOT_YET) {
+            LOG.warn(
+                    "Node {} is of another history, and neither has a majority; if that lasts, see `kestrel status`",
+                    other.node());
+            splitSinceNs = nowNs;
+        }
+        boolean losesNothing = other.log().equals(startOf(other.history()))
+                && !other.log().isBehind(replica.logEnd())
+                && replica.commit() <= other.history().end();
+        boolean joins = accepts && losesNothing && nowNs - splitSinceNs >= WAIT_FOR_ABSENT_NS;
+        if (joins) {
+            isCompletingFounding = true;
+            join(other.history(), Founding.UNSEEN, survivors, nowNs);
+        }
+        return joins;
+    }
+
+    /** A founder that could not hear the longest copy is not followed by a node that can. */
+    private boolean invites(Announcement other, Survivors survivors) {
+        return other.founding().founder(node.id()) == nonce
+                && survivors
+                        .commits()
+                        .allMatch(commit -> commit.position() <= other.history().end());
     }
 
     private void review(Survivors survivors, long nowNs) {
@@ -229,6 +256,7 @@ final class LossAcceptance {
 
     private boolean mayGiveUpAbsent(Survivors survivors) {
         boolean may = survivors.areEveryone()
+                || isCompletingFounding
                 || mode.lostHistory() == replica.history().id();
         if (!may && survivors.areAMajority() && !hasAskedForHistory) {
             hasAskedForHistory = true;

@@ -190,10 +190,11 @@ final class Replica {
         return position == end() || (isInMemory && verifiesFrom(position, position + 1));
     }
 
-    /** The end of the batch that starts there, if that holds a marker and nothing else; otherwise the same position. */
+    /** The end of the batch that starts there, if that holds only a marker, and not its epoch's first; otherwise the same position. */
     long afterLoneMarker(long position) {
         boolean isMarker = position < end()
                 && batchAt(position).length() == Batch.HEADER_BYTES + Frame.HEADER_BYTES
+                && batch.epoch() == ledger.epochs().before(position)
                 && batch.nextFrame()
                 && batch.type() == Frame.MARKER;
         return isMarker ? batch.end() : position;

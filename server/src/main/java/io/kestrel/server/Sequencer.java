@@ -58,7 +58,7 @@ final class Sequencer {
      */
     private long restateAt = Long.MAX_VALUE;
 
-    /** The commit position in the last marker, and the end of what needs one: everything but this epoch's markers. */
+    /** The commit position in the last marker, and the end of what needs one: everything but the markers after this epoch's first. */
     private long statedCommit;
 
     private long unstatedEnd;
@@ -80,7 +80,7 @@ final class Sequencer {
         this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, stamps, epoch);
         this.registrar = new Registrar(node, parts, appender, epoch, stepDown);
         this.maxUncommittedBytes = geometry.segmentBytes() / 2;
-        this.unstatedEnd = replica.end();
+
         this.slackBytes = 3 * geometry.strideBytes();
         this.holds = new long[handoffs.length];
         this.voided = new Int2IntHashMap[handoffs.length];
@@ -94,6 +94,7 @@ final class Sequencer {
         }
         ledger.appendMarker(appender, epoch);
         statedCommit = replica.commit();
+        unstatedEnd = unstatedEnd == 0 ? replica.end() : unstatedEnd;
         restateDueNs = Long.MAX_VALUE;
         boolean isStale = geometry.segmentStart(replica.end()) - geometry.segmentStart(replica.commit())
                 > geometry.segmentBytes();

@@ -6,6 +6,7 @@ import io.kestrel.archive.Segments;
 import io.kestrel.archive.Slots;
 import io.kestrel.archive.cold.ColdImport;
 import io.kestrel.archive.cold.HistoryStore;
+import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Ballot;
@@ -216,6 +217,12 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                 throw new KestrelException(
                         "This disk is far behind the cold tier, but has " + Segments.name(onlyHere) + ", which the"
                                 + " store lacks and copying would drop; keep the folder aside, and accept the loss on an empty one.");
+            }
+            long hole = cold.recentHole();
+            if (hole >= 0) {
+                LOG.error(
+                        "The cold tier lacks {}, and replays will wait there until it is put back; run `kestrel verify`",
+                        Index.name(hole));
             }
             LOG.warn(
                     "The cold tier reaches position {}, and this disk is committed only to {}; copying",

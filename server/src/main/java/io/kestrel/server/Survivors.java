@@ -27,20 +27,16 @@ record Survivors(List<Announcement> present, int clusterSize) {
         return count(Announcement::acceptsLoss) > 0;
     }
 
-    boolean anyHasLeader() {
-        return count(Announcement::hasLeader) > 0;
-    }
-
     /** Whether they have a leader, or an ordinary election would give them one. */
     boolean canGoOn() {
-        boolean logHasMessages = count(it -> it.log().position() > 0) > 0;
+        boolean hasCommitted = count(it -> it.log().position() > 0) > 0;
         History history = present.getFirst().history();
         LogEnd start = new LogEnd(history.epoch(), history.end());
         boolean byMajority = count(Announcement::standing) > clusterSize / 2;
         boolean unanimously = areEveryone()
-                && count(it -> it.disk().isCredible(logHasMessages)) > clusterSize / 2
+                && count(it -> it.disk().isCredible(hasCommitted)) > clusterSize / 2
                 && count(this::showsALoss) == 0;
-        return anyHasLeader()
+        return count(Announcement::hasLeader) > 0
                 || ((byMajority || unanimously) && count(it -> !it.log().isBehind(start)) > 0);
     }
 

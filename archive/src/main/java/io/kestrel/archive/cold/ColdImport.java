@@ -14,6 +14,8 @@ public final class ColdImport {
     /** Recovery starts a segment or two before the end. */
     private static final int SEGMENTS_COPIED_AFRESH = 4;
 
+    private static final int SEGMENTS_SEARCHED_FOR_HOLES = 256;
+
     private final Segments segments;
     private final Geometry geometry;
     private final Memory memory;
@@ -22,6 +24,9 @@ public final class ColdImport {
     private final long committed;
 
     private final long furthestEnd;
+    /** A segment that only the disk has, or -1. */
+    private final long onlyOnDisk;
+
     private final long start;
     private final long end;
 
@@ -36,8 +41,10 @@ public final class ColdImport {
         long lowest = Math.max(committed, Math.min(cold.first(), furthestEnd));
         this.end = findEnd(lowest);
         boolean isFarBehind = end - committed > bytes(ColdTier.WINDOW_SEGMENTS + SEGMENTS_COPIED_AFRESH);
+        this.onlyOnDisk = end > committed ? firstMissing(Math.max(segments.oldest(), cold.first()), committed) : -1;
+        boolean startsAfresh = isFarBehind && onlyOnDisk < 0;
         long first = end;
-        while (first > (isFarBehind ? Math.max(lowest, end - bytes(SEGMENTS_COPIED_AFRESH)) : lowest)
+        while (first > (startsAfresh ? Math.max(lowest, end - bytes(SEGMENTS_COPIED_AFRESH)) : lowest)
                 && isStored(first - bytes(1))) {
             first -= bytes(1);
         }
@@ -67,11 +74,12 @@ public final class ColdImport {
 
     /** A segment that only this disk has, and that {@link #copy} would drop; or -1. */
     public long firstOnlyOnDisk() {
-        long segment = Math.max(segments.oldest(), cold.first());
-        while (start != committed && segment < committed && isStored(segment)) {
-            segment += bytes(1);
-        }
-        return start != committed && segment < committed ? segment : -1;
+        return start == committed ? -1 : onlyOnDisk;
+    }
+
+    /** A segment not long before {@link #end} that neither the store nor the disk has; or -1. Only a full check finds older ones. */
+    public long recentHole() {
+        return firstMissing(Math.max(Math.max(committed, cold.first()), end - bytes(SEGMENTS_SEARCHED_FOR_HOLES)), end);
     }
 
     /** Whether the disk's last committed segment is in the store with other bytes. */
@@ -119,6 +127,14 @@ public final class ColdImport {
             reached -= bytes(1);
         }
         return reached > lowest ? reached : 0;
+    }
+
+    private long firstMissing(long from, long to) {
+        long segment = from;
+        while (segment < to && isStored(segment)) {
+            segment += bytes(1);
+        }
+        return segment < to ? segment : -1;
     }
 
     private boolean isStored(long segment) {
