@@ -49,9 +49,7 @@ final class Homecoming {
                 return;
             }
             excused.retainAll(thatReplayed(nearlyAll));
-            if (progress() < nearlyAll * excused.size()) {
-                excused.clear();
-            }
+            excused.removeIf(member -> progressOfReadersOf(member) < nearlyAll);
             boolean heldByTheSetting = onlyTheExcusedAreLate && !excused.isEmpty() && eachHadHalfAShareOf(allowed);
             if (waitedNs >= limitNs && !heldByTheSetting) {
                 venue.describe();
@@ -72,8 +70,9 @@ final class Homecoming {
         return allAreThere;
     }
 
-    private long progress() {
+    private long progressOfReadersOf(Member member) {
         return starts.entrySet().stream()
+                .filter(start -> venue.wiretap.readsFrom(start.getKey().program, member))
                 .mapToLong(start -> start.getKey().position() - start.getValue())
                 .sum();
     }

@@ -2,8 +2,10 @@ package io.kestrel.sim;
 
 import io.kestrel.consensus.Canvass;
 import io.kestrel.sim.world.Datagram;
+import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.transport.wire.CanvassDecoder;
+import io.kestrel.transport.wire.DemandDecoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.LoanDecoder;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
@@ -15,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Reads what nodes send, to check it and to spot the moments that are worth a fault. */
@@ -27,9 +30,12 @@ final class Wiretap {
     private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
     private final ReportDecoder report = new ReportDecoder();
     private final CanvassDecoder canvass = new CanvassDecoder();
+    private final DemandDecoder demand = new DemandDecoder();
     private final VoteDecoder vote = new VoteDecoder();
     private final List<Queue<Datagram>> ballots = new ArrayList<>();
     private final List<Queue<Datagram>> chatter = new ArrayList<>();
+    /** From a reader's address to the feed of which it last demanded the stream. */
+    private final Long2LongHashMap sources = new Long2LongHashMap(0);
 
     Wiretap(Venue venue) {
         this.venue = venue;
@@ -50,16 +56,26 @@ final class Wiretap {
         return List.copyOf(ballots.get(member.id));
     }
 
+    /** Whether the stream was last demanded of that node, by any socket of that process. */
+    boolean readsFrom(Program reader, Member member) {
+        return sources.entrySet().stream()
+                .anyMatch(source -> venue.memberAt(source.getValue()) == member && reader.listensOn(source.getKey()));
+    }
+
     void onDatagram(Datagram datagram) {
         if (datagram.bytes().length > venue.plan.settings().datagramBytes()) {
             throw new Violation("a datagram of %d bytes does not fit the MTU", datagram.bytes().length);
         }
         Member sender = venue.memberAt(datagram.from());
-        if (sender == null) {
-            return;
-        }
         view.wrap(datagram.bytes());
         int type = header.wrap(view, 0).templateId();
+        if (sender == null) {
+            if (type == DemandDecoder.TEMPLATE_ID
+                    && demand.wrapAndApplyHeader(view, 0, header).received() >= 0) {
+                sources.put(datagram.from(), datagram.to());
+            }
+            return;
+        }
         switch (type) {
             case SupplyDecoder.TEMPLATE_ID, LoanDecoder.TEMPLATE_ID -> sender.standing.onServed("part of the stream");
             case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(sender, venue.memberAt(datagram.to()));

@@ -102,6 +102,12 @@ public final class Program {
         machine.programs.remove(this);
     }
 
+    public boolean listensOn(long address) {
+        return networks.stream()
+                .flatMap(network -> network.sockets.stream())
+                .anyMatch(socket -> socket.address() == address);
+    }
+
     /** The shared regions that it has made and still maps. */
     public List<UnsafeBuffer> regions() {
         return memory.created;
