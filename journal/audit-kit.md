@@ -64,11 +64,11 @@ that they shared; one had its nodes on three given hosts, which were network nam
 
 ## Wrong guesses, and changes to the kit after it had failed
 
-No limit was changed. The second and third of these, and finding 4, changed a scenario after a failure, and nobody but their author has checked them.
+No limit was changed. The second and third of these, and finding 4, changed a scenario after a failure, and an independent check rejected the first form of two of them: every machine retried the hand-over, and a lighter run did not say that it was one.
 
 - We expected readers on full links to lower the publishers' rate. At 40 Mbit/s they raise only the p99, to several times its value. Replays broke the rule in every run, and live readers in most.
 - On two cores the full load started 15 client JVMs beside the nodes, a first answer took 16 s, and three rules of timing failed. Below 8 cores the load is now at most four gateways and
   1,000 messages a second, and clients use only the JVM's quick compiler. On two cores, ecfd8f1 then broke the same rules as on 32, but for the next point and one doctoring.
-- In that run a node was voted out 0.1 s after it had been handed the lead, so a scenario could not set up its next fault. Such a hand-over is now tried up to three times, and each failure is recorded. No rule is about hand-overs.
+- In that run a node was voted out 0.1 s after it had been handed the lead, so a scenario could not set up its next fault. Below 8 cores such a hand-over is tried up to three times, and each failure is recorded. Such a run calls itself reduced, and does not count as the check.
 - We took a full archive for a stream that stands still. It creeps on, because each gateway that starts again appends a fence.
 - Three doctorings did not bite on some real records, though they did on the made-up one, and were made stronger. That is why a full run doctors its own records too.

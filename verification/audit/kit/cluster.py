@@ -160,8 +160,8 @@ class Cluster:
         self.observe("caught up", {"nodes": ids, "seconds": round(time.time() - began, 1)})
 
     def lead(self, n):
-        """Sets the stage for a fault. It tries three times, as an overloaded host may unseat the new leader."""
-        for _ in range(3):
+        """Sets the stage for a fault. A reduced run tries three times: its overloaded host may unseat the leader."""
+        for _ in range(3 if IS_SMALL_MACHINE else 1):
             result = self.clients.run("step-down", "--to", n)
             if result["status"] == 0:
                 return

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The second review of accepting a loss. Each asserts the promise. */
+/** Accepting a loss when the survivors differ: in what they know, in when they start, or in their history. */
 class AcceptLossSurvivorsTest {
     private static final int SEGMENT = Disaster.SEGMENT_BYTES;
 
@@ -174,7 +174,7 @@ class AcceptLossSurvivorsTest {
         cluster.reader(From.START).awaitOrError(oldEnd);
     }
 
-    /** F5, with a ballot file that is one loss old. */
+    /** The ballot file is of the history before the last, so it would give the log wrong positions. */
     @Test
     void survivorWithAnOlderBallotFileUsesNoLostPositionAgain() {
         begin(1, false);
