@@ -15,7 +15,7 @@
 address safe. Comparing the whole list is easier to explain, and it shortened the procedure for a new address from six steps to four.
 
 **Lost disks.** The ballot file records whether a disk started empty or was contradicted by its witness, until the node has caught up. A unanimous election needs a majority without that mark.
-A freshly formatted disk counts only for a candidate whose log has no messages, or `format` would be a way round.
+A freshly formatted disk counts only while nothing has been committed, or `format` would be a way round.
 
 **The cold tier.** An object beyond a leader's log proves nothing by itself, as the leader may have been deposed. We meant to have it confirmed by a majority first; but confirming commits a marker, whose later
 epoch then outranks the store's longer copy. So the election itself is the confirmation. If the evidence is older than the candidacy, the winner stops before it writes anything. If not, it resigns, and the next election decides.
@@ -40,7 +40,7 @@ made the node claim, and try to repair, everything before it.
 ## Who founds it
 
 The flag goes to any one node, which need not have the best copy. So it only announces the operator's word, and abstains from elections meanwhile, or a unanimous one could hide the loss. The node with the
-longest log founds the history, and names the incarnations that are present. They are in good standing at once, as none has promised anything in that history. Only a log that reaches the history's start may stand, so
+longest log founds the history, and names the nodes that are present, each by a nonce. They are in good standing at once, as none has promised anything in that history. Only a log that reaches the history's start may stand, so
 the empty ones cannot outvote it. With the flag on several nodes there is still one founder, and in a cluster that can go on the flag does nothing.
 
 Segments that are finished after a loss have the history's ID in their names in the cold tier. We had planned to move the old history's surplus objects aside, but that cannot be done safely before it is known
@@ -62,3 +62,21 @@ The model leaves all this out, and the random simulator stays within a minority,
 The first had a consequence. A disk knew its commit position only as of its last checkpoint, up to a segment back, so after a restart a short log would have been shifted whole. We could have kept the position in a file of its
 own, at a sync each time. Instead the leader adds a marker 20 ms after a commit. It first did so whenever that was due, and on slow disks the marker's own sync held messages up: a test of catching up changed from its usual
 result to 13 of 30, where it needs 15. Now a marker goes with a batch of messages, or when none is under way.
+
+## What a second reader found
+
+A second reader, given the mended code, found nine more. Most came from taking one node's word where the survivors differ.
+
+| finding | our wrong guess | now |
+|---|---|---|
+| **An acknowledged position delivered other bytes** | That a peer's commit position vouches for our log if our log has a batch that ends there. Every log has one at the end of a segment. | A commit is announced with its epoch, and both must match. A tail that contradicts one is cut off first. |
+| **A late invitation erased an acknowledged log** | That an incarnation is fresh enough. The node had had a leader since, and its log had grown. | An invitation names a nonce, which is drawn anew whenever the node has had a leader. |
+| An uncommitted tail hid a longer copy in the cold tier | That the log's end is what to compare with the store | The import starts from the commit position. |
+| The import dropped the last copy of a segment | That the store has all that is before its end | A log is dropped only if the store has all of it. |
+| A founder that restarted split the survivors between two histories, neither with a majority | That an invitation always arrives | The founders are saved. A node with the flag joins the other history if that loses nothing. |
+| A ballot file that was one loss old used lost positions again | That one jump of the epochs is enough | They jump at every loss. |
+| One disk of a dead history drew readers away from the live one | That the higher ID is the later truth | Readers follow a history only from a source that has a leader. |
+| Readers that had been level were told that they had lost something | | The marker that stated the last commit stays before the jump. |
+
+Two readings found nineteen faults in a feature that had passed its own test, and the last fixes have had only a short third reading. It is the least proven part of the system. We would
+put it in the model before changing it again. What we left is in [the limits](../docs/promises.md#beyond-a-minority).

@@ -13,6 +13,8 @@ soon after. The process tests and the benchmark found none of them.
 | A stride that held a truncated tail was served and copied; a flipped bit in the leader stopped all its followers | an outside review | [checksums-are-not-enough.md](checksums-are-not-enough.md) |
 | One wrong clock froze all later timestamps | an independent check | [majority-clock.md](majority-clock.md) |
 | Different lists of members, a majority of empty disks, or disks behind the cold tier silently lost or forked the stream | two independent checks | [accepting-a-loss.md](accepting-a-loss.md) |
+| Accepting a loss could deliver other bytes at an acknowledged position, or erase an acknowledged log | two independent readings, before its release | the same |
+| The witness of a replaced host bore out a stale backup of its replacement | simulator | [simulator-faults.md](simulator-faults.md) |
 | A follower with epochs 6 and 9 met a leader with 6 and 8, and cut its log at the end of the leader's 8: in the middle of one of its own batches | simulator, 1 seed in 40,000; 15 in 3,000 once leaders were silenced in a row | 970f156 |
 | An epoch's marker could spill past a checkpoint that did not know the epoch, so two diverged logs could be taken to match | a property of `Ledger` | 9b9fb14 |
 | Until its next sweep, a node went on sending to a revoked key; one that had been down or paused sent it up to 48,855 messages from after the revocation | independent check | [revoked-readers.md](revoked-readers.md) |
