@@ -1,11 +1,13 @@
 package io.kestrel.server;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.log.History;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /** Chooses the position at which a new history starts: beyond any that an earlier one can have reached. */
 final class HistoryStart {
@@ -28,25 +30,28 @@ final class HistoryStart {
         History old = replica.history();
         LogEnd log = replica.logEnd();
         long known = Math.max(old.id(), old.positionOf(Math.max(survivors.knownEnd(), log.position())));
-        // A peer that ran on an old copy may have committed what is no part of this log.
-        long stated = replica.isBatchEnd(survivors.commit()) ? survivors.commit() : replica.commit();
+        long stated = survivors
+                .commits()
+                .filter(replica::holds)
+                .mapToLong(LogEnd::position)
+                .reduce(replica.commit(), Math::max);
         // Readers that were level are past the marker that stated it. If that was cut off, a new leader's own took its
         // place.
         long commit = replica.afterLoneMarker(stated);
         long ownNs = node.host().wallClock().nanoTime();
-        long wallNs = Math.min(ownNs, survivors.medianTimeNs() + MajorityClock.TOLERANCE_NS);
-        wallNs = Math.max(wallNs, survivors.medianTimeNs());
-        long byClock = wallNs - ORIGIN_NS;
-        boolean clockIsSane = byClock > known
-                && byClock < MAX_POSITION_BY_CLOCK
-                && wallNs > replica.chain.timeNs() - MajorityClock.TOLERANCE_NS;
-        long least =
-                clockIsSane ? byClock : known + node.host().random().nextLong(BLIND_JUMP_BYTES, 2 * BLIND_JUMP_BYTES);
+        long medianNs = survivors.medianTimeNs();
+        long least = LongStream.of(
+                        Math.clamp(ownNs, medianNs, Math.max(medianNs, medianNs + MajorityClock.TOLERANCE_NS)), ownNs)
+                .filter(wallNs -> wallNs > replica.chain.timeNs() - MajorityClock.TOLERANCE_NS)
+                .map(wallNs -> wallNs - ORIGIN_NS)
+                .filter(byClock -> byClock > known && byClock < MAX_POSITION_BY_CLOCK)
+                .findFirst()
+                .orElseGet(() -> known + node.host().random().nextLong(BLIND_JUMP_BYTES, 2 * BLIND_JUMP_BYTES));
         long shift =
                 node.geometry().segmentStart(least - commit) + node.geometry().segmentBytes();
         History next = old.then(
                 new History.Jump(commit, replica.messagesBefore(commit), commit + shift), log.epoch(), log.position());
-        if (next.jumps().size() > History.MAX_JUMPS) {
+        if (HardState.lossesBefore(next) > History.MAX_JUMPS) {
             throw new KestrelException("A cluster can accept no more than " + History.MAX_JUMPS
                     + " losses; make a new one" + " with `kestrel init`.");
         }

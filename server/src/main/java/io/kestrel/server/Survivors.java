@@ -6,6 +6,7 @@ import io.kestrel.log.History;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What the nodes that are present have left of the stream. Each node judges this for itself, and those that hear each
@@ -26,20 +27,16 @@ record Survivors(List<Announcement> present, int clusterSize) {
         return count(Announcement::acceptsLoss) > 0;
     }
 
-    boolean anyHasLeader() {
-        return count(Announcement::hasLeader) > 0;
-    }
-
     /** Whether they have a leader, or an ordinary election would give them one. */
     boolean canGoOn() {
-        boolean logHasMessages = count(it -> it.log().position() > 0) > 0;
+        boolean hasCommitted = count(it -> it.log().position() > 0) > 0;
         History history = present.getFirst().history();
         LogEnd start = new LogEnd(history.epoch(), history.end());
         boolean byMajority = count(Announcement::standing) > clusterSize / 2;
         boolean unanimously = areEveryone()
-                && count(it -> it.disk().isCredible(logHasMessages)) > clusterSize / 2
+                && count(it -> it.disk().isCredible(hasCommitted)) > clusterSize / 2
                 && count(this::showsALoss) == 0;
-        return anyHasLeader()
+        return count(Announcement::hasLeader) > 0
                 || ((byMajority || unanimously) && count(it -> !it.log().isBehind(start)) > 0);
     }
 
@@ -59,8 +56,9 @@ record Survivors(List<Announcement> present, int clusterSize) {
         return best;
     }
 
-    long commit() {
-        return present.stream().mapToLong(Announcement::commit).max().orElseThrow();
+    /** How far each knows its own log to be committed. */
+    Stream<LogEnd> commits() {
+        return present.stream().map(Announcement::commit);
     }
 
     /** How far any of them has evidence that the stream once reached. */
@@ -74,11 +72,11 @@ record Survivors(List<Announcement> present, int clusterSize) {
     }
 
     /** By node; 0 for one that is absent. */
-    List<Long> incarnations() {
+    List<Long> nonces() {
         return IntStream.range(0, clusterSize)
                 .mapToObj(id -> present.stream()
                         .filter(it -> it.node() == id)
-                        .mapToLong(Announcement::incarnation)
+                        .mapToLong(Announcement::nonce)
                         .sum())
                 .toList();
     }

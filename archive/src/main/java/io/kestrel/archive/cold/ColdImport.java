@@ -2,6 +2,7 @@ package io.kestrel.archive.cold;
 
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Segments;
+import io.kestrel.log.Batch;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import java.io.IOException;
@@ -13,6 +14,8 @@ public final class ColdImport {
     /** Recovery starts a segment or two before the end. */
     private static final int SEGMENTS_COPIED_AFRESH = 4;
 
+    private static final int SEGMENTS_SEARCHED_FOR_HOLES = 256;
+
     private final Segments segments;
     private final Geometry geometry;
     private final Memory memory;
@@ -21,6 +24,9 @@ public final class ColdImport {
     private final long committed;
 
     private final long furthestEnd;
+    /** A segment that only the disk has, or -1. */
+    private final long onlyOnDisk;
+
     private final long start;
     private final long end;
 
@@ -35,8 +41,10 @@ public final class ColdImport {
         long lowest = Math.max(committed, Math.min(cold.first(), furthestEnd));
         this.end = findEnd(lowest);
         boolean isFarBehind = end - committed > bytes(ColdTier.WINDOW_SEGMENTS + SEGMENTS_COPIED_AFRESH);
+        this.onlyOnDisk = end > committed ? firstMissing(Math.max(segments.oldest(), cold.first()), committed) : -1;
+        boolean startsAfresh = isFarBehind && onlyOnDisk < 0;
         long first = end;
-        while (first > (isFarBehind ? Math.max(lowest, end - bytes(SEGMENTS_COPIED_AFRESH)) : lowest)
+        while (first > (startsAfresh ? Math.max(lowest, end - bytes(SEGMENTS_COPIED_AFRESH)) : lowest)
                 && isStored(first - bytes(1))) {
             first -= bytes(1);
         }
@@ -51,6 +59,27 @@ public final class ColdImport {
     /** Where the last segment ends, whatever is missing before it. */
     public long furthestEnd() {
         return furthestEnd;
+    }
+
+    /** The epoch of the batch that ends at {@link #end}, which must not be 0. */
+    public int lastEpoch() {
+        UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
+        read(end - stride.capacity(), stride);
+        Batch batch = new Batch();
+        for (int offset = 0; offset < stride.capacity(); offset += batch.length()) {
+            batch.wrap(stride, offset);
+        }
+        return batch.epoch();
+    }
+
+    /** A segment that only this disk has, and that {@link #copy} would drop; or -1. */
+    public long firstOnlyOnDisk() {
+        return start == committed ? -1 : onlyOnDisk;
+    }
+
+    /** A segment not long before {@link #end} that neither the store nor the disk has; or -1. Only a full check finds older ones. */
+    public long recentHole() {
+        return firstMissing(Math.max(Math.max(committed, cold.first()), end - bytes(SEGMENTS_SEARCHED_FOR_HOLES)), end);
     }
 
     /** Whether the disk's last committed segment is in the store with other bytes. */
@@ -70,14 +99,18 @@ public final class ColdImport {
         for (long segment = start; segment < end; segment += bytes(1)) {
             Index index = cold.index(segment);
             for (long at = segment; at < segment + bytes(1); at += stride.capacity()) {
-                if (index == null || !cold.read(at, stride)) {
-                    String message = "position " + at + " is damaged in the cold tier; put back or remove "
-                            + Index.name(segment) + ", and try again";
-                    throw new UncheckedIOException(message, new IOException(message));
-                }
+                read(at, stride);
                 segments.overwrite(at, stride);
             }
             segments.catalog(memory).put(index.imprint());
+        }
+    }
+
+    private void read(long stride, UnsafeBuffer into) {
+        if (!cold.read(stride, into)) {
+            String message = "position " + stride + " is damaged in the cold tier; put back or remove "
+                    + Index.name(geometry.segmentStart(stride)) + ", and try again";
+            throw new UncheckedIOException(message, new IOException(message));
         }
     }
 
@@ -94,6 +127,14 @@ public final class ColdImport {
             reached -= bytes(1);
         }
         return reached > lowest ? reached : 0;
+    }
+
+    private long firstMissing(long from, long to) {
+        long segment = from;
+        while (segment < to && isStored(segment)) {
+            segment += bytes(1);
+        }
+        return segment < to ? segment : -1;
     }
 
     private boolean isStored(long segment) {
