@@ -35,6 +35,11 @@ public interface Shelf {
     /** The stride should have been here and intact, but was not. */
     void onDamage(long stride);
 
+    /** Whether the last read was of that stride, and showed that it is gone from where only an operator can put it back. */
+    default boolean isMissing(long stride) {
+        return false;
+    }
+
     /** The stride's copy in the term buffers did not verify. */
     default void onDamageInMemory(long stride) {}
 

@@ -15,6 +15,8 @@ public final class StreamReader {
     public static final int EXPIRED = -1;
     /** The stride cannot be read now. If it is damaged, the shelf has been told. */
     public static final int UNREADABLE = -2;
+    /** The cold tier should have the stride, and answers, but has no sound copy. */
+    public static final int MISSING = -3;
 
     private final TermBuffers terms;
     private final Shelf shelf;
@@ -79,7 +81,7 @@ public final class StreamReader {
         if (stride < terms.floor() && stride < terms.commit()) {
             shelf.onDamage(stride);
         }
-        return UNREADABLE;
+        return shelf.isMissing(stride) ? MISSING : UNREADABLE;
     }
 
     /**

@@ -15,6 +15,7 @@ import io.kestrel.transport.wire.MessageHeaderDecoder;
 import io.kestrel.transport.wire.VoteDecoder;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,8 +68,8 @@ class AcceptLossSurvivorsTest {
 
     /** Raft's figure 8 across a segment's end, which is a batch's end in every log. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anotherLogsCommitDoesNotVouchForTheFoundersTail(boolean restartsTheImporter) {
+    @ValueSource(strings = {"stays", "restarts", "dies"})
+    void anotherLogsCommitDoesNotVouchForTheFoundersTail(String importer) {
         begin(1, true);
         Writer second = cluster.writer(2).publish(1);
         while (writer.acknowledged.lastKey() % SEGMENT < SEGMENT - 3000
@@ -83,9 +84,16 @@ class AcceptLossSurvivorsTest {
         lost.forEach(site -> link(site, brief, true));
         lost.getFirst().start();
         flag(lost.getLast().id);
-        if (restartsTheImporter) {
+        if (!importer.equals("stays")) {
             cluster.await("a history is founded", () -> brief.state().history() != 0);
+        }
+        if (importer.equals("restarts")) {
             lost.getLast().start();
+        } else if (importer.equals("dies")) {
+            lost.getLast().kill();
+            cluster.world.runFor(15 * World.SECOND);
+            brief.start(cluster.cluster, StartMode.acceptLossIn(brief.state().history()));
+            cluster.world.runFor(15 * World.SECOND);
         }
         cluster.awaitHealthy();
 
@@ -174,6 +182,24 @@ class AcceptLossSurvivorsTest {
         cluster.reader(From.START).awaitOrError(oldEnd);
     }
 
+    @Test
+    void readerIsNotLeftInSilenceAtAHoleThatNobodyCanFill() {
+        begin(1, true);
+        writer.publish(3000);
+        cluster.world.runFor(World.SECOND);
+        cluster.sites.forEach(Site::wipe);
+        cluster.bucket.objects().remove(indexes().get(indexes().size() - 20));
+        site(1).start();
+        site(2).start();
+        flag(0);
+        cluster.awaitHealthy();
+
+        Reader reader = cluster.reader(From.START)
+                .awaitOrError(cluster.writer(2).publish(1).acknowledged.lastKey());
+
+        assertThat(reader.error).contains("missing or damaged in the cold tier");
+    }
+
     /** The ballot file is of the history before the last, so it would give the log wrong positions. */
     @Test
     void survivorWithAnOlderBallotFileUsesNoLostPositionAgain() {
@@ -225,17 +251,20 @@ class AcceptLossSurvivorsTest {
                 .isTrue();
     }
 
-    /** One slow clock among two founders causes a blind jump. That history's disk returns after a second loss. */
-    @Test
-    void diskOfAnEarlierHistoryWithAHigherIdDoesNotCaptureReaders() {
+    /** Slow clocks on both founders cause a blind jump. That history's disk returns after a second loss. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void diskOfAnEarlierHistoryWithAHigherIdDoesNotCaptureReaders(boolean startsWithoutALeader) {
         begin(1, false);
         site(0).wipe();
         site(1).wipe();
         site(1).host.jumpWallClock(-3600 * World.SECOND);
+        site(2).host.jumpWallClock(-3600 * World.SECOND);
         site(1).start();
         flag(2);
         cluster.awaitHealthy();
         site(1).host.jumpWallClock(3600 * World.SECOND);
+        site(2).host.jumpWallClock(3600 * World.SECOND);
         site(0).start();
         cluster.writer(2).publish(10);
         cluster.world.runFor(World.SECOND);
@@ -250,16 +279,25 @@ class AcceptLossSurvivorsTest {
         site(2).start();
         cluster.world.runFor(World.SECOND);
         long end = later.publish(1).acknowledged.lastKey();
-        Reader reader = cluster
-        .new Reader(
-                cluster.outside,
-                From.START,
-                cluster.sites.stream()
-                        .map(site -> cluster.cluster.feedAddress(site.id))
-                        .toList());
+        if (startsWithoutALeader) {
+            site(1).kill();
+            cluster.world.runFor(World.SECOND);
+        }
+        List<Long> feeds = cluster.sites.stream()
+                .map(site -> cluster.cluster.feedAddress(site.id))
+                .toList();
+        List<Reader> readers = Stream.generate(() -> cluster.new Reader(cluster.outside, From.START, feeds))
+                .limit(20)
+                .toList();
+        if (startsWithoutALeader) {
+            cluster.world.runFor(3 * World.SECOND);
+            site(1).start();
+        }
         cluster.world.runFor(10 * World.SECOND);
 
-        assertThat(reader.delivered.keySet()).as(reader.error + describe()).contains(end);
+        for (Reader reader : readers) {
+            assertThat(reader.delivered.keySet()).as(reader.error + describe()).contains(end);
+        }
     }
 
     /**

@@ -13,6 +13,7 @@ final class Scout {
     static final long SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(100);
     static final long GAP_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long LACKING_IS_FINAL_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MISSING_IS_FINAL_NS = TimeUnit.SECONDS.toNanos(3);
     private static final long SETTLING_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -30,6 +31,7 @@ final class Scout {
     private long spreadNs;
     private long nowNs;
     private long lackingSinceNs = NEVER;
+    private long missingSinceNs = NEVER;
     private long settledNs = Long.MIN_VALUE;
 
     Scout(Source[] sources, boolean wantsRelay, boolean avoidsCrowds, Lag lag) {
@@ -54,6 +56,7 @@ final class Scout {
 
     void restart() {
         lackingSinceNs = NEVER;
+        missingSinceNs = NEVER;
         lag.restart();
     }
 
@@ -91,6 +94,7 @@ final class Scout {
         boolean firstIsIdeal = ideal == Fitness.RELAY && isRecent(sources[0]) && fitness(sources[0]) == ideal;
         moveTo(firstIsIdeal ? sources[0] : best);
         lackingSinceNs = oldestIfExpired() >= 0 ? Math.min(lackingSinceNs, nowNs) : NEVER;
+        missingSinceNs = nobodyHasIt() ? Math.min(missingSinceNs, nowNs) : NEVER;
     }
 
     /** How often to ask a source that is not the active one, or a negative if not at all. */
@@ -109,6 +113,11 @@ final class Scout {
     /** If the position needed has long been gone from every node that got past it: the oldest kept. Otherwise -1. */
     long expiredBefore() {
         return lackingSinceNs == NEVER || nowNs - lackingSinceNs < LACKING_IS_FINAL_NS ? -1 : oldestIfExpired();
+    }
+
+    /** Whether the position needed has long been missing from the cold tier, and on the disk of no node that answers. */
+    boolean isMissing() {
+        return missingSinceNs != NEVER && nowNs - missingSinceNs >= MISSING_IS_FINAL_NS && nobodyHasIt();
     }
 
     Optional<Rejection> rejection() {
@@ -154,6 +163,18 @@ final class Scout {
             }
         }
         return needed >= 0 && oldest != NEVER && oldest > needed ? oldest : -1;
+    }
+
+    private boolean nobodyHasIt() {
+        boolean anyMisses = false;
+        for (Source source : sources) {
+            boolean misses = source.isMissing && source.stuckAt == needed;
+            if (!misses && fitness(source) != Fitness.SILENT && source.oldest <= needed && needed < source.commit) {
+                return false;
+            }
+            anyMisses |= misses;
+        }
+        return anyMisses;
     }
 
     private boolean isRecent(Source source) {

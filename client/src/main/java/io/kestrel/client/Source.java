@@ -46,6 +46,8 @@ final class Source {
     boolean isOfOtherHistory;
     /** The position that it last failed to read. */
     long stuckAt = -1;
+    /** That was because its cold tier has lost it. */
+    boolean isMissing;
 
     long crowdedUntilNs = Long.MIN_VALUE;
 
@@ -94,6 +96,7 @@ final class Source {
     void onStuck(long position, long nowNs) {
         shun(nowNs);
         stuckAt = position;
+        isMissing = has(Feeds.MISSING);
     }
 
     void shun(long nowNs) {

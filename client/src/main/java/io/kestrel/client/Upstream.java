@@ -34,7 +34,7 @@ import org.agrona.DirectBuffer;
  */
 public final class Upstream implements AutoCloseable {
     private static final long ASK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final long LEADERLESS_NS = TimeUnit.SECONDS.toNanos(2);
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final RandomGenerator random;
@@ -54,7 +54,7 @@ public final class Upstream implements AutoCloseable {
     private final Borrower borrower;
 
     private History latestHistory = History.ORIGINAL;
-    private long leaderlessSinceNs = NEVER;
+
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
     private long reviewDueNs = Long.MIN_VALUE;
@@ -180,6 +180,11 @@ public final class Upstream implements AutoCloseable {
     /** If the position needed has long been gone from every node that got past it: the oldest kept. Otherwise -1. */
     public long expiredBefore() {
         return judge().expiredBefore();
+    }
+
+    /** Whether the position needed has long been missing from the cold tier, and on the disk of no node that answers. */
+    boolean isMissing() {
+        return judge().isMissing();
     }
 
     /** What a source has claimed to be wrong with this reader, if any has: a hint for an error message. */
@@ -385,12 +390,10 @@ public final class Upstream implements AutoCloseable {
         }
     }
 
-    /** One disk of a dead history must not draw readers away, so a source without a leader counts only if no other has one. */
+    /** One disk of a dead history must not draw readers away, so a source without a leader does not count. */
     private void onHistory(History history) {
         boolean isCurrent = (offer.flags() & Feeds.CURRENT) != 0;
-        leaderlessSinceNs = isCurrent ? NEVER : Math.min(leaderlessSinceNs, nowNs);
-        boolean counts = isCurrent || (demands.history == 0 && nowNs - leaderlessSinceNs >= LEADERLESS_NS);
-        if (counts && history.id() > latestHistory.id() && history.isBegunBy(offer.commit())) {
+        if (isCurrent && history.id() > latestHistory.id() && history.isBegunBy(offer.commit())) {
             latestHistory = history;
         }
     }

@@ -265,6 +265,7 @@ final class Feed implements Worker {
         int flags = (terms.isCurrent(nowNs) ? Feeds.CURRENT : 0)
                 | (leads() ? Feeds.LEADING : 0)
                 | (outlet.isStuck() ? Feeds.STUCK : 0)
+                | (outlet.isMissing() ? Feeds.MISSING : 0)
                 | (nowNs < movingUntilNs ? Feeds.MOVING : 0)
                 | (isRelay() ? Feeds.RELAY : 0);
         wire.begin(offer)

@@ -45,6 +45,7 @@ final class Outlet implements Outflow.Source {
     private boolean flowing;
     private boolean borrows;
     private boolean stuck;
+    private boolean missing;
     private boolean wasThrottled;
     private long nowNs;
     private long turnDueNs = Long.MIN_VALUE;
@@ -74,6 +75,10 @@ final class Outlet implements Outflow.Source {
 
     boolean isStuck() {
         return stuck;
+    }
+
+    boolean isMissing() {
+        return stuck && missing;
     }
 
     boolean isBehind() {
@@ -221,6 +226,7 @@ final class Outlet implements Outflow.Source {
             return 0;
         }
         stuck = slot.hasFailed();
+        missing = slot.isMissing();
         if (stuck) {
             return 0;
         }

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.StreamReader;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Loans;
 import io.kestrel.log.TermBuffers;
@@ -59,6 +60,10 @@ final class StrideCache {
 
         boolean hasFailed() {
             return errand.result() != bytes.capacity();
+        }
+
+        boolean isMissing() {
+            return errand.result() == StreamReader.MISSING;
         }
 
         private boolean covers(long position) {

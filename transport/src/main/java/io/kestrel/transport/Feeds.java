@@ -15,6 +15,8 @@ public final class Feeds {
 
     /** The source has got further within the last half second. */
     public static final int MOVING = 16;
+    /** The source is stuck because its cold tier has lost that part of the stream. */
+    public static final int MISSING = 32;
 
     /** A feed forgets a reader, and a lane a connection, after this much silence. */
     public static final long SESSION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);

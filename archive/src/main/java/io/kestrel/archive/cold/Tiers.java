@@ -12,6 +12,7 @@ public final class Tiers implements Shelf {
     private final ColdTier tier;
     private final ColdReader cold;
     private final Counters counters;
+    private long missing = -1;
 
     public Tiers(Shelf local, ColdTier tier, ColdReader cold, Counters counters) {
         this.local = local;
@@ -27,6 +28,7 @@ public final class Tiers implements Shelf {
 
     @Override
     public boolean read(long stride, UnsafeBuffer into, int pieceBytes) {
+        missing = -1;
         if (stride >= local.oldest()) {
             return local.read(stride, into, pieceBytes);
         }
@@ -37,12 +39,18 @@ public final class Tiers implements Shelf {
             }
             tier.onMissed(stride);
             if (cold.first() <= stride) {
+                missing = stride;
                 tier.onFailure("position " + stride + " is missing or damaged there; run `kestrel verify`");
             }
         } catch (UncheckedIOException e) {
             tier.onFailure(e.getMessage());
         }
         return false;
+    }
+
+    @Override
+    public boolean isMissing(long stride) {
+        return stride == missing;
     }
 
     @Override
