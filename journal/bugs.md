@@ -140,6 +140,8 @@ None that is known loses data or gives a wrong answer.
 
 | bug | to repeat | what is known |
 |---|---|---|
+| A node spent over half of its replay budget for a second on something other than its readers, who finished late | seed 14528 at 7c9563f | Not traced. It may go to sessions that readers have left |
+| A node's commit position did not match the bytes on its disk, by the simulator's checker | seed 94749 at a9fceaf, with the ballot left open as in [simulator-faults.md](simulator-faults.md) | Not traced. The unchanged code passes that seed, and no second vote was seen |
 | On a slow cluster, one runaway gateway of a `Kestrel` got 2.17 times another's bytes in 40 s, where the check allows 2, and ten times for 7 s | [the check of a87bf1b](audit.md#the-check-of-a87bf1b), finding 1 | Not traced. `Admission.isSlow` keeps a held caller's turn only while the depth is under 256 KiB, and that stream's 390 KB/s gives just about that. It should go by how long the outbox takes to drain |
 | With nobody publishing, the replays of one follower sometimes get 3 to 11 MB/s each for most of a minute, on separate machines | the same, finding 4 | Not traced. Letting them queue 1 MiB did not cure it: [a-crowded-follower.md](a-crowded-follower.md) |
 | One run at peak with failures had a p99 of 17 s, on a disk that was saturated from a catch-up onward | the same, finding 2 | Not traced: the host, or the nodes' own copying |

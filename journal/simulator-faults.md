@@ -46,7 +46,7 @@ to see whether the harm itself would show.
 | stale strides | `StreamReader.verifies` does not compare epochs | 10,000 | 3 | 4,653 | a stalled reader; in seed 9,085, a message that was never committed is delivered |
 | returning host | `Election.learn` never starts over, and `Tally` and `Leader.onReport` do not compare admission numbers | 500 | 17 | 4 | it follows in good standing, or its vote elects a leader |
 | | the same, with no host known to the checker as replaced | 5,000 | 3 | 610 | a leader lacks what a follower has committed |
-| double vote | `Election.onHeartbeat` does not close the ballot | @@3B@@ |
+| double vote | `Election.onHeartbeat` does not close the ballot | 100,000 | 0 | | **missed.** Only `EmptyStandingTest` holds it. Seed 94,749 failed in another way, which is [open](bugs.md#open) |
 | garbled leader | `Follower.absorb` throws instead of calling `reject` | 500 | 37 | 3 | a healthy follower stops |
 
 ## What failed, and what we guessed wrong
@@ -69,4 +69,5 @@ What the new seeds found in the system is in [bugs.md](bugs.md).
 ## The long run
 
 At a9fceaf, 100,000 seeds took 506 s on 14 threads, and one failed: 14528, in which the rule for late readers
-[blamed one node for another's traffic](bugs.md#in-the-simulator-and-the-harness).@@FINAL@@
+[blamed one node for another's traffic](bugs.md#in-the-simulator-and-the-harness). At 7c9563f, with later changes to the system, 10,000 seeds passed,
+but 14528 failed in another way, which is [open](bugs.md#open).
