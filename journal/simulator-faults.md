@@ -46,7 +46,7 @@ to see whether the harm itself would show.
 | stale strides | `StreamReader.verifies` does not compare epochs | 10,000 | 3 | 4,653 | a stalled reader; in seed 9,085, a message that was never committed is delivered |
 | returning host | `Election.learn` never starts over, and `Tally` and `Leader.onReport` do not compare admission numbers | 500 | 17 | 4 | it follows in good standing, or its vote elects a leader |
 | | the same, with no host known to the checker as replaced | 5,000 | 3 | 610 | a leader lacks what a follower has committed |
-| double vote | `Election.onHeartbeat` does not close the ballot | 100,000 | 0 | | **missed.** Only `EmptyStandingTest` holds it. Seed 94,749 failed in another way, which is [open](bugs.md#open) |
+| double vote | `Election.onHeartbeat` does not close the ballot | 100,000 | 0 | | **missed.** Only `EmptyStandingTest` holds it. Seed 94,749 raised a false alarm, [since mended](bugs.md#in-the-simulator-and-the-harness) |
 | garbled leader | `Follower.absorb` throws instead of calling `reject` | 500 | 37 | 3 | a healthy follower stops |
 
 ## What failed, and what we guessed wrong

@@ -63,8 +63,14 @@ final class MemoryDamage implements Drive.Watcher {
         member.isFaultyWhile(() -> floor() <= position);
         UnsafeBuffer ring = terms.ring().buffer();
         int offset = terms.ring().offset(position);
-        byte sound = ring.getByte(offset);
-        byte flipped = (byte) (sound ^ 1 << world.random().nextInt(Byte.SIZE));
+        byte present = ring.getByte(offset);
+        // A byte may be hit twice.
+        byte sound = flips.stream()
+                .filter(flip -> flip.position == position && flip.flipped == present)
+                .map(Flip::sound)
+                .findFirst()
+                .orElse(present);
+        byte flipped = (byte) (present ^ 1 << world.random().nextInt(Byte.SIZE));
         ring.putByte(offset, flipped);
         flips.add(new Flip(position, sound, flipped));
     }
