@@ -70,4 +70,4 @@ What the new seeds found in the system is in [bugs.md](bugs.md).
 
 At a9fceaf, 100,000 seeds took 506 s on 14 threads, and one failed: 14528, in which the rule for late readers
 [blamed one node for another's traffic](bugs.md#in-the-simulator-and-the-harness). At 7c9563f, with later changes to the system, 10,000 seeds passed,
-but 14528 failed in another way, which is [open](bugs.md#open).
+but 14528 failed in another way, as the same rule had overlooked a relay.

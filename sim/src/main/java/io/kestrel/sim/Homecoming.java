@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 /**
  * Requires that the awaited subscribers reach the end in time. Those that chose the same node may want more in that time than
  * its setting lets it send. So they may go on, a moment at a time, if that node has sent all that it may in every
- * moment, and they got all of it, lately in fair shares. The last moment, in which they finish, is not held to that.
+ * moment, and they or its relays got all of it, lately in fair shares. The last moment, in which they finish, is not held to that.
  */
 final class Homecoming {
     private static final long MOMENT_NS = 500 * MS;
@@ -31,6 +31,7 @@ final class Homecoming {
     private final Map<Member, Long> gains = new HashMap<>();
 
     private final Map<Member, Long> replayedBefore = new LinkedHashMap<>();
+    private final Map<Member, Long> relayedBefore = new HashMap<>();
 
     Homecoming(Venue venue, String goal, Predicate<Reader> isAwaited) {
         this.goal = goal;
@@ -49,13 +50,14 @@ final class Homecoming {
             positions.clear();
             gains.clear();
             venue.members.forEach(member -> replayedBefore.put(member, member.count(Counter.REPLAY_BYTES_SENT)));
+            venue.members.forEach(member -> relayedBefore.put(member, venue.wiretap.relayedBy(member)));
             boolean allAreThere = venue.world.runUntil(this::look, MOMENT_NS);
             boolean onlyTheExcusedAreLate = waitedNs <= limitNs || excused.containsAll(thatReplayed(1));
             if (allAreThere && onlyTheExcusedAreLate) {
                 return;
             }
             excused.retainAll(thatReplayed(nearlyAll));
-            excused.removeIf(member -> gains.getOrDefault(member, 0L) < nearlyAll);
+            excused.removeIf(member -> gains.getOrDefault(member, 0L) + progressOfRelaysOf(member) < nearlyAll);
             boolean heldByTheSetting = onlyTheExcusedAreLate && !excused.isEmpty() && eachHadHalfAShareOf(allowed);
             if (waitedNs >= limitNs && !heldByTheSetting) {
                 venue.describe();
@@ -87,6 +89,10 @@ final class Homecoming {
                     .filter(member -> venue.wiretap.readsFrom(reader.program, member))
                     .forEach(member -> gains.merge(member, reader.position() - before, Long::sum));
         }
+    }
+
+    private long progressOfRelaysOf(Member member) {
+        return venue.wiretap.relayedBy(member) - relayedBefore.get(member);
     }
 
     private List<Member> thatReplayed(long bytes) {

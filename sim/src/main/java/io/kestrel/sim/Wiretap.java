@@ -15,6 +15,7 @@ import io.kestrel.transport.wire.TakeOverDecoder;
 import io.kestrel.transport.wire.VoteDecoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import org.agrona.collections.Long2LongHashMap;
@@ -37,8 +38,16 @@ final class Wiretap {
     /** From a reader's address to the feed of which it last demanded the stream. */
     private final Long2LongHashMap sources = new Long2LongHashMap(0);
 
+    /** By a reader's address: the flow in which it last demanded the stream, and how far it has got in that. */
+    private final Long2LongHashMap flows = new Long2LongHashMap(-1);
+
+    private final Long2LongHashMap received = new Long2LongHashMap(-1);
+    private final long[] relayed;
+
     Wiretap(Venue venue) {
         this.venue = venue;
+        this.relayed = new long[venue.plan.nodes()];
+
         for (int i = 0; i < venue.plan.nodes(); i++) {
             ballots.add(new ArrayDeque<>());
             chatter.add(new ArrayDeque<>());
@@ -62,6 +71,25 @@ final class Wiretap {
                 .anyMatch(source -> venue.memberAt(source.getValue()) == member && reader.listensOn(source.getKey()));
     }
 
+    /** How far relays have told that node that it has brought them, in all. A jump starts a new flow, so it does not count. */
+    long relayedBy(Member member) {
+        return relayed[member.id];
+    }
+
+    private void onDemand(Datagram datagram) {
+        long reader = datagram.from();
+        boolean isSameSource = sources.put(reader, datagram.to()) == datagram.to();
+        boolean isSameFlow = flows.put(reader, demand.flow()) == demand.flow();
+        long before = received.put(reader, demand.received());
+        Member source = venue.memberAt(datagram.to());
+        if (isSameSource
+                && isSameFlow
+                && source != null
+                && Arrays.stream(venue.relays).anyMatch(relay -> relay != null && relay.listensOn(reader))) {
+            relayed[source.id] += demand.received() - before;
+        }
+    }
+
     void onDatagram(Datagram datagram) {
         if (datagram.bytes().length > venue.plan.settings().datagramBytes()) {
             throw new Violation("a datagram of %d bytes does not fit the MTU", datagram.bytes().length);
@@ -72,7 +100,7 @@ final class Wiretap {
         if (sender == null) {
             if (type == DemandDecoder.TEMPLATE_ID
                     && demand.wrapAndApplyHeader(view, 0, header).received() >= 0) {
-                sources.put(datagram.from(), datagram.to());
+                onDemand(datagram);
             }
             return;
         }
