@@ -57,10 +57,19 @@ that they shared; one had its nodes on three given hosts, which were network nam
    smallest and largest size, the store's rate, the six light gateways, the segments and the budget. The rest is a choice: runaways of 200, 2,000 and 20,000 bytes on one thread and one of 200 on eight,
    30 s to settle, and a store whose uploads and downloads share the 1 MB/s. This stream ran at about 560 KB/s and that one at 390, which fits the cause that [bugs.md](bugs.md#open) suspects.
 2. **`status` once called a disk of the old history a follower that was 0 bytes behind,** under the new history's leader. That broke a rule on 84de78d. The node stopped by itself within a second, and the stream did not change.
-   It is a race, which three other runs did not see, and nothing is known to have mended it. The scenario now looks ten times in that interval, and the rule is unchanged.
+   It is a race, which three other runs did not see, and `status` now shows such a node as recovering. The scenario now looks ten times in that interval, and the rule is unchanged.
 3. **Behind the cold tier, `verify --cluster` fails with "Node 0 does not answer".** The rule asks only that it fails. The true reason is in the log of the node that stopped.
 4. **The runbook's earlier steps for a new address now end in an outage.** They restarted one survivor at a time, and since ecfd8f1 the two refuse each other until both have the new file.
    The scenario failed on that commit and on 84de78d, whose runbook restarts both together. It now follows those steps, with the same rules and limits, and passes on 8b953cb too.
+
+## On separate machines
+
+The kit's pieces were run [by hand](../verification/audit/README.md#by-hand) once, at a9588bb, with three nodes on VMs of 4 cores and real losses of power, which drop unsynced writes. Six gateways
+sent 20,000 messages a second for three minutes. The faults were a loss of power on the leader; one on another node, which came back empty; a partition; two on all nodes at once, after the second of which one
+had a disk that was 15 s old; 20 s in which every link lost 5% of its datagrams, reordered 2% and doubled 1%; a one-way partition; and a pause.
+
+All 2,889,399 acknowledgments were at their positions, seven readers agreed, and `verify --cluster` found the three copies intact. While a minority failed, the longest wait was 0.35 s. Once a majority had been
+started again, the slowest gateway was served after 3.7 s. Twelve rules held, none failed, and three had no evidence, as nothing sampled `status`.
 
 ## Wrong guesses, and changes to the kit after it had failed
 

@@ -142,6 +142,7 @@ None that is known loses data or gives a wrong answer.
 
 | bug | to repeat | what is known |
 |---|---|---|
+| On a slow cluster, a runaway gateway with large messages gets 57 to 86 times the bytes of one with small ones | `verification/audit/run`, [finding 1](audit-kit.md#findings) | A held caller has only one message waiting, so turns go by messages. It is probably the same fault as the next |
 | On a slow cluster, one runaway gateway of a `Kestrel` got 2.17 times another's bytes in 40 s, where the check allows 2, and ten times for 7 s | [the check of a87bf1b](audit.md#the-check-of-a87bf1b), finding 1 | Not traced. `Admission.isSlow` keeps a held caller's turn only while the depth is under 256 KiB, and that stream's 390 KB/s gives just about that. It should go by how long the outbox takes to drain |
 | With nobody publishing, the replays of one follower sometimes get 3 to 11 MB/s each for most of a minute, on separate machines | the same, finding 4 | Not traced. Letting them queue 1 MiB did not cure it: [a-crowded-follower.md](a-crowded-follower.md) |
 | One run at peak with failures had a p99 of 17 s, on a disk that was saturated from a catch-up onward | the same, finding 2 | Not traced: the host, or the nodes' own copying |
