@@ -79,7 +79,8 @@ A second reader, given the mended code, found nine more. Most came from taking o
 | Readers that had been level were told that they had lost something | | The marker that stated the last commit stays before the jump. |
 
 A short third reading found that we had left readers a way round: after 2 s without a leader, a new one took any history, and 19 of 20 then stayed on a dead disk. That is gone, so after a loss a new reader
-needs a leader. It also refused to let us drop the test of a reader at a lost cold object, which we had first called a limit. That reader now gets an error.
+needs a leader. It also refused to let us drop the test of a reader at a lost cold object, which we had first called a limit. That reader now gets an error. Our first form of it remembered a miss for ever, and a fourth
+reader had it raised falsely in three ways; `MissingObjectTest` has them.
 
 Three readings found twenty faults in a feature that had passed its own test. It is the least proven part of the system. We would
 put it in the model before changing it again. What we left is in [the limits](../docs/promises.md#beyond-a-minority).

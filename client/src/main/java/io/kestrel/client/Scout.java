@@ -168,7 +168,7 @@ final class Scout {
     private boolean nobodyHasIt() {
         boolean anyMisses = false;
         for (Source source : sources) {
-            boolean misses = source.isMissing && source.stuckAt == needed;
+            boolean misses = nowNs < source.missingUntilNs && source.stuckAt == needed;
             if (!misses && fitness(source) != Fitness.SILENT && source.oldest <= needed && needed < source.commit) {
                 return false;
             }

@@ -46,8 +46,8 @@ final class Source {
     boolean isOfOtherHistory;
     /** The position that it last failed to read. */
     long stuckAt = -1;
-    /** That was because its cold tier has lost it. */
-    boolean isMissing;
+    /** Until then, that is taken to be because its cold tier has lost it. */
+    long missingUntilNs = Long.MIN_VALUE;
 
     long crowdedUntilNs = Long.MIN_VALUE;
 
@@ -96,7 +96,7 @@ final class Source {
     void onStuck(long position, long nowNs) {
         shun(nowNs);
         stuckAt = position;
-        isMissing = has(Feeds.MISSING);
+        missingUntilNs = has(Feeds.MISSING) ? nowNs + Feeds.MISSING_LASTS_NS : Long.MIN_VALUE;
     }
 
     void shun(long nowNs) {

@@ -4,6 +4,7 @@ import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Budget;
+import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Outflow;
 import io.kestrel.transport.Session;
@@ -45,7 +46,7 @@ final class Outlet implements Outflow.Source {
     private boolean flowing;
     private boolean borrows;
     private boolean stuck;
-    private boolean missing;
+    private long missingUntilNs = Long.MIN_VALUE;
     private boolean wasThrottled;
     private long nowNs;
     private long turnDueNs = Long.MIN_VALUE;
@@ -78,7 +79,7 @@ final class Outlet implements Outflow.Source {
     }
 
     boolean isMissing() {
-        return stuck && missing;
+        return stuck && nowNs < missingUntilNs;
     }
 
     boolean isBehind() {
@@ -226,7 +227,7 @@ final class Outlet implements Outflow.Source {
             return 0;
         }
         stuck = slot.hasFailed();
-        missing = slot.isMissing();
+        missingUntilNs = slot.isMissing() ? nowNs + Feeds.MISSING_LASTS_NS : Long.MIN_VALUE;
         if (stuck) {
             return 0;
         }

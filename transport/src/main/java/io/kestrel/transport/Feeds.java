@@ -21,5 +21,8 @@ public final class Feeds {
     /** A feed forgets a reader, and a lane a connection, after this much silence. */
     public static final long SESSION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
+    /** An object may be put back, so the finding that it is missing lapses unless it is made again. */
+    public static final long MISSING_LASTS_NS = TimeUnit.SECONDS.toNanos(1);
+
     private Feeds() {}
 }

@@ -3,6 +3,7 @@ package io.kestrel.sim.check;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Violation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -169,16 +170,40 @@ public final class Chronicle {
                 return;
             }
         }
-        // Only damage lets two batches at one position both have had a majority; the later epoch's is the one.
         List<Folder> folders = new ArrayList<>();
         disks.forEach(holder -> folders.add(holder.folder()));
         disks.forEach(holder -> folders.addAll(holder.beforeDamage()));
-        append(folders.stream()
-                .map(this::next)
-                .filter(batch -> batch != null && isMajority(holders(batch, true)))
-                .max(Comparator.comparingInt(StoredBatch::epoch))
-                .orElseThrow(() -> new Violation(
-                        "%s took position %d for committed, but no majority has synced a batch there", who, end())));
+        folders.removeIf(folder -> !hasHadMajority(next(folder)));
+        if (folders.isEmpty()) {
+            throw new Violation(
+                    "%s took position %d for committed, but no majority has synced a batch there", who, end());
+        }
+        // Only damage lets two batches at one position both have had a majority. As in Raft, the one that counts is in
+        // the log that has the latest epoch on a majority, whatever its own epoch.
+        boolean differ = folders.stream()
+                        .mapToInt(folder -> next(folder).crc())
+                        .distinct()
+                        .count()
+                > 1;
+        append(next(
+                differ
+                        ? Collections.max(folders, Comparator.comparingInt(this::latestEpochOnMajority))
+                        : folders.getFirst()));
+    }
+
+    private boolean hasHadMajority(StoredBatch batch) {
+        return batch != null && isMajority(holders(batch, true));
+    }
+
+    private int latestEpochOnMajority(Folder folder) {
+        StoredBatch batch = next(folder);
+        while (true) {
+            StoredBatch after = StoredBatch.read(folder, segmentBytes, batch.end());
+            if (!hasHadMajority(after) || after.previousCrc() != batch.crc()) {
+                return batch.epoch();
+            }
+            batch = after;
+        }
     }
 
     private StoredBatch next(Folder folder) {
