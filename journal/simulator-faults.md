@@ -66,8 +66,15 @@ to see whether the harm itself would show.
 
 What the new seeds found in the system is in [bugs.md](bugs.md).
 
+## What the checker still misses
+
+An independent reader planted three faults in `Quorum.commit`, and ran 150 seeds. A commit one node short of a majority failed 141 of them, and counting a recovering node 3. A commit without
+this epoch's marker failed none; `QuorumTest` and the model hold that rule. Where disks have been damaged, the checker also counts what a recovering node has copied, so it sees a leader that counts such a node only once that does harm.
+
 ## The long run
 
 At a9fceaf, 100,000 seeds took 506 s on 14 threads, and one failed: 14528, in which the rule for late readers
 [blamed one node for another's traffic](bugs.md#in-the-simulator-and-the-harness). At 7c9563f, with later changes to the system, 10,000 seeds passed,
 but 14528 failed in another way, as the same rule had overlooked a relay.
+
+At f0fa087, 100,000 seeds passed. The run before it had failed on seed 81880, where the checker [chose the wrong one of two batches](bugs.md#in-the-simulator-and-the-harness). An independent reader accepted both changes to the checker.
