@@ -50,6 +50,8 @@ that they shared; one had its nodes on three given hosts, which were network nam
 | | Every scenario runs to its end | **three stopped** at the unknown flag | 25 |
 | | Every rule fails on a doctored record | 320 doctorings | 475 |
 
+After the last fixes, at f0fa087, the same 60 held. The p99 beside readers on full links was 15 ms against 1.4 to 1.7, and the runaways' factor 80.
+
 ## Findings
 
 1. **The turns are far less even than [the last check](audit.md#the-check-of-a87bf1b) saw: a factor of 57 to 86 in every run, not 2.17.** The runaway with messages of 20,000 bytes gets 18 to 19 MB in 40 s,

@@ -69,7 +69,7 @@ What the new seeds found in the system is in [bugs.md](bugs.md).
 ## What the checker still misses
 
 An independent reader planted three faults in `Quorum.commit`, and ran 150 seeds. A commit one node short of a majority failed 141 of them, and counting a recovering node 3. A commit without
-this epoch's marker failed none; `QuorumTest` and the model hold that rule. Where disks have been damaged, the checker also counts what a recovering node has copied, so it sees a leader that counts such a node only once that does harm.
+this epoch's marker failed none; `QuorumTest` holds that rule. Where disks have been damaged, the checker also counts what a recovering node has copied, so it sees a leader that counts such a node only once that does harm.
 
 ## The long run
 
