@@ -131,6 +131,7 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 | The test that a short copy is hurried relied on chance: its slow disks slowed the stream too, so one start in four gained unaided, and it passed even if hurrying did nothing | a change to the client moved it onto such a start | Two tests: one in which the copy cannot gain, and the old case from 30 starts. An independent reader planted 27 faults, rejected our form as less strict, and gave the one that we took. We then [guessed wrong twice](returning-at-peak.md) about why the first sometimes never ended. A second reader confirmed the true cause, rejected our next form because it passed a hurry that began six segments late, and gave the two cases that are in |
 | The test that the stream goes on at a slow store's pace passed at an eighth of it | an independent reader | It now has a floor. On other seeds than its own it fails 4 times in 41, as a slow call outlasts its last wait; we did not lengthen that. When its own seed came to fail too, the slow calls were made to end with the fault. An independent reader accepted that: over 40 seeds the old form failed 6 times at 8b953cb and 5 times now, and the new form never. It does show that one follower's slow call can hold publishers up for over 5 s |
 | The rule for late readers summed progress over all nodes, so one node that sent more than its reader gained cost another its excuse | seed 14528 | `Homecoming` judges each node by its own readers |
+| `DisasterIT` expected a message to keep its position after a loss, though it could kill the survivor before that had the marker of the message's commit | one run of the build | It waits for the marker. Its assertions are unchanged |
 | Of five nodes, one synced epoch 8's marker, was restored from an old copy, and copied a stale leader's marker of epoch 7 while it recovered. That marker had then been on three disks, as had a batch of epoch 6 at the same position, which epoch 8 committed. The checker chose by the batches' own epochs | seed 81880 | `Chronicle.extend` chooses the log that has had the latest epoch on a majority |
 | The rule for late readers took what a node sent to a relay that was catching up for waste. We first guessed that it went to sessions that readers had left; a trace of each session showed the relay acknowledging all of it | seed 14528 again | `Homecoming` counts what a relay acknowledges |
 | After two flips in one byte of memory, the checker took the byte between them for the sound one | seed 94749, with a fix taken out | `MemoryDamage.flipBit` |

@@ -29,13 +29,22 @@ class DisasterIT {
     Path cold;
 
     @Test
-    void majorityOfEmptyDisksWaitsForTheOperatorAndThenNobodyIsMisled() throws IOException {
+    void majorityOfEmptyDisksWaitsForTheOperatorAndThenNobodyIsMisled() throws IOException, InterruptedException {
         try (ProcessCluster cluster = ProcessCluster.started(3);
                 Kestrel kestrel = cluster.connect(Via.AUTO)) {
             long kept = cluster.publish(1, "kept\n");
+            // It keeps its position only if the survivor also has the marker that follows its commit by 20 ms.
+            Thread.sleep(500);
+            long marked = cluster.await("a leader", all -> all.leader().isPresent())
+                    .leader()
+                    .orElseThrow()
+                    .commit();
             cluster.await(
-                    "node 2 has it",
-                    all -> all.nodes().get(2).filter(it -> it.durable() > kept).isPresent());
+                    "node 2 has it, and the marker",
+                    all -> all.nodes()
+                            .get(2)
+                            .filter(it -> it.durable() > kept && it.durable() >= marked)
+                            .isPresent());
             cluster.kill(List.of(2));
             Gateway gateway = kestrel.gateway(1);
             long lost = ((Outcome.Sequenced) gateway.publish(new byte[] {'x'})).position();
