@@ -221,7 +221,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             long hole = cold.recentHole();
             if (hole >= 0) {
                 LOG.error(
-                        "The cold tier lacks {}, and replays will wait there until it is put back; run `kestrel verify`",
+                        "The cold tier lacks {}, and replays will fail there until it is put back; run `kestrel verify`",
                         Index.name(hole));
             }
             LOG.warn(
