@@ -7,9 +7,7 @@ import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
-import io.kestrel.client.NodeState;
 import io.kestrel.log.From;
-import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.World;
 import java.util.List;
@@ -20,9 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What can go wrong around accepting a loss. An independent reader wrote these, and most failed at first. */
-class AcceptLossMishapTest {
-    private Disaster cluster;
-    private Writer writer;
+class AcceptLossMishapTest extends LossScenario {
 
     /** No disk is faulty and no clock is wrong. Nobody ever joined node 0's history. */
     @Test
@@ -251,10 +247,7 @@ class AcceptLossMishapTest {
     @Test
     void survivorsUncommittedTailDoesNotTakePositionsThatWereAcknowledged() {
         begin(1, false);
-        Site deposed = cluster.sites.stream()
-                .filter(site -> site.is(NodeState.Role.LEADER))
-                .findFirst()
-                .orElseThrow();
+        Site deposed = leader();
         List<Site> others =
                 cluster.sites.stream().filter(site -> site != deposed).toList();
         others.forEach(other -> cluster.fabric.cut(deposed.host, other.host));
@@ -274,30 +267,5 @@ class AcceptLossMishapTest {
                 .as("what a reader gets from before the jump was acknowledged at that position")
                 .containsAll(
                         reader.delivered.headMap(writer.acknowledged.lastKey()).keySet());
-    }
-
-    private void begin(long seed, boolean cold) {
-        cluster = new Disaster(seed, 3, cold);
-        writer = cluster.writer(1).publish(100);
-        cluster.world.runFor(World.SECOND / 10);
-    }
-
-    private void flag(int id) {
-        site(id).start(cluster.cluster, StartMode.ACCEPT_LOSS);
-    }
-
-    private Site site(int id) {
-        return cluster.sites.get(id);
-    }
-
-    private String describe() {
-        StringBuilder text = new StringBuilder();
-        for (Site site : cluster.sites) {
-            NodeState state = site.state();
-            text.append("\n node " + site.id + " runs=" + site.runs() + " " + state.role() + " " + state.disk()
-                    + " history=" + state.history() + " commit=" + state.commit() + " durable=" + state.durable() + " "
-                    + site.lastWords);
-        }
-        return text.toString();
     }
 }

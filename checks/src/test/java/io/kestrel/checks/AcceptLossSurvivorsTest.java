@@ -22,11 +22,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Accepting a loss when the survivors differ: in what they know, in when they start, or in their history. */
-class AcceptLossSurvivorsTest {
+class AcceptLossSurvivorsTest extends LossScenario {
     private static final int SEGMENT = Disaster.SEGMENT_BYTES;
 
-    private Disaster cluster;
-    private Writer writer;
     private Site brief;
 
     /** A lone founder's history from the cold tier came to nothing, and the cluster went on. Then its leader dies. */
@@ -361,37 +359,5 @@ class AcceptLossSurvivorsTest {
             cluster.fabric.cut(a.host, b.host);
             cluster.fabric.cut(b.host, a.host);
         }
-    }
-
-    private Site leader() {
-        return cluster.sites.stream()
-                .filter(site -> site.is(NodeState.Role.LEADER))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private void begin(long seed, boolean cold) {
-        cluster = new Disaster(seed, 3, cold);
-        writer = cluster.writer(1).publish(100);
-        cluster.world.runFor(World.SECOND / 10);
-    }
-
-    private void flag(int id) {
-        site(id).start(cluster.cluster, StartMode.ACCEPT_LOSS);
-    }
-
-    private Site site(int id) {
-        return cluster.sites.get(id);
-    }
-
-    private String describe() {
-        StringBuilder text = new StringBuilder();
-        for (Site site : cluster.sites) {
-            NodeState state = site.state();
-            text.append("\n node " + site.id + " runs=" + site.runs() + " " + state.role() + " " + state.disk()
-                    + " history=" + state.history() + " commit=" + state.commit() + " durable=" + state.durable() + " "
-                    + site.lastWords);
-        }
-        return text.toString();
     }
 }

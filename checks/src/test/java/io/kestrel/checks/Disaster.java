@@ -323,6 +323,7 @@ final class Disaster {
                 1 << 20,
                 hasColdTier ? new Settings.Cold("bucket", "", 2) : Settings.Cold.NONE,
                 "",
-                Impairment.NONE);
+                Impairment.NONE,
+                Settings.DEFAULT_BEHIND_AFTER_NS);
     }
 }

@@ -90,7 +90,8 @@ class ExpiringAuditTest {
                 8 << 20,
                 Settings.Cold.NONE,
                 "",
-                Impairment.NONE);
+                Impairment.NONE,
+                Settings.DEFAULT_BEHIND_AFTER_NS);
     }
 
     private record Sleeper(Network network, World world) implements Network {

@@ -58,7 +58,8 @@ class LossyLinkTest {
                 0,
                 Settings.Cold.NONE,
                 "",
-                Impairment.NONE));
+                Impairment.NONE,
+                Settings.DEFAULT_BEHIND_AFTER_NS));
         LongArrayList latencies = new LongArrayList();
         List<Load> gateways = IntStream.range(0, GATEWAYS)
                 .mapToObj(id -> new Load(rig, id, latencies))

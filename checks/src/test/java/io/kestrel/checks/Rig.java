@@ -190,7 +190,8 @@ final class Rig {
                 8 << 20,
                 Settings.Cold.NONE,
                 "",
-                Impairment.NONE);
+                Impairment.NONE,
+                Settings.DEFAULT_BEHIND_AFTER_NS);
     }
 
     private record Poller(String name, Network network, Runnable poll) implements Worker {

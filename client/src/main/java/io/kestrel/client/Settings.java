@@ -46,7 +46,7 @@ public record Settings(
         String sharedMemory,
         Impairment impairment,
         long behindAfterNs) {
-    private static final long DEFAULT_BEHIND_AFTER_NS = TimeUnit.SECONDS.toNanos(1);
+    public static final long DEFAULT_BEHIND_AFTER_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int IP_AND_UDP_HEADER_BYTES = 28;
 
     /**
@@ -62,46 +62,6 @@ public record Settings(
         public boolean exists() {
             return !store.isEmpty();
         }
-    }
-
-    /** With the default for {@code behindAfterNs}. */
-    public Settings(
-            int segmentBytes,
-            int terms,
-            int mtu,
-            long electionTimeoutNs,
-            int lanes,
-            long spinNs,
-            int sessionWindowBytes,
-            int maxSessions,
-            long retentionNs,
-            long diskBudgetBytes,
-            boolean expireBySize,
-            int spareSegments,
-            long replayBytesPerSecond,
-            long scrubBytesPerSecond,
-            Cold cold,
-            String sharedMemory,
-            Impairment impairment) {
-        this(
-                segmentBytes,
-                terms,
-                mtu,
-                electionTimeoutNs,
-                lanes,
-                spinNs,
-                sessionWindowBytes,
-                maxSessions,
-                retentionNs,
-                diskBudgetBytes,
-                expireBySize,
-                spareSegments,
-                replayBytesPerSecond,
-                scrubBytesPerSecond,
-                cold,
-                sharedMemory,
-                impairment,
-                DEFAULT_BEHIND_AFTER_NS);
     }
 
     /** Safe values for a host with that many cores. */
@@ -123,7 +83,8 @@ public record Settings(
                 16 << 20,
                 Cold.NONE,
                 "/dev/shm",
-                Impairment.NONE);
+                Impairment.NONE,
+                DEFAULT_BEHIND_AFTER_NS);
     }
 
     public Geometry geometry() {

@@ -139,7 +139,7 @@ final class Source {
 
     /** {@code needed} is negative if it is not known yet. */
     Fitness fitness(long needed, boolean isActive, long silenceNs, long nowNs) {
-        if (session == null || serial == 0 || isOfOtherHistory || isSilentFor(silenceNs, nowNs)) {
+        if (session == null || !hasOffered() || isOfOtherHistory || isSilentFor(silenceNs, nowNs)) {
             return Fitness.SILENT;
         }
         if ((needed >= 0 && needed < oldest) || nowNs < shunnedUntilNs) {

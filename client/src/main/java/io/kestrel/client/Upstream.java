@@ -372,7 +372,7 @@ public final class Upstream implements AutoCloseable {
         }
         onHistory(history);
         source.isOfOtherHistory = history.id() != demands.history;
-        if (source.serial == 0 || source != scout.active() || offer.flags() != source.flags) {
+        if (!source.hasOffered() || source != scout.active() || offer.flags() != source.flags) {
             reviewDueNs = Long.MIN_VALUE;
         }
         source.onOffer(offer, nowNs);

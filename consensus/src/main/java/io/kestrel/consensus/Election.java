@@ -3,7 +3,6 @@ package io.kestrel.consensus;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.DiskState;
-import io.kestrel.log.History;
 import java.util.random.RandomGenerator;
 
 /**
@@ -357,11 +356,10 @@ public final class Election {
     /** A history goes on only from the log with which it was started, which its other founders may not have yet. */
     private boolean mayStand() {
         LogEnd log = member.logEnd();
-        History history = state.history();
         return !retired
                 && takesPart()
                 && (state.disk() != DiskState.LOST || !log.equals(LogEnd.EMPTY))
-                && !log.isBehind(new LogEnd(history.epoch(), history.end()));
+                && !log.isBehind(LogEnd.founding(state.history()));
     }
 
     private void begin(Phase next, long nowNs) {

@@ -1,7 +1,6 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.Catalog;
-import io.kestrel.archive.Disk;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.Index;
@@ -33,13 +32,13 @@ final class ColdTierCheck {
     private volatile Evidence evidence = new Evidence(0, 0, 0);
     private long dueNs = Long.MIN_VALUE;
 
-    ColdTierCheck(Context node, Storage storage, Disk disk) {
+    ColdTierCheck(Context node, Storage storage) {
         this.node = node;
         this.storage = storage;
         this.cold = storage.store == null
                 ? null
                 : new ColdReader(storage.store, node.geometry(), node.host().memory());
-        this.catalog = new Catalog(disk, node.host().memory(), node.geometry());
+        this.catalog = storage.segments.catalog(node.host().memory());
         this.wantedFrom = new AtomicLong(storage.chain.position());
     }
 

@@ -39,7 +39,7 @@ final class Keeping implements Retention.Custody {
         this.roster = roster;
         this.disk = disk;
         this.store = storage.store;
-        this.coldTierCheck = new ColdTierCheck(node, storage, disk);
+        this.coldTierCheck = new ColdTierCheck(node, storage);
         StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry());
         this.notaryNetwork = resources.network();
         this.sealer =

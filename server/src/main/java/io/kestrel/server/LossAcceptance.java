@@ -198,7 +198,7 @@ final class LossAcceptance {
                     other.node());
             splitSinceNs = nowNs;
         }
-        boolean losesNothing = other.log().equals(startOf(other.history()))
+        boolean losesNothing = other.log().equals(LogEnd.founding(other.history()))
                 && !other.log().isBehind(replica.logEnd())
                 && replica.commit() <= other.history().end();
         boolean joins = accepts && losesNothing && nowNs - splitSinceNs >= WAIT_FOR_ABSENT_NS;
@@ -278,7 +278,8 @@ final class LossAcceptance {
         } else {
             LOG.info("Node {} joins the history that starts at position {}", node.id(), next.id());
         }
-        boolean hasTheCopy = log.equals(startOf(next)) && election.state().disk() == DiskState.RESTORED;
+        boolean hasTheCopy =
+                log.equals(LogEnd.founding(next)) && election.state().disk() == DiskState.RESTORED;
         boolean keepsLog = isFounder && (!how.fromStore() || hasTheCopy);
         replica.loseStanding();
         if (!keepsLog && !log.equals(LogEnd.EMPTY)) {
@@ -338,10 +339,6 @@ final class LossAcceptance {
     private void setAccepts(boolean doesAccept) {
         accepts = doesAccept;
         election.abstain(doesAccept);
-    }
-
-    private static LogEnd startOf(History history) {
-        return new LogEnd(history.epoch(), history.end());
     }
 
     private static List<Integer> absent(List<Long> nonces) {

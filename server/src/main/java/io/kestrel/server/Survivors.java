@@ -2,7 +2,6 @@ package io.kestrel.server;
 
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.DiskState;
-import io.kestrel.log.History;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -30,8 +29,7 @@ record Survivors(List<Announcement> present, int clusterSize) {
     /** Whether they have a leader, or an ordinary election would give them one. */
     boolean canGoOn() {
         boolean hasCommitted = count(it -> it.log().position() > 0) > 0;
-        History history = present.getFirst().history();
-        LogEnd start = new LogEnd(history.epoch(), history.end());
+        LogEnd start = LogEnd.founding(present.getFirst().history());
         boolean byMajority = count(Announcement::standing) > clusterSize / 2;
         boolean unanimously = areEveryone()
                 && count(it -> it.disk().isCredible(hasCommitted)) > clusterSize / 2

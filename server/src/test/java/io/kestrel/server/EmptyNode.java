@@ -61,6 +61,7 @@ final class EmptyNode implements AutoCloseable {
                 1 << 20,
                 Settings.Cold.NONE,
                 "",
-                Impairment.NONE);
+                Impairment.NONE,
+                Settings.DEFAULT_BEHIND_AFTER_NS);
     }
 }

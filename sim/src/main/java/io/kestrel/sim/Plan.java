@@ -106,7 +106,8 @@ record Plan(
                 16 << 20,
                 Settings.Cold.NONE,
                 "",
-                Impairment.NONE);
+                Impairment.NONE,
+                Settings.DEFAULT_BEHIND_AFTER_NS);
         return new Plan(nodes, 0, Retention.KEEP_ALL, settings, 50 * US, 100 * US, 0);
     }
 
@@ -133,7 +134,8 @@ record Plan(
                 4 << 20,
                 new Settings.Cold("bucket", "", 2),
                 "",
-                Impairment.NONE);
+                Impairment.NONE,
+                Settings.DEFAULT_BEHIND_AFTER_NS);
         return new Plan(nodes, 0, retention, settings, 50 * US, 100 * US, 0);
     }
 

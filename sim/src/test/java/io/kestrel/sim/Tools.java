@@ -53,7 +53,8 @@ final class Tools {
                 0,
                 s.cold(),
                 s.sharedMemory(),
-                s.impairment());
+                s.impairment(),
+                Settings.DEFAULT_BEHIND_AFTER_NS);
         return new Plan(
                 p.nodes(), p.relays(), p.retention(), t, p.networkLatencyNs(), p.diskLatencyNs(), p.interleaving());
     }
