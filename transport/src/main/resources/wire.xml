@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Every datagram is the header, one of these blocks, any trailing bytes, and a 16-byte tag. See docs/wire.md. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.kestrel.transport.wire"
-                   id="19283" version="3" byteOrder="littleEndian">
+                   id="19283" version="4" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -126,6 +126,7 @@
     <field name="incarnation" id="6" type="int64"/>
     <field name="admitAt" id="7" type="int64"/>
     <field name="admissions" id="8" type="perNode"/>
+        <field name="reportQueueNs" id="9" type="int64" description="The least queueing delay of the receiver's reports since the last heartbeat; negative if none came"/>
   </sbe:message>
   <sbe:message name="Report" id="32" description="To the core: what is synced">
     <field name="sender" id="1" type="int32"/>
@@ -138,8 +139,10 @@
     <field name="admission" id="8" type="int64"/>
     <field name="admissionsSaved" id="9" type="int64"/>
     <field name="wallTimeNs" id="10" type="int64"/>
-  </sbe:message>
-  <sbe:message name="Want" id="38" description="To a replicator: what has arrived. Followed by the gaps">
+        <field name="timeNs" id="11" type="int64"/>
+        <field name="heartbeatQueueNs" id="12" type="int64" description="The queueing delay of the last heartbeat; negative if it has been told"/>
+    </sbe:message>
+    <sbe:message name="Want" id="38" description="To a replicator: what has arrived. Followed by the gaps">
     <field name="sender" id="1" type="int32"/>
     <field name="epoch" id="2" type="int32"/>
     <field name="incarnation" id="3" type="int64"/>

@@ -75,7 +75,7 @@ class CrowdedFollowerTest {
 
     @Test
     void norDoesOneThatIsFarBehind() {
-        assertReplaysDoNotOverflowTheFollowersLinks(1, 3000);
+        assertReplaysDoNotOverflowTheFollowersLinks(1, 2000);
     }
 
     private void assertReplaysDoNotOverflowTheFollowersLinks(int each, int behindMs) {

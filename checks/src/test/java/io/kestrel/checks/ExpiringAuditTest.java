@@ -13,6 +13,7 @@ import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import java.util.Arrays;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** {@code verify --cluster} on a stream whose start expires meanwhile, or that stalls. All times are virtual. */
@@ -91,7 +92,8 @@ class ExpiringAuditTest {
                 Settings.Cold.NONE,
                 "",
                 Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS);
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                Map.of());
     }
 
     private record Sleeper(Network network, World world) implements Network {

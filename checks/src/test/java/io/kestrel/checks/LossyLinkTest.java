@@ -18,6 +18,7 @@ import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
@@ -59,7 +60,8 @@ class LossyLinkTest {
                 Settings.Cold.NONE,
                 "",
                 Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS));
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                Map.of()));
         LongArrayList latencies = new LongArrayList();
         List<Load> gateways = IntStream.range(0, GATEWAYS)
                 .mapToObj(id -> new Load(rig, id, latencies))

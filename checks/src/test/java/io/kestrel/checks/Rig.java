@@ -26,6 +26,7 @@ import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -191,7 +192,32 @@ final class Rig {
                 Settings.Cold.NONE,
                 "",
                 Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS);
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                Map.of());
+    }
+
+    /** Windows and lanes as in production, and segments large enough that only flow control limits what is uncommitted. */
+    static Settings realisticSettings(Map<Long, Long> keyBytesPerSecond) {
+        return new Settings(
+                4 << 20,
+                4,
+                1500,
+                30 * World.MS,
+                2,
+                0,
+                256 << 10,
+                256,
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                false,
+                1,
+                1 << 30,
+                8 << 20,
+                Settings.Cold.NONE,
+                "",
+                Impairment.NONE,
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                keyBytesPerSecond);
     }
 
     private record Poller(String name, Network network, Runnable poll) implements Worker {

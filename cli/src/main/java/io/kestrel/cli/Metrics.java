@@ -36,6 +36,8 @@ final class Metrics {
             Counter.SEALED_END,
             Counter.COLD_START,
             Counter.COLD_END,
+            Counter.LINK_BYTES_PER_SECOND,
+            Counter.LINK_QUEUE_MICROSECONDS,
             Counter.CLOCK_SKEW_MILLISECONDS);
 
     private Metrics() {}

@@ -38,10 +38,10 @@ public final class Connection implements AutoCloseable {
 
     /**
      * @param timeoutNs after this, an unanswered message is reported as unknown
-     * @param outboxBytes how much may be unanswered before offers are pushed back; a power of two, at least 128 KiB
+     * @param outboxBytes the most that may be unanswered, however much credit the leader grants; a power of two, at least 128 KiB
      */
     public record Options(Via via, long timeoutNs, int outboxBytes) {
-        public static final Options DEFAULTS = new Options(Via.AUTO, TimeUnit.SECONDS.toNanos(5), 1 << 20);
+        public static final Options DEFAULTS = new Options(Via.AUTO, TimeUnit.SECONDS.toNanos(5), 4 << 20);
     }
 
     private final NanoClock clock;
@@ -72,7 +72,7 @@ public final class Connection implements AutoCloseable {
         this.socket = network.open(0);
         this.wire = new Wire(cluster.settings().datagramBytes());
         this.maxPayloadBytes = cluster.settings().geometry().maxPayloadBytes();
-        this.requests = new Requests(host, key.grant(), options);
+        this.requests = new Requests(host, key.grant(), options, maxPayloadBytes);
         this.lines = new Line[cluster.size()];
         Arrays.setAll(lines, node -> new Line(host, cluster, node, key, options.via(), wire, socket));
     }
@@ -116,7 +116,8 @@ public final class Connection implements AutoCloseable {
         }
         polling = true;
         try {
-            return closed ? 0 : cycle(atNs);
+            int work = closed ? 0 : cycle(atNs);
+            return requests.credit.endRound(requests.outbox.roomBytes(), atNs) ? work + 1 : work;
         } catch (RuntimeException | Error thrown) {
             // A listener may have broken off a run of answers, and the next would be taken for the rest of it.
             beginAgain(atNs);
@@ -198,12 +199,13 @@ public final class Connection implements AutoCloseable {
         return requests.outbox;
     }
 
-    int roomBytes() {
-        return requests.roomBytes();
+    long creditBytes() {
+        return requests.credit.bytes();
     }
 
-    boolean enqueue(Publisher owner, long seq, boolean isNew, DirectBuffer buffer, int offset, int length) {
-        boolean isAdded = requests.add(owner, seq, isNew, buffer, offset, length);
+    boolean enqueue(
+            Publisher owner, long seq, boolean isNew, boolean overdraws, DirectBuffer buffer, int offset, int length) {
+        boolean isAdded = requests.add(owner, seq, isNew, overdraws, buffer, offset, length);
         if (isAdded) {
             touch();
         }
@@ -260,7 +262,9 @@ public final class Connection implements AutoCloseable {
     }
 
     private void onAnswer(Answer kind, int count, long value) {
-        if (kind == Answer.BEGUN) {
+        if (kind == Answer.CREDIT) {
+            requests.credit.onGranted(value);
+        } else if (kind == Answer.BEGUN) {
             begun = value == attempt;
         } else if (begun && kind == Answer.AGAIN) {
             requests.onLookUp(value);

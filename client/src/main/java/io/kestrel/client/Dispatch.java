@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A {@link Gateway}'s state on the {@link Dispatcher}'s thread: it offers parcels, and words their outcomes. */
@@ -20,11 +21,12 @@ final class Dispatch implements Publisher.Listener {
     /** Why the gateway can never open, or null once it has. */
     final CompletableFuture<String> opening = new CompletableFuture<>();
 
-    /** These three are the {@link Turns}'. */
+    /** The parcels that could not be sent at once, in order. */
     final Queue<Parcel> backlog = new ArrayDeque<>();
-
-    long turn;
-    long expectedUntilNs;
+    /** Those of them whose callers were held, and some that have left since. */
+    final Queue<Parcel> held = new ArrayDeque<>();
+    /** The weight of the parcels that callers have posted, and that have been neither sent nor turned away. */
+    final AtomicLong waitingBytes = new AtomicLong();
 
     private final boolean twin;
     private final Set<Dispatch> overdue;
@@ -69,7 +71,7 @@ final class Dispatch implements Publisher.Listener {
         resends.update(publisher, nowNs);
         for (byte[] bytes; (bytes = resends.due(publisher, nowNs)) != null; ) {
             Parcel copy = new Parcel(this, publisher.nextSeq(), bytes, false, nowNs);
-            if (send(copy) != Publisher.Offer.ACCEPTED) {
+            if (send(copy, true) != Publisher.Offer.ACCEPTED) {
                 break;
             }
             copy.bytes = null;
@@ -77,7 +79,7 @@ final class Dispatch implements Publisher.Listener {
         return resends.isEmpty() && !publisher.awaitsAnswer();
     }
 
-    /** Whether nothing but the connection's room keeps it from taking that parcel. */
+    /** Whether nothing but the connection's credit and room keeps it from taking that parcel. */
     boolean isReadyFor(Parcel parcel) {
         return publisher != null && publisher.isReady() && (!resends.isNext(publisher) || isRetry(parcel));
     }
@@ -86,28 +88,32 @@ final class Dispatch implements Publisher.Listener {
         return resends.isPaused(nowNs) && !isRetry(parcel);
     }
 
+    /** Lets held callers go on before the backlog runs dry, as the gateway would lose its turn while they woke. */
+    void releaseCallersIfUnder(int roomBytes) {
+        while (!held.isEmpty() && (held.element().hold.isDone() || waitingBytes.get() <= roomBytes)) {
+            held.remove().releaseCaller();
+        }
+    }
+
     /** Whether later parcels can get in without that one. */
     boolean maySkip(Parcel parcel) {
         return parcel.seq == Outcome.NO_SEQ || parcel.seq < publisher.nextSeq();
     }
 
-    /** Whether an offer would fail whatever room there is. */
-    boolean rejects(Parcel parcel) {
-        return parcel.seq > publisher.nextSeq() || publisher.state() != Publisher.State.OPEN;
-    }
-
-    /** It must be ready, and the connection have room if that is needed. The parcel is then sent, or has its outcome. */
-    void offer(Parcel parcel) {
-        switch (send(parcel)) {
-            case ACCEPTED -> {}
+    /** It must be ready. Returns false if the parcel was pushed back; otherwise that is now sent, or has its outcome. */
+    boolean offer(Parcel parcel, boolean overdraws) {
+        Publisher.Offer offer = send(parcel, overdraws);
+        switch (offer) {
+            case ACCEPTED, BACK_PRESSURED -> {}
             case SKIPS_AHEAD ->
                 failUnsent(
                         parcel,
                         (publisher.hasSeenLoss() ? SKIPS_AFTER_LOSS : SKIPS) + "; the client's next number is "
                                 + publisher.nextSeq());
             case ENDED -> failUnsent(parcel, whyEnded());
-            case OPENING, BACK_PRESSURED -> throw new IllegalStateException("a parcel was offered out of turn");
+            case OPENING -> throw new IllegalStateException("a parcel was offered before its gateway was open");
         }
+        return offer != Publisher.Offer.BACK_PRESSURED;
     }
 
     /**
@@ -166,10 +172,10 @@ final class Dispatch implements Publisher.Listener {
         return parcel.seq != Outcome.NO_SEQ && publisher.isInStream(parcel.seq);
     }
 
-    private Publisher.Offer send(Parcel parcel) {
+    private Publisher.Offer send(Parcel parcel, boolean overdraws) {
         long seq = parcel.seq == Outcome.NO_SEQ ? publisher.nextSeq() : parcel.seq;
         view.wrap(parcel.bytes);
-        Publisher.Offer offer = publisher.offer(seq, view, 0, view.capacity());
+        Publisher.Offer offer = publisher.offer(seq, overdraws, view, 0, view.capacity());
         if (offer == Publisher.Offer.ACCEPTED) {
             parcel.seq = seq;
             parcel.isSent = true;

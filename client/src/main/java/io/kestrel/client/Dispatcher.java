@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -23,7 +22,11 @@ import org.agrona.concurrent.NanoClock;
  * it out too, no sooner, so that it can drop a retry that nobody waits for.
  */
 final class Dispatcher implements Worker {
-    private static final int ROOM_BYTES = 256 << 10;
+    private static final int OUTBOX_BYTES = 2 << 20;
+    /** The waiting room is this many times the credit, so that callers ride out a short outage. */
+    private static final int CREDITS_PER_ROOM = 3;
+
+    private static final int ROOM_BYTES = 768 << 10;
     private static final int OFFERS_PER_CYCLE = 1024;
     private static final String NOT_SENT =
             "no majority could be reached in time, or the cluster is overloaded; check `kestrel status`, then retry";
@@ -34,12 +37,11 @@ final class Dispatcher implements Worker {
     private final Connection connection;
     private final long timeoutNs;
     private final Set<Thread> owners;
-    private final AtomicLong waitingBytes = new AtomicLong();
 
     private final Queue<Dispatch> opening = new ConcurrentLinkedQueue<>();
     private final Queue<Parcel> arriving = new ConcurrentLinkedQueue<>();
-    private final Admission admission;
-    private final Turns turns = new Turns();
+    /** The gateways that have a backlog, and some whose backlog has just gone. */
+    private final Set<Dispatch> backlogged = new LinkedHashSet<>();
     /** Until their outcomes, in the order of their deadlines: those that were sent at once, and those that were not. */
     private final Queue<Parcel> prompt = new ArrayDeque<>();
 
@@ -47,7 +49,11 @@ final class Dispatcher implements Worker {
     /** Those with messages that were reported as unknown, and whose answers therefore come unannounced. */
     private final Set<Dispatch> overdue = new LinkedHashSet<>();
 
-    private int freedBytes;
+    private long sentNs;
+    /** How far the outbox has been answered, and until when it counts as moving. */
+    private long answeredTo;
+
+    private long drainingUntilNs = Long.MIN_VALUE;
     /**
      * Nothing could be sent in all the time that a caller was held. Until something can, the rest fail at once:
      * otherwise each message of a long backlog would wait out a timeout of its own.
@@ -55,8 +61,8 @@ final class Dispatcher implements Worker {
     private boolean jammed;
 
     /**
-     * How much may wait before callers are held. It is no more than the connection will take: a queue in front of a full
-     * one would use up its messages' time, so that a cluster which is only slow would see them refused.
+     * How much of one gateway's may wait before its callers are held. It follows the leader's credit, as a long queue
+     * in front of a slow cluster would use up its messages' time.
      */
     private volatile int roomBytes = ROOM_BYTES;
 
@@ -70,15 +76,15 @@ final class Dispatcher implements Worker {
         this.clock = host.clock();
         this.network = host.networks().get();
         this.timeoutNs = options.timeoutNs();
-        int outboxBytes = Connection.Options.DEFAULTS.outboxBytes();
+
         this.memory = new LentMemory(host.memory());
         this.connection = new Connection(
                 host.with(memory),
                 network,
                 cluster,
                 key,
-                new Connection.Options(options.via(), timeoutNs, outboxBytes));
-        this.admission = new Admission(connection.outbox(), timeoutNs, clock.nanoTime());
+                new Connection.Options(options.via(), timeoutNs, OUTBOX_BYTES));
+        this.sentNs = clock.nanoTime();
     }
 
     /** Any thread. */
@@ -120,7 +126,7 @@ final class Dispatcher implements Worker {
 
     /** Any thread. It never waits. */
     Parcel post(Dispatch dispatch, long seq, byte[] bytes) {
-        boolean isHeld = waitingBytes.addAndGet(Parcel.weightBytes(bytes)) > roomBytes;
+        boolean isHeld = dispatch.waitingBytes.addAndGet(Parcel.weightBytes(bytes)) > roomBytes;
         Parcel parcel = new Parcel(dispatch, seq, bytes.clone(), isHeld, clock.nanoTime());
         arriving.add(parcel);
         announce();
@@ -163,17 +169,19 @@ final class Dispatcher implements Worker {
             rejection = connection.rejection().orElse(null);
         }
         long nowNs = clock.nanoTime();
-        admission.update(nowNs);
+
+        if (connection.outbox().head() > answeredTo) {
+            answeredTo = connection.outbox().head();
+            drainingUntilNs = nowNs + timeoutNs / 2;
+        }
         work += expire(prompt, nowNs);
         if (!overdue.isEmpty()) {
             pollOverdue(nowNs);
         }
-        work += takeArrivals(nowNs) + takeTurns(nowNs) + expire(delayed, nowNs);
-        roomBytes = jammed ? ROOM_BYTES : Math.clamp(admission.roomBytes(), 0, Math.min(ROOM_BYTES, freeBytes()));
-        if (freedBytes > 0) {
-            waitingBytes.addAndGet(-freedBytes);
-            freedBytes = 0;
-        }
+        work += sendBacklogs(nowNs) + takeArrivals(nowNs) + expire(delayed, nowNs);
+        long sharedBytes = Math.min(
+                CREDITS_PER_ROOM * connection.creditBytes(), connection.outbox().roomBytes() - ROOM_BYTES);
+        roomBytes = jammed ? ROOM_BYTES : Math.clamp(sharedBytes, 0, ROOM_BYTES) / Math.max(1, backlogged.size());
         return work;
     }
 
@@ -185,7 +193,7 @@ final class Dispatcher implements Worker {
     @Override
     public long patienceNs() {
         long nowNs = clock.nanoTime();
-        long ownNs = turns.keepsATurn() ? Turns.GRACE_NS : overdue.isEmpty() ? Long.MAX_VALUE : Resends.PAUSE_NS;
+        long ownNs = overdue.isEmpty() && backlogged.isEmpty() ? Long.MAX_VALUE : Resends.PAUSE_NS;
         long patienceNs = Math.min(connection.patienceNs(), ownNs);
         return Math.clamp(Math.min(timeLeftNs(prompt, nowNs), timeLeftNs(delayed, nowNs)), 0, patienceNs);
     }
@@ -225,8 +233,6 @@ final class Dispatcher implements Worker {
             if (!parcel.isSettled()) {
                 timeOut(parcel);
                 expired++;
-            } else if (parcel.isSent) {
-                admission.onAnswered(parcel);
             }
             parcels.remove();
         }
@@ -237,7 +243,7 @@ final class Dispatcher implements Worker {
         if (parcel.isSent) {
             parcel.dispatch.giveUp(parcel, diagnose(Failure.TIMED_OUT.reason()));
         } else {
-            jammed |= parcel.hold != null && !admission.hasSentSince(parcel);
+            jammed |= parcel.hold != null && sentNs <= parcel.calledNs;
             turnAway(parcel, diagnose(NOT_SENT));
         }
     }
@@ -259,13 +265,15 @@ final class Dispatcher implements Worker {
         for (; count < OFFERS_PER_CYCLE && !arriving.isEmpty(); count++) {
             Parcel parcel = arriving.element();
             Dispatch dispatch = parcel.dispatch;
-            boolean isFirst = dispatch.backlog.isEmpty() && dispatch.isReadyFor(parcel);
-            if (isFirst && (dispatch.rejects(parcel) || ((parcel.hold == null || jammed) && fits(parcel)))) {
+            if (dispatch.backlog.isEmpty() && dispatch.isReadyFor(parcel) && offer(parcel, false, nowNs)) {
                 prompt.add(arriving.remove());
-                offer(parcel);
             } else {
                 delayed.add(arriving.remove());
-                turns.add(parcel);
+                dispatch.backlog.add(parcel);
+                if (parcel.hold != null) {
+                    dispatch.held.add(parcel);
+                }
+                backlogged.add(dispatch);
                 if (dispatch.lacksRoomFor(parcel, nowNs)) {
                     turnAway(parcel, Failure.FULL.reason());
                 } else if (jammed) {
@@ -276,54 +284,55 @@ final class Dispatcher implements Worker {
         return count;
     }
 
-    private int takeTurns(long nowNs) {
+    /** The connection decides whose turn it is, so each gateway simply offers until it is pushed back. */
+    private int sendBacklogs(long nowNs) {
+        if (backlogged.isEmpty()) {
+            return 0;
+        }
         int count = 0;
-        turns.beginRound(nowNs);
-        for (Parcel parcel = turns.next(); parcel != null; parcel = turns.next(), count++) {
-            Dispatch dispatch = parcel.dispatch;
-            if (!dispatch.rejects(parcel) && !fits(parcel)) {
-                break;
-            }
-            // Otherwise every turn would go to a gateway's oldest message, and none would be answered in time.
-            if (turns.parcels() > 1 && dispatch.maySkip(parcel) && admission.isTooLate(parcel)) {
-                turnAway(parcel, diagnose(NOT_SENT));
-            } else {
-                offer(parcel);
-                turns.remove(parcel);
-                if (parcel.isSent && admission.isSlow()) {
-                    turns.expect(dispatch, nowNs);
+        for (Dispatch dispatch : backlogged) {
+            for (Parcel parcel; (parcel = dispatch.backlog.peek()) != null && dispatch.isReadyFor(parcel); count++) {
+                long leftNs = nowNs < drainingUntilNs ? parcel.calledNs + timeoutNs - nowNs : timeoutNs;
+                boolean maySkip = dispatch.backlog.size() > 1 && dispatch.maySkip(parcel);
+                // A long outbox that is being answered must not keep everything out, or a slow cluster would see
+                // refusals.
+                boolean overdraws = !maySkip && leftNs < timeoutNs / 2;
+                if (maySkip && leftNs < timeoutNs / 8) {
+                    // Otherwise every turn would go to a gateway's oldest message, and none would be answered in time.
+                    turnAway(parcel, diagnose(NOT_SENT));
+                } else if (offer(parcel, overdraws, nowNs)) {
+                    dispatch.backlog.remove();
+                } else {
+                    break;
                 }
             }
+            dispatch.releaseCallersIfUnder(roomBytes);
         }
+        backlogged.removeIf(dispatch -> dispatch.backlog.isEmpty());
         return count;
     }
 
-    /** One whose caller was not held has been promised its room. */
-    private boolean fits(Parcel parcel) {
-        return parcel.weightBytes <= freeBytes() && ((parcel.hold == null && !jammed) || admission.isOpen());
-    }
-
-    private int freeBytes() {
-        return Math.max(0, connection.roomBytes());
-    }
-
-    private void offer(Parcel parcel) {
-        parcel.dispatch.offer(parcel);
+    /** Returns false if the parcel must wait. */
+    private boolean offer(Parcel parcel, boolean overdraws, long nowNs) {
+        if (!parcel.dispatch.offer(parcel, overdraws)) {
+            return false;
+        }
         if (parcel.isSent) {
             jammed = false;
-            admission.onSent(parcel.dispatch);
+            sentNs = nowNs;
         }
         release(parcel);
+        return true;
     }
 
     private void turnAway(Parcel parcel, String reason) {
-        turns.remove(parcel);
+        parcel.dispatch.backlog.remove(parcel);
         parcel.dispatch.failUnsent(parcel, reason);
         release(parcel);
     }
 
     private void release(Parcel parcel) {
-        freedBytes += parcel.weightBytes;
+        parcel.dispatch.waitingBytes.addAndGet(-parcel.weightBytes);
         parcel.releaseCaller();
     }
 

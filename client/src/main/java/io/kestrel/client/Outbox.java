@@ -45,15 +45,11 @@ final class Outbox {
         return head;
     }
 
-    long tail() {
-        return tail;
-    }
-
     boolean awaitsAnswer() {
         return head < sent;
     }
 
-    static int entryBytes(int payloadBytes) {
+    private static int entryBytes(int payloadBytes) {
         return ENTRY_HEADER_BYTES + Request.bytes(payloadBytes);
     }
 
@@ -61,9 +57,9 @@ final class Outbox {
         return freeBytes() >= entryBytes(0);
     }
 
-    /** For messages, as {@link #entryBytes} counts them. */
+    /** The largest payload that a further message may have. */
     int roomBytes() {
-        return freeBytes() - RESERVE_BYTES;
+        return freeBytes() - RESERVE_BYTES - entryBytes(0);
     }
 
     /** Returns where the caller writes the request, for which it must have found room. */

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.publish.Credit;
 import io.kestrel.transport.Request;
 import org.agrona.DirectBuffer;
 
@@ -35,7 +36,7 @@ public final class Publisher {
     /** What became of an offer. Only an accepted message has left the caller's hands. */
     public enum Offer {
         ACCEPTED,
-        /** Too much is unanswered. Poll, and offer it again: publishers that do so take turns at the room that is freed. */
+        /** This publisher has had its share of the leader's credit. Poll, and offer it again: publishers that do so get equal bytes. */
         BACK_PRESSURED,
         /** The cluster has not yet confirmed that the client ID is this publisher's. Poll, and offer it again. */
         OPENING,
@@ -60,11 +61,9 @@ public final class Publisher {
     final int index;
     final long token;
     final Listener listener;
+    final Credit.Share share = new Credit.Share();
     private final Connection connection;
     private final int client;
-
-    /** When a message was last accepted, by the {@link Claim}'s count. */
-    long lastTurn;
 
     private State state = State.OPENING;
     private long lastSequenced;
@@ -115,6 +114,11 @@ public final class Publisher {
      * @throws IllegalArgumentException unless the number is positive and the message has 1 byte to 64 KiB
      */
     public Offer offer(long seq, DirectBuffer buffer, int offset, int length) {
+        return offer(seq, false, buffer, offset, length);
+    }
+
+    /** With {@code overdraws}, the message needs only room in the outbox, and no credit. */
+    Offer offer(long seq, boolean overdraws, DirectBuffer buffer, int offset, int length) {
         if (seq < 1) {
             throw new IllegalArgumentException("Sequence numbers start at 1.");
         }
@@ -132,7 +136,7 @@ public final class Publisher {
             return Offer.SKIPS_AHEAD;
         }
         boolean isNew = seq == nextSeq() && seq > highestUnsettled && token != Request.TWIN_TOKEN;
-        if (!connection.enqueue(this, seq, isNew, buffer, offset, length)) {
+        if (!connection.enqueue(this, seq, isNew, overdraws, buffer, offset, length)) {
             return Offer.BACK_PRESSURED;
         }
         highestOffered = Math.max(highestOffered, seq);

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.publish.Credit;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Answer;
@@ -20,7 +21,7 @@ final class Requests {
     private static final int NO_OWNER = -1;
 
     final Outbox outbox;
-    private final Claim claim = new Claim();
+    final Credit credit;
     private final Ring ring;
     private final Host host;
     private final Grant grant;
@@ -29,7 +30,8 @@ final class Requests {
     private final Queue<CompletableFuture<Void>> commands = new ArrayDeque<>();
     private final LongPredicate isNeedless = this::isNeedless;
 
-    Requests(Host host, Grant grant, Connection.Options options) {
+    Requests(Host host, Grant grant, Connection.Options options, int maxPayloadBytes) {
+        this.credit = new Credit(maxPayloadBytes);
         this.host = host;
         this.grant = grant;
         this.timeoutNs = Math.min(options.timeoutNs(), Long.MAX_VALUE / 4);
@@ -52,11 +54,6 @@ final class Requests {
         return outbox.deadlineNs();
     }
 
-    /** How much of further messages, with their headers, will certainly be accepted. */
-    int roomBytes() {
-        return outbox.roomBytes() - claim.bytes();
-    }
-
     Publisher open(Connection connection, int client, boolean twin, Publisher.Listener listener) {
         requireMayPublish(grant, client);
         long token = twin ? Request.TWIN_TOKEN : host.random().nextLong() | Long.MIN_VALUE;
@@ -76,14 +73,15 @@ final class Requests {
         return done;
     }
 
-    boolean add(Publisher owner, long seq, boolean isNew, DirectBuffer buffer, int offset, int length) {
+    /** With {@code overdraws}, only the outbox's room can keep the message out. */
+    boolean add(
+            Publisher owner, long seq, boolean isNew, boolean overdraws, DirectBuffer buffer, int offset, int length) {
         long nowNs = host.clock().nanoTime();
-        int bytes = Outbox.entryBytes(length);
-        if (bytes + claim.bytesKeptFrom(owner, nowNs) > outbox.roomBytes()) {
-            claim.onPushedBack(owner, bytes, nowNs);
+        if (overdraws && length <= outbox.roomBytes()) {
+            credit.overdraw(owner.share, length);
+        } else if (!credit.tryAcquire(owner.share, length, outbox.roomBytes(), nowNs)) {
             return false;
         }
-        claim.onAccepted(owner);
         long at = outbox.add(owner.index, isNew, length, nowNs + timeoutNs);
         Request.putHeader(ring, at, Request.MESSAGE, owner.client(), seq, owner.token, length);
         ring.put(at + Request.HEADER_BYTES, buffer, offset, length);
@@ -148,6 +146,7 @@ final class Requests {
         for (; outbox.firstWasSkipped(); any = true) {
             long at = outbox.first();
             publishers.get(outbox.owner(at)).onAnswered(Request.seq(ring, at), null);
+            credit.release(Request.payloadBytes(ring, at));
             outbox.removeFirst();
         }
         return any;
@@ -160,6 +159,7 @@ final class Requests {
         boolean reported = outbox.firstWasGivenUp();
         // Only then has the leader seen the one copy that there is.
         boolean onlyCopy = isNew && outbox.firstWasSentOnce();
+        credit.release(Request.payloadBytes(ring, at));
         outbox.removeFirst();
         Failure failure = switch (kind) {
             case SEQUENCED, DUPLICATE, EXPIRED -> null;

@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.log.Geometry;
 import io.kestrel.transport.Impairment;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,8 +14,7 @@ import java.util.concurrent.TimeUnit;
  * @param electionTimeoutNs how long a leader may be silent
  * @param lanes how many threads take in publishers' datagrams
  * @param spinNs how long a thread that has just moved messages spins before it sleeps, unless the host is full
- * @param sessionWindowBytes how much one connection may have unanswered, or four times that while it keeps to a
- *     fair rate; a power of two
+ * @param sessionWindowBytes how much of one connection's may be on its way to a node or waiting there; a power of two
  * @param maxSessions how many connections, and how many subscribers, one node or relay admits
  * @param retentionNs how long the stream is kept
  * @param diskBudgetBytes how much of a node's disk its segments may fill
@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
  * @param sharedMemory the folder under which shared memory is kept
  * @param impairment trouble that every process injects into its links, for tests
  * @param behindAfterNs how long a live subscriber's next message may wait before it is told that it has fallen behind
+ * @param keyBytesPerSecond by key ID, the most payload that the leader takes from each key that has a cap
  */
 public record Settings(
         int segmentBytes,
@@ -45,7 +46,8 @@ public record Settings(
         Cold cold,
         String sharedMemory,
         Impairment impairment,
-        long behindAfterNs) {
+        long behindAfterNs,
+        Map<Long, Long> keyBytesPerSecond) {
     public static final long DEFAULT_BEHIND_AFTER_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int IP_AND_UDP_HEADER_BYTES = 28;
 
@@ -84,7 +86,8 @@ public record Settings(
                 Cold.NONE,
                 "/dev/shm",
                 Impairment.NONE,
-                DEFAULT_BEHIND_AFTER_NS);
+                DEFAULT_BEHIND_AFTER_NS,
+                Map.of());
     }
 
     public Geometry geometry() {

@@ -59,5 +59,10 @@ public enum Counter {
     /** A batch from the leader did not verify, and was asked for again. */
     BATCHES_REJECTED,
     /** On a leader: how far its wall clock is from the majority's. */
-    CLOCK_SKEW_MILLISECONDS
+    CLOCK_SKEW_MILLISECONDS,
+    /** To other hosts, with headers. */
+    LINK_BYTES_SENT,
+    /** What the node's link is taken to carry; 0 unless it has lately been full. */
+    LINK_BYTES_PER_SECOND,
+    LINK_QUEUE_MICROSECONDS
 }

@@ -5,14 +5,37 @@ import io.kestrel.client.Settings;
 import io.kestrel.client.Upstream;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
+import io.kestrel.server.egress.LinkScheduler;
+import io.kestrel.server.egress.MeteredSocket;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
+import io.kestrel.transport.Socket;
 import java.util.ArrayList;
 import java.util.List;
 
 /** What all the parts of one node share. */
-record Context(Host host, Cluster cluster, Key key, int id, Counters counters) {
+record Context(Host host, Cluster cluster, Key key, int id, Counters counters, LinkScheduler link) {
+    Context(Host host, Cluster cluster, Key key, int id, Counters counters) {
+        this(
+                host,
+                cluster,
+                key,
+                id,
+                counters,
+                new LinkScheduler(
+                        cluster.settings().datagramBytes(),
+                        false,
+                        Long.getLong("kestrel.linkBytesPerSecond", 0),
+                        counters,
+                        host.clock().nanoTime()));
+    }
+
+    /** A socket whose traffic counts against the link. */
+    Socket open(Network network, long address) {
+        return new MeteredSocket(network.open(address), link);
+    }
+
     Settings settings() {
         return cluster.settings();
     }

@@ -9,7 +9,8 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.TermBuffers;
-import io.kestrel.transport.Address;
+import io.kestrel.server.egress.LinkScheduler;
+import io.kestrel.server.egress.MeteredSocket;
 import io.kestrel.transport.Budget;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Gate;
@@ -48,23 +49,32 @@ final class Feed implements Worker {
     private static final long BUSY_BYTES_PER_SWEEP = 20 << 20;
 
     private static final long MOVING_NS = TimeUnit.MILLISECONDS.toNanos(500);
-    /** A stream that has not been moving for so long has no publishers to yield to. */
-    private static final long STILL_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     private static final long BUDGET_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(500);
+    /** The link's bucket holds little, so a feed that waits for it must look often. */
+    private static final long LINK_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
-    /** Where the feed stands in the cluster. */
+    /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. */
     record Station(
-            Key key, Switchboard switchboard, TermBuffers terms, Shelf shelf, Ledger ledger, BooleanSupplier leads) {}
+            Key key,
+            Switchboard switchboard,
+            TermBuffers terms,
+            Shelf shelf,
+            Ledger ledger,
+            BooleanSupplier leads,
+            LinkScheduler link) {}
 
     final Wire wire;
+    /** How much of the stream fills a datagram. */
+    final int supplyBytes;
+
     final Socket socket;
     final Counters counters;
     final TermBuffers terms;
     final CommitTimeCache commitTimes;
     final StreamReader reader;
     final Replays replays;
-    final Stragglers stragglers;
+    final LinkScheduler link;
     final Budget repairs;
     final Switchboard switchboard;
     final Outlets outlets;
@@ -78,7 +88,6 @@ final class Feed implements Worker {
     private final Librarian librarian;
     private final Gate gate;
     private final Searches searches;
-    private final Share share = new Share();
 
     private final Socket.Listener receiver = this::onDatagram;
     private final DemandDecoder demand = new DemandDecoder();
@@ -87,9 +96,9 @@ final class Feed implements Worker {
     private long nowNs;
     private long sweepDueNs;
     private long serial;
-    private boolean stragglersGoFirst;
 
     private long sweptCommit;
+    private long sweptNs;
     private long unsweptBytes;
     private long earlierCommit;
     private long movingUntilNs = Long.MIN_VALUE;
@@ -114,6 +123,8 @@ final class Feed implements Worker {
         this.nowNs = clock.nanoTime();
         this.sweepDueNs = nowNs;
         this.wire = new Wire(settings.datagramBytes());
+        wire.begin(supply);
+        this.supplyBytes = wire.room();
         this.reader = new StreamReader(terms, station.shelf, settings.geometry());
         Geometry geometry = settings.geometry();
         this.replays = new Replays(
@@ -122,7 +133,7 @@ final class Feed implements Worker {
                 new Lender(host, geometry, socket.address()));
         this.repairs = new Budget(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.switchboard = station.switchboard;
-        this.stragglers = new Stragglers(switchboard.allowance);
+        this.link = station.link;
         this.absence = new Absence(SharedStream.leaseNs(settings));
         this.searches = new Searches(this, librarian);
         this.outlets = new Outlets(this, station.ledger);
@@ -167,7 +178,7 @@ final class Feed implements Worker {
             receives++;
         }
         searches.poll(nowNs);
-        int bytes = takeTurns(terms.commit());
+        int bytes = outlets.takeTurns(terms.commit(), nowNs);
         replays.serve(nowNs);
         socket.flush();
         if (bytes > 0) {
@@ -187,15 +198,13 @@ final class Feed implements Worker {
 
     @Override
     public long patienceNs() {
+        if (outlets.waitsForLink()) {
+            return LINK_WAIT_NS;
+        }
         if (gathers()) {
             return Math.min(outlets.gatherNs(), BUDGET_WAIT_NS);
         }
         return outlets.anyIsWaiting(terms.commit()) ? BUDGET_WAIT_NS : SWEEP_NS;
-    }
-
-    private int takeTurns(long commit) {
-        int first = stragglersGoFirst ? stragglers.serve(commit, nowNs) : 0;
-        return first + outlets.takeTurns(commit, nowNs) + stragglers.serve(commit, nowNs);
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
@@ -227,11 +236,9 @@ final class Feed implements Worker {
         return type == SeekDecoder.TEMPLATE_ID && searches.onSeek(outlet, nowNs);
     }
 
-    /** Whether that reader, once it trails, gets only what the link can spare: a subscriber on another host, of a node. */
-    boolean mustYield(Session session) {
-        return !isRelay()
-                && !session.grant().keepsCopy()
-                && Address.ip(session.address()) != Address.ip(socket.address());
+    /** Whether what is sent to that reader is scheduled on the node's link. */
+    boolean takesLink(Session session) {
+        return link != null && MeteredSocket.leavesHost(socket, session.address());
     }
 
     /** A reader trails if it needs what is before this: bytes that have left memory, or are over a sweep old. */
@@ -244,7 +251,6 @@ final class Feed implements Worker {
         switchboard.onReplayed(outlet.session.grant(), bytes, leads(), nowNs);
         if (outlet.session.grant().role() != Grant.Role.NODE) {
             counters.add(Counter.REPLAY_BYTES_SENT, bytes);
-            stragglersGoFirst = !outlet.straggles();
         }
     }
 
@@ -292,14 +298,14 @@ final class Feed implements Worker {
         sweepDueNs = nowNs + SWEEP_NS;
         long commit = terms.commit();
         movingUntilNs = commit > sweptCommit ? nowNs + MOVING_NS : movingUntilNs;
+        if (link != null) {
+            link.onStreamRate(sweptCommit == 0 ? 0 : (double) (commit - sweptCommit) / (nowNs - sweptNs + 1));
+        }
+        sweptNs = nowNs;
         earlierCommit = sweptCommit;
         sweptCommit = commit;
         switchboard.setBusy(socket.address(), unsweptBytes > BUSY_BYTES_PER_SWEEP);
         unsweptBytes = 0;
         outlets.sweep(nowNs);
-        outlets.claimShare(share.measure(terms.isCurrent(nowNs) && !leads(), commit, nowNs), commit, nowNs);
-        if (terms.isCurrent(nowNs) && nowNs > movingUntilNs + STILL_NS) {
-            switchboard.allowance.onStill(nowNs + 2 * SWEEP_NS);
-        }
     }
 }

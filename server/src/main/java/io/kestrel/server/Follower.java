@@ -7,6 +7,7 @@ import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Ring;
+import io.kestrel.server.egress.BaseDelay;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Inflow;
 import io.kestrel.transport.Wire;
@@ -51,12 +52,14 @@ final class Follower {
     private final Inflow inflow = new Inflow();
     private final ReportEncoder report = new ReportEncoder();
     private final WantEncoder want = new WantEncoder();
+    private final BaseDelay heartbeatDelay = new BaseDelay();
     private final long replicatorAddress;
 
     private Stage stage = Stage.MATCHING;
     private int flow;
 
     private long echoNs = Long.MIN_VALUE;
+    private long heartbeatQueueNs = -1;
     private long leaderCommit;
     private long awaitedCommit;
     private long leaderFloor;
@@ -104,6 +107,10 @@ final class Follower {
         election.onHeartbeatGap(echoNs == Long.MIN_VALUE ? 0 : heartbeat.timeNs() - echoNs, nowNs);
         election.onLeader(leader, nowNs);
         echoNs = heartbeat.timeNs();
+        heartbeatQueueNs = heartbeatDelay.queueNs(nowNs - echoNs, nowNs);
+        if (heartbeat.reportQueueNs() >= 0) {
+            node.link().onPeerQueue(heartbeat.reportQueueNs(), nowNs);
+        }
         leaderCommit = Math.max(leaderCommit, heartbeat.commit());
         leaderFloor = heartbeat.floor();
         reportOwed = true;
@@ -290,7 +297,10 @@ final class Follower {
                 .standing(Wire.flag(replica.hasStanding()))
                 .admission(election.state().admissions().of(node.id()))
                 .admissionsSaved(latestAdmission)
-                .wallTimeNs(node.host().wallClock().nanoTime());
+                .wallTimeNs(node.host().wallClock().nanoTime())
+                .timeNs(node.nowNs())
+                .heartbeatQueueNs(heartbeatQueueNs);
+        heartbeatQueueNs = -1;
         peers.send(leader);
     }
 

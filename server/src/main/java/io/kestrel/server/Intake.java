@@ -3,8 +3,9 @@ package io.kestrel.server;
 import io.kestrel.client.Settings;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
+import io.kestrel.server.ingress.Envelope;
+import io.kestrel.server.ingress.SessionQueue;
 import io.kestrel.transport.Answer;
-import io.kestrel.transport.Budget;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Pipe;
@@ -27,12 +28,16 @@ final class Intake {
     }
 
     /**
-     * One window of unanswered requests is a rate that falls as commits get slower, and a busy gateway's backlog would
-     * then grow without end. So a session may have more of them, as long as it stays under a window in this time.
+     * Requests that are sequenced together share an answer, so this many may be unanswered for each answer that the pipe has
+     * room for. Should it fill all the same, the client is told to begin again.
      */
-    private static final long FAIR_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final int REQUESTS_PER_ANSWER = 4;
+    /** A new leader needs a moment to learn its limits, and until then a client keeps the credit that it had. */
+    private static final long FIRST_CREDIT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** A smaller change than one part in this many is not worth an answer. */
+    private static final int CREDIT_PRECISION = 8;
 
-    private static final int MAX_WINDOWS = 4;
+    private static final int ENVELOPES_PER_CREDIT = 4;
 
     final Session session;
     final int slot;
@@ -48,9 +53,8 @@ final class Intake {
     boolean isDirty;
     boolean isClosed;
 
-    private final int windowBytes;
     private final int maxPayloadBytes;
-    private final Budget credit;
+    private final SessionQueue queue;
 
     /** Names the present attempt. It is unique within the lane, so that a slot's next tenant gets no old replies. */
     private int ticket;
@@ -58,7 +62,8 @@ final class Intake {
     private int epoch;
     private int announcedEpoch;
     private int unanswered;
-    private int unansweredBytes;
+    private int toldCreditBytes;
+    private long creditDueNs;
 
     Intake(
             Session session,
@@ -73,10 +78,9 @@ final class Intake {
         this.slot = slot;
         this.region = region;
         this.rings = rings;
-        this.windowBytes = settings.sessionWindowBytes();
+        int windowBytes = settings.sessionWindowBytes();
         this.maxPayloadBytes = settings.geometry().maxPayloadBytes();
-        this.credit = new Budget(
-                windowBytes * (TimeUnit.SECONDS.toNanos(1) / FAIR_WINDOW_NS), (MAX_WINDOWS - 1L) * windowBytes, nowNs);
+        this.queue = lane.handoff.openQueue(slot);
         if (region == null) {
             Ring in = new Ring(new UnsafeBuffer(rings, 0, windowBytes));
             Ring out = new Ring(new UnsafeBuffer(rings, windowBytes, Answer.ringBytes(windowBytes)));
@@ -94,16 +98,35 @@ final class Intake {
     }
 
     /** Tells the client, once, that this node leads. Returns whether it did so now. */
-    boolean announce(Reign reign) {
+    boolean announce(Reign reign, long nowNs) {
         if (reign == null || reign.epoch == announcedEpoch || pipe.writable() < 2 * Answer.BYTES) {
             return false;
         }
+        creditDueNs = nowNs + FIRST_CREDIT_DELAY_NS;
+        toldCreditBytes = 0;
         announcedEpoch = reign.epoch;
         forgetAttempt();
         if (reign.history.id() != 0) {
             answer(Answer.HISTORY, reign.history.id());
         }
         answer(Answer.LEADING, reign.epoch);
+        return true;
+    }
+
+    /** Tells the client its credit, if that has changed by enough. Returns whether it did so now. */
+    boolean tellCredit(Reign reign, long nowNs) {
+        if (reign == null || reign.epoch != announcedEpoch) {
+            return false;
+        }
+        int bytes = Math.min(reign.creditCeilingBytes, queue.creditBytes());
+        boolean isTentative = nowNs < creditDueNs && bytes >= Request.FIRST_CREDIT_BYTES;
+        if (isTentative
+                || Math.abs(bytes - toldCreditBytes) <= toldCreditBytes / CREDIT_PRECISION
+                || pipe.writable() < 3 * Answer.BYTES) {
+            return false;
+        }
+        toldCreditBytes = bytes;
+        answer(Answer.CREDIT, bytes);
         return true;
     }
 
@@ -114,10 +137,14 @@ final class Intake {
     Progress forward(Handoff handoff, Reign reign, Lane lane, long nowNs) {
         Pipe to = handoff.lane;
         long envelope = to.written();
-        int room = to.writable() - Handoff.ENVELOPE_BYTES;
-        int answerRoom = pipe.writable() / Answer.BYTES - unanswered;
+        int room = to.writable() - Envelope.HEADER_BYTES;
+        int answerRoom = answerRoom();
         int available = pipe.readable();
-        long shareBytes = credit.available(nowNs) > 0 ? (long) MAX_WINDOWS * windowBytes : windowBytes;
+
+        // On a slow cluster a full envelope would be a long wait for everyone else.
+        int quantumBytes = toldCreditBytes == 0
+                ? handoff.quantumBytes
+                : Math.min(handoff.quantumBytes, toldCreditBytes / ENVELOPES_PER_CREDIT);
         int taken = 0;
         Progress progress = Progress.DRAINED;
         while (available >= Request.HEADER_BYTES) {
@@ -128,16 +155,16 @@ final class Intake {
                 break;
             }
             boolean serving = reign != null && reign.epoch == epoch;
-            boolean overShare = serving && unansweredBytes > 0 && unansweredBytes + bytes > shareBytes;
-            if (answerRoom < 2 || overShare || (taken > 0 && taken + bytes > handoff.quantumBytes)) {
+            boolean isQueueFull = serving && !queue.hasRoomFor(Envelope.HEADER_BYTES + taken + bytes);
+            if (answerRoom <= 0 || isQueueFull || (taken > 0 && taken + bytes > quantumBytes)) {
                 progress = Progress.HELD;
                 break;
             }
-            if (serving ? handoff.isDeep() || Math.max(bytes, handoff.quantumBytes) > room : bytes > room) {
+            if ((serving ? Math.max(bytes, handoff.quantumBytes) : bytes) > room) {
                 progress = serving ? Progress.NO_ROOM : Progress.HELD;
                 break;
             }
-            long at = envelope + Handoff.ENVELOPE_BYTES + taken;
+            long at = envelope + Envelope.HEADER_BYTES + taken;
             Ring out = to.out();
             out.put(at, pipe.in(), pipe.consumed(), bytes);
             if (Request.payloadBytes(out, at) != payloadBytes || !isAllowed(out, at)) {
@@ -150,36 +177,48 @@ final class Intake {
                 // What this envelope holds so far was for the attempt that has just been given up.
                 taken = 0;
                 begin(Request.client(out, at), Request.seq(out, at), lane.nextTicket());
-                answerRoom = pipe.writable() / Answer.BYTES;
+                answerRoom = answerRoom();
             } else if (serving) {
                 taken += bytes;
                 unanswered++;
-                unansweredBytes += bytes;
+
                 answerRoom--;
             }
         }
         if (taken > 0) {
-            credit.spend(taken);
-            Handoff.putHead(to.out(), envelope, slot, ticket, epoch, taken);
-            Handoff.putKeyId(to.out(), envelope, keyId());
-            to.write(Handoff.ENVELOPE_BYTES + taken);
+            Envelope.putAddress(to.out(), envelope, slot, ticket, epoch);
+            Envelope.putContents(to.out(), envelope, taken, keyId(), nowNs);
+            queue.onForwarded(Envelope.HEADER_BYTES + taken);
+            to.write(Envelope.HEADER_BYTES + taken);
         }
         return progress;
     }
 
     /** Passes on a reply whose hold is committed, if it is for the present attempt. */
     boolean onReply(Ring replies, long reply) {
-        if (Handoff.ticket(replies, reply) != ticket) {
+        if (Envelope.ticket(replies, reply) != ticket) {
             return false;
+        }
+        if (pipe.writable() < 2 * Answer.BYTES) {
+            if (pipe.writable() >= Answer.BYTES) {
+                answer(Answer.AGAIN, 0);
+            }
+            forgetAttempt();
+            return true;
         }
         pipe.out().put(pipe.written(), replies, Handoff.answer(reply), Answer.BYTES);
         pipe.write(Answer.BYTES);
         unanswered -= Answer.count(replies, Handoff.answer(reply));
-        unansweredBytes -= Handoff.requestBytes(replies, reply);
+
         if (Answer.kind(replies, Handoff.answer(reply)) == Answer.AGAIN) {
             forgetAttempt();
         }
         return true;
+    }
+
+    /** How many more requests may be forwarded. The pipe's last place is kept for {@link Answer#AGAIN}. */
+    private int answerRoom() {
+        return (pipe.writable() / Answer.BYTES - 1) * REQUESTS_PER_ANSWER - unanswered;
     }
 
     private void begin(int leaderEpoch, long attempt, int newTicket) {
@@ -193,7 +232,6 @@ final class Intake {
         epoch = 0;
         ticket = 0;
         unanswered = 0;
-        unansweredBytes = 0;
     }
 
     private void answer(Answer kind, long value) {

@@ -3,6 +3,7 @@ package io.kestrel.server;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Ring;
+import io.kestrel.server.ingress.Envelope;
 import io.kestrel.transport.Gate;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -33,10 +34,11 @@ final class Lane implements Worker, AutoCloseable {
 
     final Wire wire;
     final Socket socket;
+    final Handoff handoff;
 
     private final Context node;
     private final String name;
-    private final Handoff handoff;
+
     private final Network coreNetwork;
     private final Intakes intakes;
     private final Gate gate;
@@ -57,7 +59,7 @@ final class Lane implements Worker, AutoCloseable {
         this.handoff = handoff;
         this.coreNetwork = coreNetwork;
         this.wire = new Wire(node.settings().datagramBytes());
-        this.socket = handoff.laneNetwork.open(node.cluster().laneAddress(node.id(), index));
+        this.socket = node.open(handoff.laneNetwork, node.cluster().laneAddress(node.id(), index));
         this.intakes = new Intakes(node, this, ledger);
         this.gate = new Gate(
                 node.cluster().id(),
@@ -131,9 +133,10 @@ final class Lane implements Worker, AutoCloseable {
         return tickets;
     }
 
-    /** Tells that client that this node leads, if it does and has not said so yet. */
+    /** Tells that client that this node leads, if it does and has not said so yet, and any change in its credit. */
     void call(Intake intake) {
-        if (intake.announce(reign)) {
+        boolean isAnnounced = intake.announce(reign, nowNs);
+        if (intake.tellCredit(reign, nowNs) || isAnnounced) {
             markDirty(intake);
         }
     }
@@ -172,9 +175,7 @@ final class Lane implements Worker, AutoCloseable {
                 markReady(intake);
             }
         }
-        if (!ready.isEmpty()) {
-            handoff.measure(nowNs);
-        }
+
         int moved = 0;
         for (int turns = ready.size(); turns > 0; turns--) {
             Intake intake = ready.remove();
@@ -213,11 +214,11 @@ final class Lane implements Worker, AutoCloseable {
         int released = 0;
         for (int left = pipe.readable(); left > 0; left -= Handoff.REPLY_BYTES, released++) {
             long reply = pipe.consumed();
-            if (reign != null && Handoff.epoch(replies, reply) == reign.epoch) {
+            if (reign != null && Envelope.epoch(replies, reply) == reign.epoch) {
                 if (Handoff.hold(replies, reply) > commit) {
                     break;
                 }
-                Intake intake = intakes.slots.get(Handoff.slot(replies, reply));
+                Intake intake = intakes.slots.get(Envelope.slot(replies, reply));
                 if (intake != null && intake.onReply(replies, reply)) {
                     markDirty(intake);
                 }
@@ -232,6 +233,7 @@ final class Lane implements Worker, AutoCloseable {
             Intake intake = dirty.remove();
             intake.isDirty = false;
             if (!intake.isClosed) {
+                intake.tellCredit(reign, nowNs);
                 if (intake.pipe != intake.udp) {
                     intake.pipe.flush(nowNs);
                 }

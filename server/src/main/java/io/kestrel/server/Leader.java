@@ -9,11 +9,13 @@ import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Counter;
+import io.kestrel.server.egress.BaseDelay;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.HeartbeatEncoder;
 import io.kestrel.transport.wire.MatchEncoder;
 import io.kestrel.transport.wire.ProbeDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,13 +48,15 @@ final class Leader {
     /** How far each follower had synced at the last heartbeat. */
     private final long[] durableAtHeartbeat;
 
+    private final BaseDelay[] reportDelays;
+    /** For each follower, the least queueing delay of its reports since the last heartbeat, or -1. */
+    private final long[] reportQueuesNs;
+
     private boolean clockIsWrong;
     private long heartbeatNs;
     private long heartbeatDueNs = Long.MIN_VALUE;
     private long heldUpNs;
     private long warningDueNs = Long.MIN_VALUE;
-    private long timedEnd;
-    private long timedSinceNs;
 
     Leader(
             Context node,
@@ -64,6 +68,9 @@ final class Leader {
             long nowNs) {
         this.clock = clock;
         this.durableAtHeartbeat = new long[node.cluster().size()];
+        this.reportDelays = new BaseDelay[node.cluster().size()];
+        Arrays.setAll(reportDelays, _ -> new BaseDelay());
+        this.reportQueuesNs = new long[node.cluster().size()];
         this.node = node;
         this.replica = parts.replica();
         this.custody = parts.custody();
@@ -77,7 +84,7 @@ final class Leader {
         this.replicators = parts.replicators();
         this.handover = new Handover(node, parts, peers, quorum, epoch);
         this.sequencer = new Sequencer(
-                node, parts, epoch, clock, successor -> handover.start(successor, "the operator asked", node.nowNs()));
+                node, parts, reign, clock, successor -> handover.start(successor, "the operator asked", node.nowNs()));
         clock.compare(nowNs);
         LOG.info("Node {} leads epoch {} from position {}", node.id(), epoch, replica.end());
         announce(reign);
@@ -85,6 +92,7 @@ final class Leader {
 
     void resign() {
         node.counters().set(Counter.CLOCK_SKEW_MILLISECONDS, 0);
+        sequencer.close();
         announce(null);
     }
 
@@ -115,6 +123,11 @@ final class Leader {
         numberAdmission(sender);
         handover.onRoom(sender, report.roomEnd());
         clock.onPeerTime(sender, report.wallTimeNs(), nowNs);
+        long queueNs = reportDelays[sender].queueNs(nowNs - report.timeNs(), nowNs);
+        reportQueuesNs[sender] = reportQueuesNs[sender] < 0 ? queueNs : Math.min(reportQueuesNs[sender], queueNs);
+        if (report.heartbeatQueueNs() >= 0) {
+            node.link().onPeerQueue(report.heartbeatQueueNs(), nowNs);
+        }
     }
 
     /** The oldest segment is the next to be recycled, so a fresh copy skips a few that the cold tier holds. */
@@ -189,25 +202,14 @@ final class Leader {
             return 0;
         }
         reign.onCommitted(commit);
-        sequencer.onCommit(previous);
+        sequencer.onCommit(previous, commit, nowNs);
         replica.commitTo(commit);
         if (previous < 0) {
             election.onEstablished();
             seekConfirmation();
         }
-        time(commit, nowNs);
-        return 1;
-    }
 
-    /** Times one batch at a time, from its append (near enough) to its commit. */
-    private void time(long commit, long nowNs) {
-        if (commit >= timedEnd) {
-            if (timedEnd > 0) {
-                node.counters().increment(Counter.COMMITS_TIMED);
-                node.counters().add(Counter.COMMIT_NS, nowNs - timedSinceNs);
-            }
-            timedEnd = 0;
-        }
+        return 1;
     }
 
     private void beat(long nowNs) {
@@ -224,10 +226,7 @@ final class Leader {
             election.askEveryone(nowNs);
             return;
         }
-        if (timedEnd == 0 && replica.end() > replica.commit()) {
-            timedEnd = replica.end();
-            timedSinceNs = nowNs;
-        }
+
         if (reign.commit() >= 0 && replica.hasStanding()) {
             replica.terms.markCurrentUntil(quorum.heardNs(nowNs) + SharedStream.leaseNs(node.settings()));
         }
@@ -243,7 +242,9 @@ final class Leader {
                         .commit(replica.commit())
                         .floor(replica.terms.floor())
                         .incarnation(quorum.incarnation(peer))
-                        .admitAt(quorum.admitAt(peer));
+                        .admitAt(quorum.admitAt(peer))
+                        .reportQueueNs(reportQueuesNs[peer]);
+                reportQueuesNs[peer] = -1;
                 for (int admitted = 0; admitted < Admissions.MAX_NODES; admitted++) {
                     heartbeat.admissions(admitted, election.state().admissions().of(admitted));
                 }

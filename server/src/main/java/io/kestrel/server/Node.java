@@ -120,7 +120,7 @@ public final class Node implements AutoCloseable {
         Map<Network, Socket> feedSockets = new LinkedHashMap<>();
         for (long address : feedAddresses) {
             Network network = resources.network();
-            feedSockets.put(network, network.open(address));
+            feedSockets.put(network, node.open(network, address));
         }
 
         Storage storage = new Storage(node, disk, store, mode);
@@ -138,7 +138,8 @@ public final class Node implements AutoCloseable {
                 terms,
                 segments,
                 storage.ledger,
-                vitals::leads);
+                vitals::leads,
+                node.link());
         Feed[] feeds = feedSockets.entrySet().stream()
                 .map(bound -> new Feed(host, settings, bound.getKey(), bound.getValue(), station, librarian, counters))
                 .toArray(Feed[]::new);
@@ -233,7 +234,7 @@ public final class Node implements AutoCloseable {
         Secret cookies = Secret.random(node.host().random());
         Handoff[] handoffs = new Handoff[node.settings().lanes()];
         for (int index = 0; index < handoffs.length; index++) {
-            handoffs[index] = new Handoff(node.host().memory(), node.settings(), resources.network(), node.nowNs());
+            handoffs[index] = new Handoff(index, node.host().memory(), node.settings(), resources.network());
             Lane lane = new Lane(node, index, handoffs[index], coreNetwork, ledger, cookies);
             resources.add(lane::close);
             workers.add(lane);

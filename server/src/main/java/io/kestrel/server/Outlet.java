@@ -2,6 +2,8 @@ package io.kestrel.server;
 
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
+import io.kestrel.server.egress.ReaderDelay;
+import io.kestrel.server.egress.TrafficClass;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Budget;
 import io.kestrel.transport.Feeds;
@@ -10,6 +12,7 @@ import io.kestrel.transport.Outflow;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.DemandDecoder;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +24,8 @@ final class Outlet implements Outflow.Source {
     private static final int REPAIR_TURN_BYTES = 16 << 10;
     private static final long FREE_REPAIR_BYTES_PER_SECOND = 256 << 10;
     private static final long REPAIR_BURST_BYTES = 2 << 20;
+
+    private static final long JOINING_NS = TimeUnit.SECONDS.toNanos(1);
     /** Beyond any stream, and low enough that adding a window to it cannot overflow. */
     private static final long MAX_POSITION = Long.MAX_VALUE / 2;
 
@@ -36,9 +41,9 @@ final class Outlet implements Outflow.Source {
     private final StrideCache.Ticket warm;
     private final StrideCache.Ticket cold;
     private final StrideCache.Ticket lent;
-    private final Stragglers.Ticket straggler;
+    private final ReaderDelay.Path path = new ReaderDelay.Path();
     private final boolean isPeer;
-    private final boolean yields;
+    private final boolean takesLink;
 
     /** The ID of the history whose bytes the reader expects. */
     private long history;
@@ -50,6 +55,14 @@ final class Outlet implements Outflow.Source {
     private boolean wasThrottled;
     private long nowNs;
     private long turnDueNs = Long.MIN_VALUE;
+    /** The turn whose round trip is being timed, if its position is not negative. */
+    private long timedPosition = -1;
+
+    private long timedSinceNs;
+    /** The most that may count as lost to a full link. After an outage, far more is repaired than the last turn sent. */
+    private int freshBytes;
+
+    private long joinedNs;
 
     Outlet(Session session, Feed feed, long nowNs) {
         this.session = session;
@@ -61,8 +74,8 @@ final class Outlet implements Outflow.Source {
                 .ticket(isPeer ? new Haste(feed.reader.geometry(), feed.counters) : null);
         this.cold = feed.replays.cold().ticket(null);
         this.lent = feed.replays.lent().ticket(null);
-        this.straggler = feed.stragglers.ticket(this);
-        this.yields = feed.mustYield(session);
+
+        this.takesLink = feed.takesLink(session);
         this.repairs = new Budget(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
     }
 
@@ -86,12 +99,16 @@ final class Outlet implements Outflow.Source {
         return flowing && outflow.sent() < feed.terms.floor();
     }
 
-    boolean lacksReplayBudget(long atNs) {
-        return isBehind() && !feed.switchboard.mayReplay(session.grant(), atNs);
-    }
-
-    boolean straggles() {
-        return yields && outflow.sent() < feed.recentFrom();
+    /** Null if what it is sent does not wait for the link. */
+    TrafficClass trafficClass() {
+        if (!takesLink) {
+            return null;
+        }
+        if (isPeer) {
+            return TrafficClass.CATCH_UP;
+        }
+        boolean trails = outflow.sent() < feed.recentFrom() && !session.grant().keepsCopy();
+        return trails ? TrafficClass.BULK : nowNs < joinedNs ? TrafficClass.JOINING : TrafficClass.LIVE;
     }
 
     /** Whether it could use a turn, though nothing may come to say so. */
@@ -103,7 +120,7 @@ final class Outlet implements Outflow.Source {
         warm.cancel();
         cold.cancel();
         lent.cancel();
-        straggler.cancel();
+        timedPosition = -1;
     }
 
     /** The demand's gaps are next in the wire. */
@@ -117,6 +134,7 @@ final class Outlet implements Outflow.Source {
             history = demand.history();
             flowing = demand.received() >= 0;
             stuck = false;
+            joinedNs = atNs + JOINING_NS;
             leaveQueues();
             outflow.restartAt(Math.max(0, demand.received()));
         }
@@ -124,41 +142,52 @@ final class Outlet implements Outflow.Source {
             borrows = demand.borrows() != 0;
             repairs.spend(-Math.max(0, Math.min(demand.received(), outflow.sent()) - outflow.acknowledged()));
             outflow.onStatus(demand.received(), Math.min(demand.window(), feed.outlets.windowBytesFor(this)));
-            straggler.onReceived(demand.received(), atNs);
+            if (timedPosition >= 0 && demand.received() > timedPosition) {
+                timedPosition = -1;
+                // A reader that is gathered for is slow to answer on purpose.
+                long gatheredNs = trafficClass() == TrafficClass.BULK ? 0 : 2 * feed.outlets.gatherNs();
+                feed.link.onReaderRoundTrip(path, showsLink() ? atNs - timedSinceNs : 0, gatheredNs, atNs);
+            }
             if (feed.wire.restBytes() > 0) {
                 feed.counters.increment(Counter.NAKS_RECEIVED);
                 outflow.onGaps(feed.wire, Integer.MAX_VALUE);
-                // At once: with thousands of readers, its turn may be a long way off.
-                repair();
+                // At once, unless the link is short of room: with thousands of readers, its turn may be a long way off.
+                if (!takesLink || !feed.link.isNarrow()) {
+                    repair(REPAIR_TURN_BYTES);
+                }
             }
         }
     }
 
     /** Returns how many bytes went. A little that is new waits for more, until {@code gatherNs} after the last. */
-    int takeTurn(long commit, long gatherNs, long atNs) {
+    int takeTurn(long commit, long gatherNs, int maxBytes, long atNs) {
         if (!flowing) {
             return 0;
         }
         nowNs = atNs;
-        int repaired = outflow.needsRepair() ? repair() : 0;
-        if (straggles()) {
-            if (outflow.sendable(commit) > 0) {
-                straggler.askForTurn();
-            }
-            return repaired;
-        }
+        int repaired = outflow.needsRepair() ? repair(Math.min(maxBytes, REPAIR_TURN_BYTES)) : 0;
         if (atNs < turnDueNs && commit - outflow.sent() < GATHER_BYTES) {
             return repaired;
         }
-        int fresh = advance(commit, TURN_BYTES, atNs);
-        turnDueNs = fresh > 0 ? atNs + gatherNs : turnDueNs;
+        long position = outflow.sent();
+        int fresh = outflow.advance(commit, Math.min(maxBytes - repaired, TURN_BYTES), this);
+        if (fresh > 0) {
+            turnDueNs = atNs + gatherNs;
+            freshBytes = Math.min(TURN_BYTES, freshBytes + fresh);
+            if (timedPosition < 0 && takesLink) {
+                timedPosition = position;
+                timedSinceNs = atNs;
+            }
+        }
         return repaired + fresh;
     }
 
-    /** Sends what is new, and returns how many bytes went. */
-    int advance(long commit, int maxBytes, long atNs) {
-        nowNs = atNs;
-        return outflow.advance(commit, Math.min(maxBytes, TURN_BYTES), this);
+    /**
+     * Whether its delays and losses are a signal for the node's link. A leader's answers to publishers take the same way out. Nothing
+     * urgent takes a follower's, and there the readers' own congestion windows are enough, unless they are a crowd.
+     */
+    private boolean showsLink() {
+        return takesLink && (feed.leads() || !feed.terms.isCurrent(nowNs) || feed.gathers());
     }
 
     void keepStride(long atNs) {
@@ -191,7 +220,7 @@ final class Outlet implements Outflow.Source {
         return bytes;
     }
 
-    private int repair() {
+    private int repair(int maxBytes) {
         int own = repairs.available(nowNs);
         if (own == 0 && !wasThrottled) {
             wasThrottled = true;
@@ -204,11 +233,14 @@ final class Outlet implements Outflow.Source {
         int allowed = Math.min(own, feed.repairs.available(nowNs));
         int bytes = allowed < feed.wire.datagramBytes() && (wasThrottled || allowed == 0)
                 ? 0
-                : outflow.repair(Math.min(REPAIR_TURN_BYTES, Math.max(allowed, feed.wire.datagramBytes())), this);
+                : outflow.repair(Math.min(maxBytes, Math.max(allowed, feed.wire.datagramBytes())), this);
         repairs.spend(bytes);
         feed.repairs.spend(bytes);
-        if (bytes > 0 && straggles()) {
-            straggler.onRepaired(bytes, nowNs);
+        if (bytes > 0 && showsLink()) {
+            // What waits for a repair is late for another reason than a queue.
+            timedPosition = -1;
+            feed.link.onReaderLoss(path, Math.min(bytes, freshBytes), nowNs);
+            freshBytes -= Math.min(bytes, freshBytes);
         }
         feed.counters.add(Counter.REPAIR_BYTES_SENT, bytes);
         return bytes;

@@ -2,12 +2,14 @@ package io.kestrel.server;
 
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counter;
+import io.kestrel.server.egress.TrafficClass;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Gate;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Session;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -17,6 +19,11 @@ import org.agrona.collections.Long2ObjectHashMap;
  * gathered into fewer turns, the longer the larger it is.
  */
 final class Outlets implements Gate.Sessions {
+    /** The first stands for the readers that do not wait for the link. */
+    private static final TrafficClass[] CLASSES = {
+        null, TrafficClass.CATCH_UP, TrafficClass.LIVE, TrafficClass.JOINING, TrafficClass.BULK
+    };
+
     private static final int TURNS_PER_CYCLE = 32;
     private static final int PROMPT_READERS = 16;
 
@@ -32,10 +39,14 @@ final class Outlets implements Gate.Sessions {
     private final Ledger ledger;
     private final Long2ObjectHashMap<Outlet> byId = new Long2ObjectHashMap<>();
     private final List<Outlet> inTurn = new ArrayList<>();
+    /** For each class: the last reader that sent, and whether any has been of that class since the last sweep. */
+    private final int[] lastTurns = new int[CLASSES.length];
+
+    private final boolean[] isInUse = new boolean[CLASSES.length];
 
     private volatile boolean isPrompt;
     private volatile long gatherNs;
-    private int lastTurn;
+    private boolean waitsForLink;
     private int readers;
     private int readersBehind;
 
@@ -64,28 +75,61 @@ final class Outlets implements Gate.Sessions {
         return readers * SPREAD_US_PER_READER;
     }
 
-    /** The most that this reader may have on its way. A straggler is held by a rate, and may be far away. */
+    /** The most that this reader may have on its way. One that trails is held by a rate, and may be far away. */
     int windowBytesFor(Outlet outlet) {
         boolean inCrowd = readers > PROMPT_READERS && !outlet.session.grant().keepsCopy() && !outlet.isBehind();
-        return inCrowd && !outlet.straggles()
+        return inCrowd && outlet.trafficClass() != TrafficClass.BULK
                 ? Math.max(MIN_WINDOW_BYTES, CROWD_WINDOW_BYTES / readers)
                 : Integer.MAX_VALUE;
     }
 
-    /**
-     * Returns how many bytes went. The next call starts after the last reader that sent, or the same one would always be
-     * first at a scarce budget.
-     */
+    /** Whether the last turns ended for want of the link. */
+    boolean waitsForLink() {
+        return waitsForLink;
+    }
+
+    /** Returns how many bytes went. */
     int takeTurns(long commit, long nowNs) {
+        waitsForLink = false;
         int bytes = 0;
-        for (int seen = 0, turns = 0, turn = lastTurn; seen < inTurn.size() && turns < TURNS_PER_CYCLE; seen++) {
+        for (int index = 0; index < CLASSES.length; index++) {
+            bytes += isInUse[index] ? takeTurns(index, commit, nowNs) : 0;
+        }
+        return bytes;
+    }
+
+    /** Round robin within one class. The next call starts after the last reader that sent. */
+    private int takeTurns(int index, long commit, long nowNs) {
+        TrafficClass traffic = CLASSES[index];
+        int allowedBytes = traffic == null ? Integer.MAX_VALUE : feed.link.available(traffic, nowNs);
+        int bytes = 0;
+        boolean wantsMore = false;
+        for (int seen = 0, turns = 0, turn = lastTurns[index];
+                seen < inTurn.size() && turns < TURNS_PER_CYCLE;
+                seen++) {
             turn = turn + 1 >= inTurn.size() ? 0 : turn + 1;
-            int sent = inTurn.get(turn).takeTurn(commit, gatherNs, nowNs);
-            if (sent > 0) {
-                bytes += sent;
-                turns++;
-                lastTurn = turn;
+            Outlet outlet = inTurn.get(turn);
+            if (outlet.trafficClass() != traffic) {
+                noteClassOf(outlet);
+            } else if (allowedBytes - bytes >= feed.supplyBytes) {
+                int wholeBytes = (allowedBytes - bytes) / feed.supplyBytes * feed.supplyBytes;
+                int sent = outlet.takeTurn(commit, gatherNs, wholeBytes, nowNs);
+                if (sent > 0) {
+                    bytes += sent;
+                    turns++;
+                    lastTurns[index] = turn;
+                }
+                wantsMore |= sent >= wholeBytes;
+            } else if (outlet.isWaiting(commit)) {
+                // Otherwise the disk would be read for a whole stride at each short turn.
+                outlet.keepStride(nowNs);
+                wantsMore = true;
             }
+        }
+        if (traffic != null && (bytes > 0 || wantsMore)) {
+            feed.socket.flush();
+            feed.link.onServed(traffic, bytes, wantsMore, nowNs);
+            waitsForLink |= wantsMore;
         }
         return bytes;
     }
@@ -99,27 +143,16 @@ final class Outlets implements Gate.Sessions {
         return false;
     }
 
-    void claimShare(double bytesPerNs, long commit, long nowNs) {
-        int stragglers = 0;
-        long foremost = 0;
-        for (int i = 0; i < inTurn.size(); i++) {
-            Outlet outlet = inTurn.get(i);
-            if (outlet.isFlowing() && outlet.straggles()) {
-                stragglers++;
-                foremost = Math.max(foremost, outlet.sent());
-            }
-        }
-        feed.switchboard.allowance.setShare(bytesPerNs, stragglers, commit - foremost, nowNs);
-    }
-
     /** Counts the readers, and ends the sessions that are silent or whose keys have been revoked. */
     void sweep(long nowNs) {
         int behind = 0;
         int flowing = 0;
+        Arrays.fill(isInUse, false);
         for (int i = inTurn.size() - 1; i >= 0; i--) {
             Outlet outlet = inTurn.get(i);
             behind += outlet.isBehind() ? 1 : 0;
             flowing += outlet.isFlowing() ? 1 : 0;
+            noteClassOf(outlet);
             if (nowNs - outlet.heardNs > Feeds.SESSION_TIMEOUT_NS || screen(outlet.session.grant()) != null) {
                 close(outlet);
             }
@@ -174,6 +207,7 @@ final class Outlets implements Gate.Sessions {
         Outlet outlet = new Outlet(session, feed, nowNs);
         byId.put(session.id(), outlet);
         inTurn.add(outlet);
+        noteClassOf(outlet);
         onChanged();
         return true;
     }
@@ -181,6 +215,11 @@ final class Outlets implements Gate.Sessions {
     @Override
     public boolean sharesMemory(long id) {
         return false;
+    }
+
+    private void noteClassOf(Outlet outlet) {
+        TrafficClass traffic = outlet.trafficClass();
+        isInUse[traffic == null ? 0 : traffic.ordinal() + 1] = true;
     }
 
     private void onChanged() {

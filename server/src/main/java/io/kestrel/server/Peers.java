@@ -33,7 +33,7 @@ final class Peers {
         this.node = node;
         this.id = node.id();
         this.addresses = cluster.nodes().stream().mapToLong(Long::longValue).toArray();
-        this.socket = network.open(cluster.peerAddress(node.id()));
+        this.socket = node.open(network, cluster.peerAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
     }
 

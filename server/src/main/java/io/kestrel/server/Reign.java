@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.log.History;
+import io.kestrel.transport.Request;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -15,6 +16,10 @@ final class Reign {
     final int epoch;
     final History history;
     private final AtomicLongArray positions = new AtomicLongArray(48);
+    /** The most credit that any session should have. */
+    volatile int creditCeilingBytes = Request.FIRST_CREDIT_BYTES;
+    /** The most that may be on its way to one follower. */
+    volatile long maxInFlightBytes = Integer.MAX_VALUE;
 
     Reign(int epoch, History history, long end) {
         this.history = history;

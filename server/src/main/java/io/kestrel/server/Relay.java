@@ -55,7 +55,8 @@ public final class Relay implements AutoCloseable {
                     terms,
                     Shelf.NONE,
                     ledger,
-                    () -> false);
+                    () -> false,
+                    null);
             Feed feed = new Feed(host, settings, feedNetwork, socket, station, librarian, counters);
             List<Long> feeds = new ArrayList<>(upstreams);
             List<Long> ofTheNodes = cluster.feeds(0, host.random());

@@ -63,7 +63,7 @@ final class Replicator implements Worker, Outflow.Source {
         this.address = node.cluster().peerAddress(follower);
         this.terms = terms;
         this.network = network;
-        this.socket = network.open(node.cluster().replicatorAddress(node.id(), follower));
+        this.socket = node.open(network, node.cluster().replicatorAddress(node.id(), follower));
         this.wire = new Wire(node.settings().datagramBytes());
         this.history = history;
         this.seal = Peers.seal(node, history);
@@ -136,7 +136,10 @@ final class Replicator implements Worker, Outflow.Source {
             bytes = outflow.repair(burstBytes, this);
             node.counters().add(Counter.REPAIR_BYTES_SENT, bytes);
         }
-        bytes += outflow.advance(reign.end(), burstBytes, this);
+        // A follower that trails is not held by the commit window, and would keep the queue of a full link long for
+        // all.
+        long end = Math.min(reign.end(), outflow.acknowledged() + reign.maxInFlightBytes);
+        bytes += outflow.advance(end, burstBytes, this);
         if (nowNs >= noticeDueNs()) {
             send(outflow.sent(), 0);
         }

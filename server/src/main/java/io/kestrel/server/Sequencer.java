@@ -8,6 +8,11 @@ import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Ring;
+import io.kestrel.server.egress.LinkScheduler;
+import io.kestrel.server.ingress.CommitWindow;
+import io.kestrel.server.ingress.Envelope;
+import io.kestrel.server.ingress.FairQueue;
+import io.kestrel.server.ingress.SessionQueue;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
@@ -22,6 +27,9 @@ import org.agrona.concurrent.EpochNanoClock;
  */
 final class Sequencer {
     private static final int LANE_BYTES_PER_CYCLE = 32 << 10;
+    /** With more than this waiting in one lane, the sequencer is behind, and the order of arrival is no longer good enough. */
+    private static final int DEEP_LANE_BYTES = 4 * LANE_BYTES_PER_CYCLE;
+
     /**
      * The sequencer rests this long for each message of its last batch. Left to spin, it makes batches of two or three at
      * peak, whose headers and checksums every disk and reader then pays for. A lone message is never held up noticeably.
@@ -43,12 +51,20 @@ final class Sequencer {
     private final Counters counters;
     private final Registrar registrar;
     private final Appender appender;
+    private final Reign reign;
+    private final LinkScheduler link;
+    private final CommitWindow window = new CommitWindow();
+    private final FairQueue queue;
     private final History history;
     private final int epoch;
     private final int maxUncommittedBytes;
     private final int slackBytes;
     /** For each lane, the highest hold among the replies that it has been given. */
     private final long[] holds;
+
+    private final boolean[] hasReplied;
+    /** For each lane, how far its replies may go, as last read from its end of the pipe. */
+    private final long[] replyLimits;
     /** For each lane and slot, the last ticket that was told to begin again. What else it has sent is ignored. */
     private final Int2IntHashMap[] voided;
 
@@ -69,20 +85,25 @@ final class Sequencer {
     @SuppressWarnings("UnusedVariable")
     private int prefetched;
 
-    Sequencer(Context node, Core.Parts parts, int epoch, EpochNanoClock stamps, Registrar.StepDown stepDown) {
+    Sequencer(Context node, Core.Parts parts, Reign reign, EpochNanoClock stamps, Registrar.StepDown stepDown) {
         this.history = parts.replica().history();
         this.geometry = node.geometry();
         this.replica = parts.replica();
         this.ledger = replica.ledger;
         this.handoffs = parts.handoffs();
         this.counters = node.counters();
-        this.epoch = epoch;
+        this.reign = reign;
+        this.link = node.link();
+        this.epoch = reign.epoch;
+        this.queue = new FairQueue(node.settings().keyBytesPerSecond(), geometry.maxPayloadBytes(), node.nowNs());
         this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, stamps, epoch);
         this.registrar = new Registrar(node, parts, appender, epoch, stepDown);
         this.maxUncommittedBytes = geometry.segmentBytes() / 2;
 
         this.slackBytes = 3 * geometry.strideBytes();
         this.holds = new long[handoffs.length];
+        this.hasReplied = new boolean[handoffs.length];
+        this.replyLimits = new long[handoffs.length];
         this.voided = new Int2IntHashMap[handoffs.length];
         Arrays.setAll(voided, lane -> new Int2IntHashMap(0));
     }
@@ -114,16 +135,27 @@ final class Sequencer {
         long before = replica.end();
         long limit = Math.min(bufferLimit(), replica.commit() + maxUncommittedBytes);
         limit = Math.min(limit, registrar.beginBatch(nowNs));
+        long creditLimit = Math.min(limit, window.limit(replica.commit()));
+        queue.poll(window, nowNs);
+        if (reign.creditCeilingBytes != queue.ceilingBytes()) {
+            reign.creditCeilingBytes = queue.ceilingBytes();
+        }
+        if (reign.maxInFlightBytes != window.maxInFlightBytes()) {
+            reign.maxInFlightBytes = window.maxInFlightBytes();
+        }
         int envelopes = 0;
         firstLane = firstLane + 1 == handoffs.length ? 0 : firstLane + 1;
         for (int i = 0, lane = firstLane; i < handoffs.length; i++, lane = lane + 1 == handoffs.length ? 0 : lane + 1) {
-            envelopes += drain(lane, limit);
+            envelopes += drain(lane, creditLimit, nowNs);
         }
+        envelopes += serveQueue(limit, nowNs);
+        flushLanes();
         appender.flush();
         if (replica.end() > before) {
             unstatedEnd = replica.end();
             restateIfDue(nowNs);
             replica.onAppended();
+            window.onAppended(replica.end(), replica.commit(), nowNs);
             counters.add(Counter.MESSAGES_SEQUENCED, registrar.sequenced());
             restUntilNs = nowNs + Math.min(MAX_REST_NS, registrar.sequenced() * REST_PER_MESSAGE_NS);
         } else if (replica.commit() == before) {
@@ -133,12 +165,21 @@ final class Sequencer {
     }
 
     /** Wakes the lanes that hold answers beyond the commit position that they last saw. */
-    void onCommit(long previousCommit) {
+    void onCommit(long previousCommit, long commit, long nowNs) {
+        long commitNs = window.onCommitted(commit, link.isFull(nowNs), nowNs);
+        if (commitNs >= 0) {
+            counters.increment(Counter.COMMITS_TIMED);
+            counters.add(Counter.COMMIT_NS, commitNs);
+        }
         for (int lane = 0; lane < handoffs.length; lane++) {
             if (holds[lane] > previousCommit) {
                 handoffs[lane].laneNetwork.wake();
             }
         }
+    }
+
+    void close() {
+        queue.close();
     }
 
     /** Only together with messages, or when none is under way, so that it seldom costs any of them a sync. */
@@ -155,87 +196,138 @@ final class Sequencer {
         return replica.terms.limit(Math.min(replica.durable(), replica.commit())) - slackBytes;
     }
 
-    private int drain(int lane, long limit) {
+    /** Sequences a lane's envelopes where they lie while nobody has to wait, and otherwise moves them to the fair queue. */
+    private int drain(int lane, long creditLimit, long nowNs) {
         Pipe pipe = handoffs[lane].sequencer;
-        long stop = pipe.consumed() + Math.min(pipe.readable(), LANE_BYTES_PER_CYCLE);
-        if (pipe.consumed() == stop) {
+        Ring in = pipe.in();
+        int waitingBytes = pipe.readable();
+        if (waitingBytes == 0) {
             return 0;
         }
-        prefetched += pipe.in().prefetch(pipe.consumed(), (int) (stop - pipe.consumed()));
-        long repliesEnd = pipe.written() + pipe.writable();
+        boolean isDeep = waitingBytes > DEEP_LANE_BYTES;
+        long stop = pipe.consumed()
+                + (isDeep || !queue.isEmpty() ? waitingBytes : Math.min(waitingBytes, LANE_BYTES_PER_CYCLE));
+        prefetched += in.prefetch(pipe.consumed(), (int) Math.min(stop - pipe.consumed(), LANE_BYTES_PER_CYCLE));
         int envelopes = 0;
-        for (; pipe.consumed() < stop && appender.position() < limit; envelopes++) {
-            int bytes = Handoff.requestBytes(pipe.in(), pipe.consumed());
-            if (pipe.written() + (long) (bytes / Request.HEADER_BYTES) * Handoff.REPLY_BYTES > repliesEnd) {
-                break;
+        for (; pipe.consumed() < stop; envelopes++) {
+            long envelope = pipe.consumed();
+            int bytes = Envelope.bytes(in, envelope);
+            SessionQueue session = handoffs[lane].queue(Envelope.slot(in, envelope));
+            boolean mayBypass = !isDeep
+                    && appender.position() < creditLimit
+                    && queue.mayBypass(Envelope.keyId(in, envelope), nowNs);
+            if (!isCurrent(lane, in, envelope) || (mayBypass && answer(lane, in, envelope))) {
+                session.onTaken(bytes);
+            } else {
+                queue.add(session, in, envelope, nowNs);
             }
-            int slot = Handoff.slot(pipe.in(), pipe.consumed());
-            int ticket = Handoff.ticket(pipe.in(), pipe.consumed());
-            boolean current = Handoff.epoch(pipe.in(), pipe.consumed()) == epoch && voided[lane].get(slot) != ticket;
-
-            if (current && !isRevoked(pipe) && answerEnvelope(pipe, bytes) == Answer.AGAIN) {
-                voided[lane].put(slot, ticket);
-            }
-            pipe.consume(Handoff.ENVELOPE_BYTES + bytes);
-        }
-        pipe.flush(0);
-        if (envelopes > 0) {
-            holds[lane] = appender.position();
-            if (holds[lane] <= replica.commit()) {
-                handoffs[lane].laneNetwork.wake();
-            }
+            pipe.consume(bytes);
         }
         return envelopes;
     }
 
+    private int serveQueue(long limit, long nowNs) {
+        int envelopes = 0;
+        for (long leftBytes = (long) LANE_BYTES_PER_CYCLE * handoffs.length;
+                leftBytes > 0 && appender.position() < limit;
+                envelopes++) {
+            SessionQueue session = queue.next(window.reserveUsed(appender.position(), replica.commit()));
+            if (session == null) {
+                break;
+            }
+            Ring in = session.ring();
+            if (isCurrent(session.lane(), in, session.head()) && !answer(session.lane(), in, session.head())) {
+                break;
+            }
+            leftBytes -= Envelope.bytes(in, session.head());
+            queue.onServed(nowNs);
+        }
+        return envelopes;
+    }
+
+    private void flushLanes() {
+        for (int lane = 0; lane < handoffs.length; lane++) {
+            handoffs[lane].sequencer.flush(0);
+            if (hasReplied[lane]) {
+                hasReplied[lane] = false;
+                if (holds[lane] <= replica.commit()) {
+                    handoffs[lane].laneNetwork.wake();
+                }
+            }
+        }
+    }
+
+    /** Only here is the order known, so only here can it be sure that nothing follows its key's revocation. */
+    private boolean isCurrent(int lane, Ring in, long envelope) {
+        return Envelope.epoch(in, envelope) == epoch
+                && voided[lane].get(Envelope.slot(in, envelope)) != Envelope.ticket(in, envelope)
+                && !isRevoked(in, envelope);
+    }
+
+    /** Returns false, having done nothing, if the lane has no room for as many replies as the envelope may need. */
+    private boolean answer(int lane, Ring in, long envelope) {
+        Pipe pipe = handoffs[lane].sequencer;
+        long repliesEnd =
+                pipe.written() + (long) (Envelope.bytes(in, envelope) / Request.HEADER_BYTES) * Handoff.REPLY_BYTES;
+        if (repliesEnd > replyLimits[lane]) {
+            replyLimits[lane] = pipe.written() + pipe.writable();
+        }
+        if (repliesEnd > replyLimits[lane]) {
+            return false;
+        }
+        if (answerRequests(pipe, in, envelope) == Answer.AGAIN) {
+            voided[lane].put(Envelope.slot(in, envelope), Envelope.ticket(in, envelope));
+        }
+        holds[lane] = appender.position();
+        hasReplied[lane] = true;
+        return true;
+    }
+
     /**
-     * Adjacent frames share one reply. Returns the last answer. It stops at {@link Answer#AGAIN}, because whatever it
+     * Adjacent frames share one reply, and so do equal refusals. Returns the last answer. It stops at {@link Answer#AGAIN}, because whatever it
      * sequenced after that would come back as a duplicate, which under load might need the archive in its turn.
      */
-    private Answer answerEnvelope(Pipe pipe, int bytes) {
-        Ring in = pipe.in();
-        long start = pipe.consumed() + Handoff.ENVELOPE_BYTES;
+    private Answer answerRequests(Pipe pipe, Ring in, long envelope) {
+        long end = envelope + Envelope.bytes(in, envelope);
         Answer run = null;
         long runValue = 0;
         long runEnd = 0;
-        long runStart = start;
         int count = 0;
-        long at = start;
-        while (at < start + bytes && run != Answer.AGAIN && !(run == Answer.DONE && isRevoked(pipe))) {
+        long at = envelope + Envelope.HEADER_BYTES;
+        while (at < end && run != Answer.AGAIN && !(run == Answer.DONE && isRevoked(in, envelope))) {
             int payloadBytes = Request.payloadBytes(in, at);
             Answer answer = registrar.answer(in, at, payloadBytes);
             long value = registrar.value();
-
-            if (answer != run || !isPositioned(answer) || value != runEnd) {
-                reply(pipe, run, count, runValue, (int) (at - runStart));
+            if (answer != run || value != runEnd || !mayShareReply(answer)) {
+                reply(pipe, in, envelope, run, count, runValue);
                 run = answer;
                 runValue = value;
-                runStart = at;
                 count = 0;
             }
             count++;
-            runEnd = value + Frame.bytes(payloadBytes);
+            runEnd = isPositioned(answer) ? value + Frame.bytes(payloadBytes) : value;
             at += Request.bytes(payloadBytes);
         }
-        reply(pipe, run, count, runValue, (int) (at - runStart));
+        reply(pipe, in, envelope, run, count, runValue);
         return run;
+    }
+
+    private static boolean mayShareReply(Answer answer) {
+        return isPositioned(answer) || answer == Answer.FULL || answer == Answer.GAP;
     }
 
     private static boolean isPositioned(Answer answer) {
         return answer == Answer.SEQUENCED || answer == Answer.DUPLICATE;
     }
 
-    /** Only here is the order known, so only here can it be sure that nothing follows its key's revocation. */
-    private boolean isRevoked(Pipe pipe) {
-        return ledger.isRevoked(Handoff.keyId(pipe.in(), pipe.consumed()));
+    private boolean isRevoked(Ring in, long envelope) {
+        return ledger.isRevoked(Envelope.keyId(in, envelope));
     }
 
-    private void reply(Pipe pipe, Answer answer, int count, long answerValue, int requestBytes) {
+    private void reply(Pipe pipe, Ring in, long envelope, Answer answer, int count, long answerValue) {
         if (count > 0) {
-            long envelope = pipe.consumed();
             long at = pipe.written();
-            int slot = Handoff.slot(pipe.in(), envelope);
-            Handoff.putHead(pipe.out(), at, slot, Handoff.ticket(pipe.in(), envelope), epoch, requestBytes);
+            Envelope.putAddress(pipe.out(), at, Envelope.slot(in, envelope), Envelope.ticket(in, envelope), epoch);
             answer.put(
                     pipe.out(),
                     Handoff.answer(at),

@@ -24,7 +24,6 @@ final class Switchboard {
     private static final long YIELD_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     final Secret cookies;
-    final Allowance allowance;
 
     private final List<Long> addresses;
     private final int maxSessions;
@@ -40,7 +39,7 @@ final class Switchboard {
         this.addresses = addresses;
         this.maxSessions = settings.maxSessions();
         long nowNs = host.clock().nanoTime();
-        this.allowance = new Allowance(nowNs);
+
         this.replays = new Budget(settings.replayBytesPerSecond(), REPLAY_BURST_BYTES, nowNs);
         this.catchUps = new Budget(settings.replayBytesPerSecond(), REPLAY_BURST_BYTES, nowNs);
     }

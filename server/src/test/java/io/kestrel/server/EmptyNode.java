@@ -11,6 +11,7 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Impairment;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
 /** The storage of node 0 of three, over an empty folder, with no threads and no network. */
 final class EmptyNode implements AutoCloseable {
@@ -62,6 +63,7 @@ final class EmptyNode implements AutoCloseable {
                 Settings.Cold.NONE,
                 "",
                 Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS);
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                Map.of());
     }
 }

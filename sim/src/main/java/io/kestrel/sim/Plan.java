@@ -8,6 +8,7 @@ import io.kestrel.client.Settings;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Impairment;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -72,7 +73,8 @@ record Plan(
                 cold ? new Settings.Cold("bucket", "", 1 + world.random().nextInt(3)) : Settings.Cold.NONE,
                 "",
                 Impairment.NONE,
-                BEHIND_AFTER_NS);
+                BEHIND_AFTER_NS,
+                Map.of());
         return new Plan(
                 world.chance(0.65) ? 3 : 5,
                 world.oneOf(List.of(0, 0, 1, 2)),
@@ -107,7 +109,8 @@ record Plan(
                 Settings.Cold.NONE,
                 "",
                 Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS);
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                Map.of());
         return new Plan(nodes, 0, Retention.KEEP_ALL, settings, 50 * US, 100 * US, 0);
     }
 
@@ -135,7 +138,8 @@ record Plan(
                 new Settings.Cold("bucket", "", 2),
                 "",
                 Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS);
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                Map.of());
         return new Plan(nodes, 0, retention, settings, 50 * US, 100 * US, 0);
     }
 
@@ -173,6 +177,7 @@ record Plan(
                 settings.cold(),
                 settings.sharedMemory(),
                 settings.impairment(),
-                settings.behindAfterNs());
+                settings.behindAfterNs(),
+                Map.of());
     }
 }

@@ -15,6 +15,7 @@ import io.kestrel.sim.world.Task;
 import io.kestrel.transport.Grant;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -54,7 +55,8 @@ final class Tools {
                 s.cold(),
                 s.sharedMemory(),
                 s.impairment(),
-                Settings.DEFAULT_BEHIND_AFTER_NS);
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                Map.of());
         return new Plan(
                 p.nodes(), p.relays(), p.retention(), t, p.networkLatencyNs(), p.diskLatencyNs(), p.interleaving());
     }

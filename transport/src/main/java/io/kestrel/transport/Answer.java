@@ -33,7 +33,9 @@ public enum Answer {
     RACED,
     DONE,
     /** Unasked, and at once: the ID of the history in which the next {@link #LEADING} is, unless that is the original. */
-    HISTORY;
+    HISTORY,
+    /** Unasked, and at once: how much the connection should have unanswered, as {@link Request#costBytes} counts. */
+    CREDIT;
 
     public static final int BYTES = 16;
 

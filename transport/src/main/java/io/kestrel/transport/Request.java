@@ -26,10 +26,20 @@ public final class Request {
     /** The token that twin publishers share, so that neither fences the other. */
     public static final long TWIN_TOKEN = 1;
 
+    /** How much a connection may have unanswered until a leader has told it its {@link Answer#CREDIT}. */
+    public static final int FIRST_CREDIT_BYTES = 256 << 10;
+
+    private static final int MIN_COST_BYTES = 32;
+
     private Request() {}
 
     public static int bytes(int payloadBytes) {
         return HEADER_BYTES + BitUtil.align(payloadBytes, Frame.ALIGNMENT);
+    }
+
+    /** What a request counts for in credit and in fair shares: its payload, but even a tiny one takes the leader's time. */
+    public static int costBytes(int payloadBytes) {
+        return Math.max(MIN_COST_BYTES, payloadBytes);
     }
 
     /** Also zeroes the request's last word, so the payload must be written afterwards. */

@@ -4,10 +4,14 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
 import io.kestrel.transport.Impairment;
+import java.util.Collections;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 
 /** The names, units and limits of the {@code [settings]} table. */
 final class SettingsTable {
@@ -37,6 +41,12 @@ final class SettingsTable {
         all.put("spin", Quantities.formatDuration(settings.spinNs()));
         all.put("session_window", Quantities.formatBytes(settings.sessionWindowBytes()));
         all.put("max_sessions", String.valueOf(settings.maxSessions()));
+        all.put(
+                "key_rates",
+                settings.keyBytesPerSecond().entrySet().stream()
+                        .map(cap ->
+                                HexFormat.of().toHexDigits(cap.getKey()) + "=" + Quantities.formatBytes(cap.getValue()))
+                        .collect(Collectors.joining(", ")));
         all.put("behind_after", Quantities.formatDuration(settings.behindAfterNs()));
         all.put("retention", Quantities.formatDuration(settings.retentionNs()));
         all.put("disk_budget", budgetBytes == Long.MAX_VALUE ? UNLIMITED : Quantities.formatBytes(budgetBytes));
@@ -108,7 +118,21 @@ final class SettingsTable {
                         duration("delay", 0, MINUTE_NS),
                         duration("jitter", 0, MINUTE_NS),
                         values.get("isolation_switch")),
-                duration("behind_after", 100 * MILLISECOND_NS, 5 * MINUTE_NS));
+                duration("behind_after", 100 * MILLISECOND_NS, 5 * MINUTE_NS),
+                read("key_rates", SettingsTable::keyRates));
+    }
+
+    private static Map<Long, Long> keyRates(String text) {
+        Map<Long, Long> rates = new TreeMap<>();
+        for (String item : text.isBlank() ? new String[0] : text.split(",", -1)) {
+            String[] parts = item.strip().split("\\s*=\\s*", -1);
+            require(
+                    parts.length == 2 && parts[0].matches("\\p{XDigit}{16}") && Quantities.bytes(parts[1]) > 0,
+                    "'" + item.strip()
+                            + "' is not a key's ID and its bytes a second; write it as 0123456789abcdef=10MB.");
+            rates.put(HexFormat.fromHexDigitsToLong(parts[0]), Quantities.bytes(parts[1]));
+        }
+        return Collections.unmodifiableMap(rates);
     }
 
     private long size(String name, long min, long max) {

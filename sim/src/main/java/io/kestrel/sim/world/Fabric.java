@@ -14,6 +14,9 @@ import org.agrona.collections.Long2ObjectHashMap;
 /** The hosts, and everything between their sockets. */
 public final class Fabric {
     private static final int MAX_MACHINES = 16;
+    /** Ethernet's, IP's and UDP's. */
+    private static final int HEADER_BYTES = 42;
+
     private static final long LOOPBACK_NS = 5 * World.US;
     private static final long MAX_STRAGGLE_NS = 2 * World.SECOND;
 
@@ -74,6 +77,11 @@ public final class Fabric {
         link(from.index, to.index).queueBytes = queueBytes;
     }
 
+    /** Limits all that the host sends, as its own interface would. A rate of 0 lifts the limit. */
+    public void throttle(Machine from, long bytesPerSecond, long queueBytes) {
+        throttle(from, from, bytesPerSecond, queueBytes);
+    }
+
     /** Hands a datagram to whoever has its address by then, whatever is cut. */
     public void deliver(Datagram datagram, long delayNs) {
         world.after(delayNs, () -> {
@@ -105,11 +113,13 @@ public final class Fabric {
         if (from == to) {
             deliver(datagram, LOOPBACK_NS);
         } else if (link(from, to).cuts == 0 && !link(from, to).blocked.contains(datagram.to())) {
-            long waitNs = link(from, to).enqueue(bytes.length, world.nowNs());
+            // A host's link to itself stands for its interface, as what it sends to itself takes no link.
+            long ownNs = link(from, from).enqueue(bytes.length + HEADER_BYTES, world.nowNs());
+            long waitNs = ownNs < 0 ? ownNs : link(from, to).enqueue(bytes.length, world.nowNs() + ownNs);
             if (waitNs < 0) {
                 world.mark(Mark.LINK_QUEUE_OVERFLOWED);
             } else {
-                carry(datagram, waitNs + latencyNs);
+                carry(datagram, ownNs + waitNs + latencyNs);
             }
         }
     }

@@ -1,0 +1,201 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Outcome;
+import io.kestrel.client.PlainClient;
+import io.kestrel.client.PlainClient.Caller;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Gateways offer far more than the leader's link can replicate. All times are virtual. */
+class FairShareTest {
+    private static final long LINK_BYTES_PER_SECOND = 4 << 20;
+    private static final long CAPPED_KEY = 77;
+    private static final long CAP_BYTES_PER_SECOND = 200_000;
+    private static final int LARGE_BYTES = 20_000;
+    private static final int SPAN_SECONDS = 4;
+
+    private final Rig rig = new Rig(Rig.realisticSettings(Map.of(CAPPED_KEY, CAP_BYTES_PER_SECOND)));
+    private final List<Flow> flows = new ArrayList<>();
+
+    @Test
+    void keysGetEqualBytesWhateverTheirMessageSizesAndSockets() {
+        Key crowded = key();
+        List<Flow> crowd = IntStream.range(10, 18)
+                .mapToObj(client -> add(socket(crowded).runaway(client, 200)))
+                .toList();
+        Flow small = add(socket(key()).runaway(1, 200));
+        Flow large = add(socket(key()).runaway(2, LARGE_BYTES));
+
+        overload();
+
+        assertAreEqual(LongStream.of(crowd.stream().mapToLong(Flow::bytes).sum(), small.bytes(), large.bytes()));
+        assertAreEqual(crowd.stream().mapToLong(Flow::bytes));
+    }
+
+    @Test
+    void gatewaysOfOneKeyGetEqualBytesWhetherOrNotTheyShareASocket() {
+        Key key = key();
+        Flow.Socket shared = socket(key);
+        add(shared.runaway(1, 200));
+        add(shared.runaway(2, 2_000));
+        add(shared.runaway(3, LARGE_BYTES));
+        add(socket(key).runaway(4, 200));
+        add(socket(key).runaway(5, LARGE_BYTES));
+
+        overload();
+
+        assertAreEqual(flows.stream().mapToLong(Flow::bytes));
+    }
+
+    @Test
+    void gatewaysOfAKestrelGetEqualBytesWhateverTheirThreads() {
+        PlainClient client = new PlainClient(rig.outside.start("plain"), rig.cluster, key(), 5 * SECOND);
+        List<Integer> sizes = List.of(200, 200, 2_000, LARGE_BYTES);
+        List<List<Caller>> threads = IntStream.range(0, sizes.size())
+                .mapToObj(id -> Stream.generate(client.gateway(id)::anotherThread)
+                        .limit(id == 1 ? 8 : 1)
+                        .toList())
+                .toList();
+        narrowLinks();
+
+        for (long ms = 0; ms < (4 + SPAN_SECONDS) * 1000L; ms++) {
+            for (int id = 0; id < sizes.size(); id++) {
+                for (Caller thread : threads.get(id)) {
+                    if (ms == 4000) {
+                        thread.outcomes.clear();
+                    }
+                    while (!thread.isHeld()) {
+                        thread.publish(new byte[sizes.get(id)]);
+                    }
+                }
+            }
+            rig.world.runFor(MS);
+        }
+
+        assertAreEqual(IntStream.range(0, sizes.size())
+                .mapToLong(id -> sizes.get(id)
+                        * threads.get(id).stream()
+                                .mapToLong(it -> it.count(Outcome.Sequenced.class))
+                                .sum()));
+    }
+
+    @Test
+    void theLinkStaysFullAndGatewaysBelowTheirShareWaitForThreeCommitsAtMost() {
+        Key key = key();
+        Flow.Socket shared = socket(key);
+        List<Flow> light = List.of(
+                add(socket(key()).steady(1, 200, 5 * MS)), add(socket(key).steady(2, 200, 5 * MS)));
+        Flow behindARunaway = add(shared.steady(3, 200, 5 * MS));
+        add(shared.runaway(4, 1_000));
+        add(socket(key).runaway(5, 1_000));
+        add(socket(key()).runaway(6, 1_000));
+
+        long commitNs = overload();
+
+        assertThat(commitNs)
+                .as("a commit, which would take seconds if the leader accepted all")
+                .isLessThan(20 * MS);
+        assertThat(light).allSatisfy(flow -> assertThat(flow.p99Ns()).isLessThan(3 * commitNs));
+        // A connection's requests keep their order, so this one also waits for its neighbour's credit to drain.
+        assertThat(behindARunaway.p99Ns()).isLessThan(6 * commitNs);
+        // The link carries two copies. At so low a rate, a fifth of it goes to headers, heartbeats and answers.
+        assertThat(flows.stream().mapToLong(Flow::bytes).sum())
+                .isGreaterThan(SPAN_SECONDS * LINK_BYTES_PER_SECOND / 2 * 3 / 4);
+    }
+
+    @Test
+    void aChangeOfLeaderTimesNothingOut() {
+        IntStream.range(0, 10).forEach(client -> add(socket(key()).runaway(client, 1_000)));
+        overload();
+
+        rig.programs[rig.leader()].kill();
+        rig.world.runFor(7 * SECOND);
+
+        assertThat(flows).allSatisfy(flow -> assertThat(flow.failures).isEmpty());
+    }
+
+    @Test
+    void aCappedKeyGetsItsRateOverAllItsSocketsAndSlowsNobodyElse() {
+        Key capped = rig.nodeKey.issue(new Grant(CAPPED_KEY, Grant.Role.PUBLISH, 0, 99));
+        List<Flow> held =
+                List.of(add(socket(capped).runaway(1, 200)), add(socket(capped).runaway(2, 5_000)));
+        Flow other = add(socket(key()).steady(3, 1_000, MS / 2));
+
+        measureAfter(SECOND);
+
+        assertThat(held.stream().mapToLong(Flow::bytes).sum() / SPAN_SECONDS)
+                .isBetween(CAP_BYTES_PER_SECOND * 95 / 100, CAP_BYTES_PER_SECOND * 105 / 100);
+        assertAreEqual(held.stream().mapToLong(Flow::bytes));
+        assertThat(other.p99Ns()).isLessThan(2 * MS);
+    }
+
+    @Test
+    void oneGatewayAloneIsNotHeldBackBySlowCommits() {
+        rig.drives.forEach(drive -> drive.slowBy(5 * MS));
+        Flow alone = add(socket(key()).steady(1, 120, 600));
+        rig.world.runFor(200 * MS);
+
+        alone.startMeasuring();
+        rig.world.runFor(200 * MS);
+
+        assertThat(alone.bytes() / alone.payloadBytes)
+                .as("messages in a fifth of a second")
+                .isGreaterThan(300_000);
+    }
+
+    /** Returns the mean commit time of the measured span. */
+    private long overload() {
+        narrowLinks();
+        return measureAfter(6 * SECOND);
+    }
+
+    private void narrowLinks() {
+        rig.hosts.forEach(host -> rig.fabric.throttle(host, LINK_BYTES_PER_SECOND, 64 << 10));
+    }
+
+    private long measureAfter(long warmUpNs) {
+        rig.world.runFor(warmUpNs);
+
+        flows.forEach(Flow::startMeasuring);
+
+        Counters counters = rig.nodes[rig.leader()].counters();
+        long commits = counters.get(Counter.COMMITS_TIMED);
+        long commitNs = counters.get(Counter.COMMIT_NS);
+        rig.world.runFor(SPAN_SECONDS * SECOND);
+        assertThat(flows).allSatisfy(flow -> assertThat(flow.failures).isEmpty());
+        return (counters.get(Counter.COMMIT_NS) - commitNs) / (counters.get(Counter.COMMITS_TIMED) - commits);
+    }
+
+    private static void assertAreEqual(LongStream bytes) {
+        LongSummaryStatistics all = bytes.summaryStatistics();
+        assertThat(all.getMax()).isLessThanOrEqualTo(all.getMin() * 5 / 4 + LARGE_BYTES);
+        assertThat(all.getMin()).isPositive();
+    }
+
+    private Key key() {
+        return rig.key(Grant.Role.PUBLISH, 0, 99);
+    }
+
+    private Flow.Socket socket(Key key) {
+        return new Flow.Socket(rig, key);
+    }
+
+    private Flow add(Flow flow) {
+        flows.add(flow);
+        return flow;
+    }
+}

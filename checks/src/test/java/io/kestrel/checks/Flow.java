@@ -1,0 +1,138 @@
+package io.kestrel.checks;
+
+import io.kestrel.client.Connection;
+import io.kestrel.client.Failure;
+import io.kestrel.client.Publisher;
+import io.kestrel.client.Via;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One gateway's open-loop traffic in a {@link Rig}, with the bytes that it got in and how long each message took. */
+final class Flow implements Publisher.Listener {
+    /** A connection and its thread. */
+    static final class Socket implements Worker {
+        private final Rig rig;
+        private final Network network;
+        private final Connection connection;
+        private final List<Flow> flows = new ArrayList<>();
+
+        Socket(Rig rig, Key key) {
+            Program program = rig.outside.start("gateways");
+            Connection.Options defaults = Connection.Options.DEFAULTS;
+            this.rig = rig;
+            this.network = program.host().networks().get();
+            this.connection = new Connection(
+                    program.host(),
+                    network,
+                    rig.cluster,
+                    key,
+                    new Connection.Options(Via.UDP, defaults.timeoutNs(), defaults.outboxBytes()));
+            program.run(this);
+        }
+
+        /** It sends as fast as it is allowed to. */
+        Flow runaway(int client, int payloadBytes) {
+            return steady(client, payloadBytes, 0);
+        }
+
+        /** A message is due after each gap, and its latency runs from then. */
+        Flow steady(int client, int payloadBytes, long gapNs) {
+            Flow flow = new Flow(rig.world, connection, client, payloadBytes, gapNs);
+            flows.add(flow);
+            network.wake();
+            return flow;
+        }
+
+        @Override
+        public String name() {
+            return "main";
+        }
+
+        @Override
+        public Network network() {
+            return network;
+        }
+
+        @Override
+        public int doWork() {
+            flows.forEach(Flow::offerWhatIsDue);
+            return connection.poll();
+        }
+
+        @Override
+        public long patienceNs() {
+            return Math.min(connection.patienceNs(), 200 * World.US);
+        }
+    }
+
+    final List<Failure> failures = new ArrayList<>();
+    final int payloadBytes;
+
+    private final World world;
+    private final Publisher publisher;
+    private final UnsafeBuffer payload;
+    private final long gapNs;
+    private final Queue<Long> unansweredSinceNs = new ArrayDeque<>();
+    private final List<Long> latenciesNs = new ArrayList<>();
+    private long dueNs;
+    private boolean isStopped;
+
+    private Flow(World world, Connection connection, int client, int payloadBytes, long gapNs) {
+        this.world = world;
+        this.publisher = connection.publisher(client, this);
+        this.payloadBytes = payloadBytes;
+        this.payload = new UnsafeBuffer(new byte[payloadBytes]);
+        this.gapNs = gapNs;
+        this.dueNs = world.nowNs();
+    }
+
+    /** Forgets the bytes and latencies so far, but not the failures. */
+    void startMeasuring() {
+        latenciesNs.clear();
+    }
+
+    void stop() {
+        isStopped = true;
+    }
+
+    long bytes() {
+        return (long) latenciesNs.size() * payloadBytes;
+    }
+
+    long p99Ns() {
+        return latenciesNs.stream()
+                .sorted()
+                .skip(latenciesNs.size() * 99L / 100)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Override
+    public void onSequenced(long seq, long position, boolean duplicate) {
+        latenciesNs.add(world.nowNs() - unansweredSinceNs.remove());
+    }
+
+    @Override
+    public void onFailed(long seq, Failure failure) {
+        unansweredSinceNs.remove();
+        failures.add(failure);
+    }
+
+    private void offerWhatIsDue() {
+        dueNs = gapNs == 0 || publisher.state() == Publisher.State.OPENING ? world.nowNs() : dueNs;
+        while (!isStopped
+                && dueNs <= world.nowNs()
+                && publisher.offer(payload, 0, payloadBytes) == Publisher.Offer.ACCEPTED) {
+            unansweredSinceNs.add(dueNs);
+            dueNs += gapNs;
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.transport.Grant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every node's link is capped, and its readers want more than publishers leave of it. All times are virtual. */
+class FullLinkTest {
+    private static final long LINK_BYTES_PER_SECOND = 5_000_000;
+    private static final int PAYLOAD_BYTES = 1_000;
+    private static final int SPAN_SECONDS = 12;
+
+    private final Rig rig = new Rig(Rig.realisticSettings(Map.of()));
+    private final Machine audience = rig.fabric.addMachine();
+    private final Flow.Socket socket = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 1, 9));
+    private final List<AtomicLong> readBytes = new ArrayList<>();
+
+    @ParameterizedTest(name = "{0} live readers and {1} replays on each node")
+    @CsvSource({"6, 0", "0, 4", "1, 3", "20, 20"})
+    void publishersKeepTheirLatencyAndReadersGetMostOfWhatIsLeft(int live, int replays) {
+        Flow steady = socket.steady(1, PAYLOAD_BYTES, MS);
+        Flow history = socket.steady(2, 3 * PAYLOAD_BYTES, MS);
+        rig.world.runFor(5 * SECOND);
+        history.stop();
+        narrowLinks();
+        rig.world.runFor(SECOND);
+        long[] alone = measure(steady);
+        long aloneNs = steady.p99Ns();
+
+        IntStream.range(0, Rig.NODES).forEach(node -> subscribe(node, live, replays));
+        steady.startMeasuring();
+        rig.world.runFor(2 * SECOND);
+        assertThat(steady.p99Ns())
+                .as("while the nodes find what their links carry")
+                .isLessThan(6 * aloneNs);
+        long[] crowded = measure(steady);
+
+        assertThat(steady.failures).isEmpty();
+        assertThat(steady.p99Ns()).isLessThan(aloneNs * 3 / 2);
+        assertThat(readBytes).allMatch(bytes -> bytes.get() > 0);
+        for (int node = 0; node < Rig.NODES; node++) {
+            long leftBytes = LINK_BYTES_PER_SECOND * SPAN_SECONDS - alone[node];
+            assertThat(crowded[node] - alone[node]).isGreaterThan(leftBytes * 8 / 10);
+        }
+    }
+
+    @Test
+    void publishersThatFillTheLeadersLinkKeepTheirRate() {
+        narrowLinks();
+        Flow runaway = socket.runaway(1, PAYLOAD_BYTES);
+        measure(runaway);
+        long aloneBytes = runaway.bytes();
+
+        IntStream.range(0, Rig.NODES).forEach(node -> subscribe(node, 4, 4));
+        measure(runaway);
+
+        assertThat(runaway.bytes()).isGreaterThan(aloneBytes * 95 / 100);
+        assertThat(readBytes).allMatch(bytes -> bytes.get() > 0);
+    }
+
+    @Test
+    void aLiveReaderStaysLiveAmongReplays() {
+        Flow steady = socket.steady(1, PAYLOAD_BYTES, MS);
+        rig.world.runFor(20 * SECOND);
+        narrowLinks();
+
+        subscribe(rig.follower(), 1, 10);
+        rig.world.runFor(SECOND);
+        long before = readBytes.getFirst().get();
+        measure(steady);
+
+        assertThat(readBytes.getFirst().get() - before).isGreaterThan(steady.bytes() * 99 / 100);
+    }
+
+    /** Returns what each node sent meanwhile. */
+    private long[] measure(Flow flow) {
+        long[] before = IntStream.range(0, Rig.NODES).mapToLong(this::sentBytes).toArray();
+        flow.startMeasuring();
+        rig.world.runFor(SPAN_SECONDS * SECOND);
+        return IntStream.range(0, Rig.NODES)
+                .mapToLong(node -> sentBytes(node) - before[node])
+                .toArray();
+    }
+
+    private long sentBytes(int node) {
+        return rig.nodes[node].counters().get(Counter.LINK_BYTES_SENT);
+    }
+
+    private void narrowLinks() {
+        rig.hosts.forEach(host -> rig.fabric.throttle(host, LINK_BYTES_PER_SECOND, 250_000));
+    }
+
+    private void subscribe(int node, int live, int replays) {
+        Subscriber.Options options = new Subscriber.Options(Via.UDP, List.of(rig.cluster.feedAddress(node)));
+        for (int i = 0; i < live + replays; i++) {
+            AtomicLong bytes = new AtomicLong();
+            readBytes.add(bytes);
+            rig.subscribe(
+                    audience.start("subscriber"),
+                    i < live ? From.LIVE : From.START,
+                    options,
+                    message -> bytes.addAndGet(message.length()));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.kestrel.client.publish;
+
+import io.kestrel.transport.Request;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides which of a connection's offers are accepted: as many as the leader's credit allows, shared equally by bytes among
+ * the publishers that want more. Nothing waits here, as a caller that is pushed back keeps its message.
+ *
+ * <p>This is start-time fair queueing without the queues. Each publisher has a tag that grows by the bytes it sends, and may
+ * send while its tag has not passed the virtual time. The virtual time advances only when there is credit to spare. A
+ * publisher that sends less than its share stays behind it, and so is never pushed back for another's sake.
+ */
+public final class Credit {
+    /** A publisher that was pushed back keeps its place for this long, however seldom it offers. */
+    private static final long BACKLOGGED_NS = TimeUnit.SECONDS.toNanos(1);
+    /** A publisher that was idle may send one part in this many of the credit at once. */
+    private static final int BURST_DIVISOR = 4;
+
+    /** One publisher's account. */
+    public static final class Share {
+        private long tag;
+        private long backloggedUntilNs = Long.MIN_VALUE;
+        private long refusedInRound = -1;
+    }
+
+    private final int maxPayloadBytes;
+    private long creditBytes = Request.FIRST_CREDIT_BYTES;
+    private long unansweredBytes;
+    private long virtualTime;
+    /** A round lasts from one poll to the next. */
+    private long round;
+
+    private int refused;
+    private long lowestRefusedTag;
+    private boolean wasContended;
+    /** The largest message whose turn had come when the outbox had no room for it, and until when room is kept for it. */
+    private int awaitedBytes;
+
+    private long awaitedUntilNs;
+
+    public Credit(int maxPayloadBytes) {
+        this.maxPayloadBytes = maxPayloadBytes;
+    }
+
+    /** What the leader last granted. */
+    public long bytes() {
+        return creditBytes;
+    }
+
+    public void onGranted(long bytes) {
+        creditBytes = bytes;
+    }
+
+    /** Returns whether the message is accepted. {@code roomBytes} is the largest payload that the outbox has room for. */
+    public boolean tryAcquire(Share share, int payloadBytes, int roomBytes, long nowNs) {
+        long lagBytes = nowNs < share.backloggedUntilNs ? creditBytes + maxPayloadBytes : creditBytes / BURST_DIVISOR;
+        share.tag = Math.max(share.tag, virtualTime - lagBytes);
+        boolean fits = payloadBytes <= roomBytes;
+        if (share.tag > virtualTime && fits && !wasContended && refused == 0 && spareBytes(roomBytes, nowNs) > 0) {
+            virtualTime = share.tag;
+        }
+        if (share.tag <= virtualTime && fits) {
+            share.tag += Request.costBytes(payloadBytes);
+            unansweredBytes += Request.costBytes(payloadBytes);
+            awaitedBytes = payloadBytes >= awaitedBytes ? 0 : awaitedBytes;
+            return true;
+        }
+        if (share.tag <= virtualTime && payloadBytes >= awaitedBytes) {
+            awaitedBytes = payloadBytes;
+            awaitedUntilNs = nowNs + BACKLOGGED_NS;
+        }
+        share.backloggedUntilNs = nowNs + BACKLOGGED_NS;
+        if (share.refusedInRound != round) {
+            share.refusedInRound = round;
+            lowestRefusedTag = refused++ == 0 ? share.tag : Math.min(lowestRefusedTag, share.tag);
+        }
+        return false;
+    }
+
+    /** Accepts a message out of turn. Its publisher pays for it later. */
+    public void overdraw(Share share, int payloadBytes) {
+        share.tag += Request.costBytes(payloadBytes);
+        unansweredBytes += Request.costBytes(payloadBytes);
+    }
+
+    public void release(int payloadBytes) {
+        unansweredBytes -= Request.costBytes(payloadBytes);
+    }
+
+    /** Divides the spare credit among the publishers that were pushed back since the last call. Returns whether there was any. */
+    public boolean endRound(int roomBytes, long nowNs) {
+        wasContended = refused > 1;
+        boolean advances = refused > 0 && spareBytes(roomBytes, nowNs) > 0;
+        if (advances) {
+            virtualTime = Math.max(virtualTime, lowestRefusedTag) + spareBytes(roomBytes, nowNs) / refused;
+        }
+        refused = 0;
+        round++;
+        return advances;
+    }
+
+    private long spareBytes(int roomBytes, long nowNs) {
+        awaitedBytes = nowNs < awaitedUntilNs ? awaitedBytes : 0;
+        return Math.min(creditBytes - unansweredBytes, roomBytes - awaitedBytes);
+    }
+}

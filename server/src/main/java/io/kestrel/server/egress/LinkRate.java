@@ -1,0 +1,117 @@
+package io.kestrel.server.egress;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How fast a node may send, learned from the queueing delay of its own datagrams. The rate grows while traffic is waiting and
+ * no queue shows, and is cut when one does.
+ *
+ * <p>Every probe for more ends in a queue, which publishers feel. So, much as in CUBIC, the rate rests on a plateau just
+ * under the point at which the link last filled, and the rest gets longer each time a probe finds that point again.
+ */
+final class LinkRate {
+    /** Less than this is the jitter of a busy host. */
+    static final long TOLERATED_QUEUE_NS = TimeUnit.MICROSECONDS.toNanos(700);
+
+    /** A shorter queue must last for two rounds, as a thread that stalls makes one round look the same. */
+    private static final long LONG_QUEUE_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private static final double MIN_BYTES_PER_NS = (128 << 10) / 1e9;
+    private static final double FIRST_BYTES_PER_NS = (2 << 20) / 1e9;
+    private static final double MILD_CUT = 0.85;
+    private static final double SEVERE_CUT = 0.6;
+    /** The part of the link's spare capacity that the plateau leaves unused. */
+    private static final double HEADROOM = 0.14;
+
+    private static final double MIN_GROWTH = 1.0 / 256;
+    private static final double MAX_GROWTH = 1.0 / 8;
+    private static final double UNUSED_DECAY = 31.0 / 32;
+    /** Two capacities that differ by less than this factor are the same finding. */
+    private static final double SAME_CAPACITY = 1.15;
+
+    private static final long MIN_REST_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_REST_NS = TimeUnit.SECONDS.toNanos(16);
+    private static final int REST_FACTOR = 4;
+    /** How long the link counts as narrow after a queue that said nothing of its capacity, and after the rest of one that did. */
+    private static final long DOUBTFUL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final long REMEMBERED_NS = TimeUnit.SECONDS.toNanos(4);
+
+    private double bytesPerNs = FIRST_BYTES_PER_NS;
+    private double firstBytesPerNs = FIRST_BYTES_PER_NS;
+    private double capacityBytesPerNs;
+    private long restNs;
+    private long restUntilNs = Long.MIN_VALUE;
+    private long narrowUntilNs;
+    private boolean isNarrow;
+    private boolean isQueued;
+    private long lastQueueNs;
+
+    double bytesPerNs() {
+        return bytesPerNs;
+    }
+
+    void onStreamRate(double streamBytesPerNs) {
+        firstBytesPerNs = Math.max(FIRST_BYTES_PER_NS, streamBytesPerNs);
+    }
+
+    /** Whether the link has lately been full. Only then is the rate for all traffic; otherwise it is a slow start, for what can wait. */
+    boolean isNarrow() {
+        return isNarrow;
+    }
+
+    /**
+     * @param queueNs the least queueing delay seen in the round
+     * @param latestQueueNs the last one seen, which is too noisy to cut by, but warns a round sooner
+     * @param sent all that the node sent in the round, in bytes a nanosecond
+     * @param urgent the part of that which never waits
+     * @param wasLimited whether any traffic had to wait
+     */
+    void onRound(long queueNs, long latestQueueNs, double sent, double urgent, boolean wasLimited, long nowNs) {
+        if (isNarrow && nowNs >= narrowUntilNs) {
+            isNarrow = false;
+            capacityBytesPerNs = 0;
+            bytesPerNs = Math.max(firstBytesPerNs, bytesPerNs - urgent);
+        }
+        if (queueNs <= TOLERATED_QUEUE_NS) {
+            isQueued = false;
+            if (wasLimited && latestQueueNs <= TOLERATED_QUEUE_NS) {
+                grow(sent, urgent, nowNs);
+            } else if (!wasLimited && !isNarrow) {
+                bytesPerNs = Math.max(firstBytesPerNs, bytesPerNs * UNUSED_DECAY);
+            }
+        } else if (queueNs > LONG_QUEUE_NS || lastQueueNs > TOLERATED_QUEUE_NS) {
+            backOff(queueNs, isNarrow ? Math.min(bytesPerNs, sent) : sent, wasLimited, nowNs);
+        }
+        lastQueueNs = queueNs;
+    }
+
+    private void backOff(long queueNs, double sent, boolean wasLimited, long nowNs) {
+        // A queue that is already draining needs no further cut.
+        if (!isQueued || queueNs > lastQueueNs - TOLERATED_QUEUE_NS / 2) {
+            bytesPerNs = Math.max(MIN_BYTES_PER_NS, sent * (queueNs > LONG_QUEUE_NS ? SEVERE_CUT : MILD_CUT));
+        }
+        if (!isQueued) {
+            // A queue that formed while nothing was waiting may be a host's stall, so it says nothing of the capacity.
+            double found = wasLimited ? sent : 0;
+            boolean isSame = found > capacityBytesPerNs / SAME_CAPACITY && found < capacityBytesPerNs * SAME_CAPACITY;
+            restNs = isSame && nowNs >= restUntilNs ? Math.clamp(REST_FACTOR * restNs, MIN_REST_NS, MAX_REST_NS) : 0;
+            capacityBytesPerNs = found;
+        }
+        isQueued = true;
+        isNarrow = true;
+        restUntilNs = nowNs + restNs;
+        narrowUntilNs = restUntilNs + (capacityBytesPerNs > 0 ? REMEMBERED_NS : DOUBTFUL_NS);
+    }
+
+    private void grow(double sent, double urgent, long nowNs) {
+        double plateau = capacityBytesPerNs - HEADROOM * Math.max(0, capacityBytesPerNs - urgent);
+        if (bytesPerNs < plateau) {
+            bytesPerNs = Math.min(plateau, bytesPerNs + Math.max(plateau - bytesPerNs, plateau / 16) / 4);
+        } else if (nowNs >= restUntilNs && sent > bytesPerNs / 2) {
+            double beyond = Math.max(0, 1 - capacityBytesPerNs / bytesPerNs);
+            double growth = Math.clamp(beyond * beyond, MIN_GROWTH, MAX_GROWTH);
+            bytesPerNs *= 1 + (isNarrow && capacityBytesPerNs == 0 ? MAX_GROWTH / 2 : growth);
+        }
+    }
+}

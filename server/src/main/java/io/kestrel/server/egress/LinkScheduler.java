@@ -1,0 +1,206 @@
+package io.kestrel.server.egress;
+
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Shares a node's link by strict priority, for any thread. Every byte that leaves the host is paid for from one token bucket
+ * that fills at the {@link LinkRate}. Urgent traffic is sent whatever the bucket holds, and a {@link TrafficClass} gets
+ * tokens only while none before it is waiting. Each
+ * also has a small floor, so that none stops.
+ */
+public final class LinkScheduler {
+    /** Of a datagram's Ethernet, IP and UDP headers. */
+    private static final int HEADER_BYTES = 42;
+
+    private static final long ROUND_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** A burst of this length is a queue of this length, for whatever is sent next. */
+    private static final long BURST_NS = TimeUnit.MICROSECONDS.toNanos(250);
+
+    private static final long MAX_DEBT_NS = TimeUnit.MILLISECONDS.toNanos(5);
+    /** A thread that waits for the link looks again well within this time. */
+    private static final long WAITING_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final double FLOOR_SHARE = 1.0 / 64;
+    private static final double MIN_FLOOR_BYTES_PER_NS = (16 << 10) / 1e9;
+    /** A copy that gets less than the stream's own rate never ends. */
+    private static final double FAVOURED_CATCH_UP_SHARE = 1.0 / 2;
+
+    /** A queue that lasts for so many rounds, though little is sent that could wait, marks the link as full for a while. */
+    private static final int FULL_ROUNDS = 4;
+
+    private static final long FULL_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long NONE = Long.MAX_VALUE;
+    private static final int CLASSES = TrafficClass.values().length;
+
+    private final LinkRate rate = new LinkRate();
+    private final ReaderDelay readers = new ReaderDelay();
+    private final AtomicLong sentBytes = new AtomicLong();
+    private final Counters counters;
+    private final int datagramBytes;
+    private final boolean favoursCatchUp;
+    private final double configuredBytesPerNs;
+    private final double[] floorBytes = new double[CLASSES];
+    private final long[] waitingUntilNs = new long[CLASSES];
+    private volatile long fullUntilNs = Long.MIN_VALUE;
+    private double tokens;
+    private long paidBytes;
+    private long refilledNs;
+    private long roundStartNs;
+    private long roundStartBytes;
+    private long roundPacedBytes;
+    private boolean wasLimited;
+    private volatile boolean isNarrow;
+    private int queuedRounds;
+    private long peerQueueNs = NONE;
+    private long latestPeerQueueNs;
+
+    /** @param favoursCatchUp whether a voter's catch-up may take from publishers on a link that cannot carry both */
+    public LinkScheduler(
+            int datagramBytes, boolean favoursCatchUp, long configuredBytesPerSecond, Counters counters, long nowNs) {
+        this.datagramBytes = datagramBytes;
+        this.favoursCatchUp = favoursCatchUp;
+        this.configuredBytesPerNs = 0.95 * configuredBytesPerSecond / 1e9;
+        this.counters = counters;
+        Arrays.fill(waitingUntilNs, Long.MIN_VALUE);
+        this.refilledNs = nowNs;
+        this.roundStartNs = nowNs;
+    }
+
+    /** Those datagrams, of any class or none, have left for other hosts. */
+    void onSent(int datagrams, long bytes) {
+        sentBytes.addAndGet(bytes + (long) datagrams * HEADER_BYTES);
+    }
+
+    /** How much that class may send now. The caller says with {@link #onServed} what it made of that. */
+    public synchronized int available(TrafficClass traffic, long nowNs) {
+        refill(nowNs);
+        // On a link that has not been seen to fill, live readers must follow any burst of the stream at once.
+        if (traffic == TrafficClass.LIVE && !isNarrow) {
+            return Integer.MAX_VALUE;
+        }
+        boolean isOutranked = false;
+        for (int i = 0; i < traffic.ordinal(); i++) {
+            isOutranked |= nowNs < waitingUntilNs[i];
+        }
+        double bytes = Math.max(isOutranked ? 0 : tokens, floorBytes[traffic.ordinal()]);
+        return bytes < datagramBytes ? 0 : (int) bytes;
+    }
+
+    /** @param wantsMore whether it stopped for lack of what was {@link #available} */
+    public synchronized void onServed(TrafficClass traffic, int bytes, boolean wantsMore, long nowNs) {
+        waitingUntilNs[traffic.ordinal()] = wantsMore ? nowNs + WAITING_NS : Long.MIN_VALUE;
+        floorBytes[traffic.ordinal()] = Math.max(0, floorBytes[traffic.ordinal()] - bytes);
+        roundPacedBytes += bytes;
+        // Until the link has been full, the rate is only that of the traffic which starts slowly, and the rest is free.
+        if (traffic != TrafficClass.LIVE && !isNarrow) {
+            tokens -= bytes;
+        }
+        wasLimited |= wantsMore;
+    }
+
+    /** For an upload, which leaves by another way than the node's sockets: returns how much of that it may send now. */
+    public synchronized int acquireForUpload(int wantedBytes, long nowNs) {
+        int bytes = Math.min(wantedBytes, available(TrafficClass.BULK, nowNs));
+        onServed(TrafficClass.BULK, bytes, bytes < wantedBytes, nowNs);
+        onSent(2 * Math.ceilDiv(bytes, datagramBytes), bytes);
+        return bytes;
+    }
+
+    /** A datagram to another node waited that long in queues. A queue on this node's link delays them all, so the least counts. */
+    public synchronized void onPeerQueue(long queueNs, long nowNs) {
+        peerQueueNs = Math.min(peerQueueNs, queueNs);
+        latestPeerQueueNs = queueNs;
+        refill(nowNs);
+    }
+
+    /** A reader has acknowledged a turn, and may have chosen to wait for up to {@code heldNs} first. */
+    public synchronized void onReaderRoundTrip(ReaderDelay.Path path, long roundTripNs, long heldNs, long nowNs) {
+        readers.onRoundTrip(path, roundTripNs, heldNs, nowNs);
+    }
+
+    /** A reader has been sent that much again. */
+    public synchronized void onReaderLoss(ReaderDelay.Path path, int bytes, long nowNs) {
+        readers.onLost(path, bytes, nowNs);
+    }
+
+    /** How fast the committed stream is growing. A link that carries one copy in is taken to carry one out. */
+    public synchronized void onStreamRate(double bytesPerNs) {
+        rate.onStreamRate(bytesPerNs);
+    }
+
+    /** Whether traffic of any kind has lately filled the link. It takes no lock. */
+    public boolean isNarrow() {
+        return isNarrow;
+    }
+
+    /** Whether urgent traffic alone has lately filled the link. It takes no lock. */
+    public boolean isFull(long nowNs) {
+        return nowNs < fullUntilNs;
+    }
+
+    private double bytesPerNs() {
+        return configuredBytesPerNs > 0 ? configuredBytesPerNs : rate.bytesPerNs();
+    }
+
+    private double burstBytes() {
+        return Math.max(1.5 * datagramBytes, bytesPerNs() * BURST_NS);
+    }
+
+    private void refill(long nowNs) {
+        long elapsedNs = Math.max(0, nowNs - refilledNs);
+        long sent = sentBytes.get();
+        double burstBytes = burstBytes();
+        double leastTokens = -burstBytes - bytesPerNs() * MAX_DEBT_NS;
+        tokens = Math.clamp(
+                tokens + elapsedNs * bytesPerNs() - (isNarrow ? (double) (sent - paidBytes) : 0),
+                leastTokens,
+                burstBytes);
+        paidBytes = sent;
+        refilledNs += elapsedNs;
+        for (int i = 0; i < CLASSES; i++) {
+            double share =
+                    i == TrafficClass.CATCH_UP.ordinal() && favoursCatchUp ? FAVOURED_CATCH_UP_SHARE : FLOOR_SHARE;
+            double floorBytesPerNs = Math.max(MIN_FLOOR_BYTES_PER_NS, bytesPerNs() * share);
+            floorBytes[i] = Math.min(burstBytes, floorBytes[i] + elapsedNs * floorBytesPerNs);
+        }
+        if (nowNs - roundStartNs >= ROUND_NS && (peerQueueNs != NONE || readers.hasSample())) {
+            endRound(sent, nowNs);
+        }
+    }
+
+    private void endRound(long sent, long nowNs) {
+        double roundNs = (double) (nowNs - roundStartNs);
+        long latestQueueNs = Math.max(peerQueueNs == NONE ? 0 : latestPeerQueueNs, readers.latestQueueNs());
+        long queueNs = Math.max(peerQueueNs == NONE ? 0 : peerQueueNs, readers.endRound(roundPacedBytes, nowNs));
+        long roundBytes = sent - roundStartBytes;
+
+        rate.onRound(
+                queueNs,
+                latestQueueNs,
+                roundBytes / roundNs,
+                (roundBytes - roundPacedBytes) / roundNs,
+                wasLimited,
+                nowNs);
+        if (queueNs > LinkRate.TOLERATED_QUEUE_NS
+                && 2 * roundPacedBytes < roundBytes
+                && ++queuedRounds >= FULL_ROUNDS) {
+            fullUntilNs = nowNs + FULL_NS;
+        }
+        queuedRounds = queueNs > LinkRate.TOLERATED_QUEUE_NS ? queuedRounds : 0;
+        isNarrow = configuredBytesPerNs > 0 || rate.isNarrow();
+        counters.set(Counter.LINK_BYTES_PER_SECOND, isNarrow ? (long) (bytesPerNs() * 1e9) : 0);
+        counters.set(Counter.LINK_QUEUE_MICROSECONDS, TimeUnit.NANOSECONDS.toMicros(queueNs));
+        counters.add(Counter.LINK_BYTES_SENT, roundBytes);
+
+        roundStartNs = nowNs;
+        roundStartBytes = sent;
+        roundPacedBytes = 0;
+        wasLimited = false;
+        peerQueueNs = NONE;
+    }
+}

@@ -1,0 +1,82 @@
+package io.kestrel.server.egress;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The queue on a node's way out to its clients, as its readers' round trips show it. A reader may be slow or have a bad link
+ * of its own, so only one of them is believed when it shows a queue or a loss: the one that has lately shown the fewest.
+ */
+public final class ReaderDelay {
+    /** A reader may hold its acknowledgment back for this long. */
+    private static final long ACK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final long RECENT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int SAMPLES_PER_RECORD = 16;
+    /** A queue that is too short to delay datagrams drops them. Random loss stays under this share, over so many bytes. */
+    private static final double FULL_LOSS = 1.0 / 10;
+
+    private static final int LOSS_SPAN_BYTES = 256 << 10;
+    private static final long LOSS_AS_QUEUE_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** One reader's record. */
+    public static final class Path {
+        private final BaseDelay roundTrips = new BaseDelay();
+        /** The share of its recent turns that were delayed or lost. */
+        private double trouble = 0.5;
+
+        private long heardUntilNs = Long.MIN_VALUE;
+        private long losesUntilNs = Long.MIN_VALUE;
+    }
+
+    private Path reference = new Path();
+    private long leastQueueNs = -1;
+    private long latestQueueNs;
+    private long spanBytes;
+    private long lostBytes;
+
+    void onRoundTrip(Path path, long roundTripNs, long heldNs, long nowNs) {
+        long queueNs = Math.max(0, path.roundTrips.queueNs(roundTripNs, nowNs) - ACK_DELAY_NS - heldNs);
+        boolean isLow = queueNs <= LinkRate.TOLERATED_QUEUE_NS;
+        record(path, !isLow, nowNs);
+        if (path == reference || isLow) {
+            latestQueueNs = queueNs;
+            leastQueueNs = leastQueueNs < 0 ? queueNs : Math.min(leastQueueNs, queueNs);
+        }
+    }
+
+    void onLost(Path path, int bytes, long nowNs) {
+        lostBytes += bytes;
+        path.losesUntilNs = nowNs + RECENT_NS;
+        record(path, true, nowNs);
+    }
+
+    long latestQueueNs() {
+        return latestQueueNs;
+    }
+
+    boolean hasSample() {
+        return leastQueueNs >= 0 || lostBytes > LOSS_SPAN_BYTES;
+    }
+
+    /** Returns the queue of the round in which that much was sent to readers, or 0 if none of them has shown any. */
+    long endRound(long sentBytes, long nowNs) {
+        spanBytes += sentBytes;
+        boolean isLossy = lostBytes > FULL_LOSS * Math.max(LOSS_SPAN_BYTES, spanBytes);
+        long queueNs = Math.max(leastQueueNs, isLossy && nowNs < reference.losesUntilNs ? LOSS_AS_QUEUE_NS : 0);
+        if (isLossy || spanBytes >= LOSS_SPAN_BYTES) {
+            spanBytes = 0;
+            lostBytes = 0;
+        }
+        leastQueueNs = -1;
+        latestQueueNs = 0;
+        return queueNs;
+    }
+
+    private void record(Path path, boolean isTroubled, long nowNs) {
+        path.trouble += ((isTroubled ? 1 : 0) - path.trouble) / SAMPLES_PER_RECORD;
+        path.heardUntilNs = nowNs + RECENT_NS;
+        if (path.trouble < reference.trouble || nowNs >= reference.heardUntilNs) {
+            reference = path;
+        }
+    }
+}

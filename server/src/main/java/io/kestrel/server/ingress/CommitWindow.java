@@ -1,0 +1,167 @@
+package io.kestrel.server.ingress;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How much of the leader's log may be uncommitted: what the cluster commits within a target delay. Anything more would
+ * only queue at a full link or disk, where no gateway can overtake another.
+ *
+ * <p>The one signal is the commit time, compared with that of a nearly empty pipeline. As in BBR, the window is a rate
+ * times a delay, and the pipeline is drained now and then to measure that base time afresh. The window stays several times wider until commits have been slow for a while, so a burst, or a disk that stalls for a moment, is not held back.
+ */
+public final class CommitWindow {
+    private static final long MIN_BYTES = 8 << 10;
+    private static final long MIN_WIDE_BYTES = 1 << 20;
+    private static final int TARGETS_PER_WIDE_WINDOW = 8;
+    /** A batch spends one base time on its sync, so batches must take several for a disk to reach its bandwidth. */
+    private static final int BASE_TIMES_PER_TARGET = 8;
+    /** A link needs only that the next batch is on its way during a sync. */
+    private static final int BASE_TIMES_PER_LINK_TARGET = 2;
+
+    private static final long TARGET_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(4);
+    /** Commits must be slow for this long and {@link #PERSISTENT_COMMITS} times. A stall is neither. */
+    private static final long PERSISTENT_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final int PERSISTENT_COMMITS = 4;
+    private static final long UNUSED_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MIN_ROUND_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long PROBE_GAP_NS = TimeUnit.SECONDS.toNanos(5);
+    /** A probe idles the pipeline for about one base time, which this keeps to one percent. */
+    private static final int BASE_TIMES_PER_PROBE = 100;
+
+    /** During a probe, gateways below their share may still have this much uncommitted. */
+    private static final int PROBE_BYTES = 4 << 10;
+
+    private static final double RATE_DECAY_PER_ROUND = 15.0 / 16;
+
+    private long windowBytes = MIN_WIDE_BYTES;
+    private boolean isNarrow;
+    private boolean isLinkFull;
+    private boolean isProbing;
+    private boolean isTimingProbe;
+
+    private long probeDueNs;
+    private long baseNs;
+    private long commitNs;
+    /** The batch that is being timed, and how much was uncommitted with it. Its end is 0 if there is none. */
+    private long timedEnd;
+
+    private long timedSinceNs;
+    private long timedBytes;
+    private int slowCommits;
+    private long slowSinceNs;
+    private long fullUntilNs = Long.MIN_VALUE;
+    private long roundStartNs;
+    private long roundCommit = -1;
+    private double bytesPerNs;
+
+    /** The position from which a gateway that has had its share must wait. */
+    public long limit(long commit) {
+        return commit + (isProbing ? 1 : windowBytes);
+    }
+
+    /**
+     * Beyond the {@link #limit} is a reserve for gateways that are below their share. Returns what part of it a log with that end
+     * has used: a negative if the end is within the limit, and 1 or more if nothing is left.
+     */
+    public double reserveUsed(long end, long commit) {
+        return (double) (end - limit(commit)) / (isProbing ? PROBE_BYTES : windowBytes);
+    }
+
+    /** How long a commit has lately taken, or will once the window has drained a queue. */
+    public long commitNs() {
+        return commitNs;
+    }
+
+    /** How much may be on its way to one follower. */
+    public long maxInFlightBytes() {
+        return isProbing ? PROBE_BYTES : isNarrow ? windowBytes : Integer.MAX_VALUE;
+    }
+
+    /** Whether commits have been slow, and the window is what holds gateways back. */
+    boolean isNarrow() {
+        return isNarrow;
+    }
+
+    /** How long a commit takes when little else is under way. */
+    long baseNs() {
+        return baseNs;
+    }
+
+    /** The best rate of late. */
+    double bytesPerNs() {
+        return bytesPerNs;
+    }
+
+    public void onAppended(long end, long commit, long nowNs) {
+        if (end >= limit(commit)) {
+            fullUntilNs = nowNs + UNUSED_NS + PERSISTENT_COMMITS * commitNs;
+        }
+        if (timedEnd == 0) {
+            timedEnd = end;
+            timedSinceNs = nowNs;
+            timedBytes = end - commit;
+            isTimingProbe = isProbing;
+        }
+    }
+
+    /** Returns how long the batch took that was being timed, or a negative if this commit has not reached it. */
+    public long onCommitted(long commit, boolean linkIsFull, long nowNs) {
+        isLinkFull = linkIsFull;
+        if (timedEnd == 0) {
+            return -1;
+        }
+        measureRate(commit, nowNs);
+        long sampleNs = nowNs - timedSinceNs;
+        boolean isComplete = commit >= timedEnd;
+        if (baseNs > 0 && 2 * sampleNs > 3 * targetNs()) {
+            slowSinceNs = slowCommits++ == 0 ? nowNs : slowSinceNs;
+        } else if (isComplete) {
+            slowCommits = 0;
+        }
+        if (isComplete) {
+            timedEnd = 0;
+            commitNs += (sampleNs - commitNs) / 4;
+            measureBase(sampleNs, nowNs);
+            commitNs = Math.clamp(commitNs, baseNs, targetNs());
+        }
+        boolean isSlow = slowCommits >= PERSISTENT_COMMITS && nowNs - slowSinceNs >= PERSISTENT_NS;
+        isProbing |= isSlow || (isNarrow && nowNs >= probeDueNs);
+        isNarrow = isProbing || (isNarrow && nowNs < fullUntilNs);
+        long targetBytes = (long) (bytesPerNs * targetNs());
+        windowBytes = isNarrow
+                ? Math.max(MIN_BYTES, targetBytes)
+                : Math.max(MIN_WIDE_BYTES, TARGETS_PER_WIDE_WINDOW * targetBytes);
+        return isComplete ? sampleNs : -1;
+    }
+
+    private long targetNs() {
+        return (isLinkFull ? BASE_TIMES_PER_LINK_TARGET : BASE_TIMES_PER_TARGET) * baseNs + TARGET_MARGIN_NS;
+    }
+
+    private void measureRate(long commit, long nowNs) {
+        if (roundCommit >= 0) {
+            if (nowNs - roundStartNs < Math.max(MIN_ROUND_NS, 2 * commitNs)) {
+                return;
+            }
+            double roundBytesPerNs = (double) (commit - roundCommit) / (nowNs - roundStartNs);
+            bytesPerNs = Math.max(roundBytesPerNs, bytesPerNs * RATE_DECAY_PER_ROUND);
+        }
+        roundCommit = commit;
+        roundStartNs = nowNs;
+    }
+
+    private void measureBase(long sampleNs, long nowNs) {
+        if (baseNs == 0 || isTimingProbe) {
+            // On a slow link, most of even one batch's time is its own bytes'. That part is no reason for a wider
+            // window.
+            double transferNs = bytesPerNs == 0 ? 0 : timedBytes / bytesPerNs;
+            baseNs = Math.max(1, Math.max(sampleNs / 4, sampleNs - (long) transferNs));
+            isProbing = false;
+            slowCommits = 0;
+            probeDueNs = nowNs + Math.max(PROBE_GAP_NS, BASE_TIMES_PER_PROBE * baseNs);
+        } else if (sampleNs < baseNs || (!isNarrow && timedBytes <= PROBE_BYTES)) {
+            baseNs += (sampleNs - baseNs) / 8;
+        }
+    }
+}

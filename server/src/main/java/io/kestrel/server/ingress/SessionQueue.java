@@ -1,0 +1,190 @@
+package io.kestrel.server.ingress;
+
+import io.kestrel.log.Ring;
+import io.kestrel.transport.Request;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * Where one session's envelopes wait while the sequencer has more than it can take, and that session's credit. It belongs
+ * to a lane's slot, and outlives sessions and epochs. The lane forwards no more than it holds, so the sequencer can always
+ * move an envelope out of the way of other sessions. All but the first four methods are for the sequencer's thread.
+ */
+public final class SessionQueue {
+    static final int UNLIMITED = 1 << 30;
+    static final int MIN_CREDIT_BYTES = 2 << 10;
+
+    private static final int SMOOTHING_INTERVALS = 4;
+    /** A key may name any number of client IDs that it has never opened. */
+    private static final int MAX_CLIENTS = 4096;
+
+    /** The key whose session's envelopes it holds or last held. */
+    FairQueue.KeyQueue key;
+    /** The virtual time, within its key, at which its next envelope starts. */
+    long startTag;
+
+    boolean isMeasured;
+
+    private final int lane;
+    private final Ring ring;
+    private final Long2LongHashMap clientTags = new Long2LongHashMap(Long.MIN_VALUE);
+    private final AtomicLong takenBytes = new AtomicLong();
+    private volatile int creditBytes = UNLIMITED;
+    private long forwardedBytes;
+    private long knownTakenBytes;
+    private long head;
+    private long tail;
+    private long topClientTag;
+    private long servedBytes;
+    private long servedSinceNs;
+    private long leastWaitNs = Long.MAX_VALUE;
+    private double bytesPerNs;
+    private boolean hadStandingQueue;
+
+    public SessionQueue(int lane, Ring ring) {
+        this.lane = lane;
+        this.ring = ring;
+    }
+
+    /** For the lane: whether it may forward an envelope of that size. */
+    public boolean hasRoomFor(int bytes) {
+        // The sequencer's counter is read only when it matters, as reading it costs both threads a cache miss.
+        if (forwardedBytes + bytes - knownTakenBytes > ring.capacity()) {
+            knownTakenBytes = takenBytes.get();
+        }
+        return forwardedBytes + bytes - knownTakenBytes <= ring.capacity();
+    }
+
+    /** For the lane. */
+    public void onForwarded(int bytes) {
+        forwardedBytes += bytes;
+    }
+
+    /** For the lane, when the slot gets a new session. */
+    public void liftCredit() {
+        creditBytes = UNLIMITED;
+    }
+
+    /** For the lane: how much the session should have unanswered, as {@link Request#costBytes} counts. */
+    public int creditBytes() {
+        return creditBytes;
+    }
+
+    public int lane() {
+        return lane;
+    }
+
+    public Ring ring() {
+        return ring;
+    }
+
+    /** Where the oldest envelope is. */
+    public long head() {
+        return head;
+    }
+
+    /** The sequencer has done with an envelope of that size. */
+    public void onTaken(int bytes) {
+        takenBytes.setRelease(takenBytes.getPlain() + bytes);
+    }
+
+    /** Drops what an earlier session or epoch left. To a client, that is the same as a loss on the network. */
+    public void clear() {
+        onTaken((int) (tail - head));
+        head = tail;
+        key = null;
+        startTag = 0;
+    }
+
+    boolean isEmpty() {
+        return head == tail;
+    }
+
+    void add(Ring from, long envelope) {
+        if (isEmpty()) {
+            ring.rewindTo(tail);
+        }
+        int bytes = Envelope.bytes(from, envelope);
+        ring.put(tail, from, envelope, bytes);
+        tail += bytes;
+    }
+
+    /**
+     * Removes the oldest envelope, and returns its cost. The session's own tag advances only as far as that of its busiest
+     * client ID, so a session that carries four busy gateways gets four shares of its key.
+     *
+     * @param lagBytes how far a client ID may trail the busiest and still make up for it
+     */
+    int remove(long lagBytes, long nowNs) {
+        if (clientTags.size() > MAX_CLIENTS) {
+            clientTags.clear();
+        }
+        int bytes = Envelope.bytes(ring, head);
+        long topBefore = topClientTag;
+        int cost = 0;
+        for (long at = head + Envelope.HEADER_BYTES; at < head + bytes; ) {
+            int client = Request.client(ring, at);
+            long tag = Math.max(clientTags.get(client), topClientTag - lagBytes);
+            do {
+                int payloadBytes = Request.payloadBytes(ring, at);
+                tag += Request.costBytes(payloadBytes);
+                cost += Request.costBytes(payloadBytes);
+                at += Request.bytes(payloadBytes);
+            } while (at < head + bytes && Request.client(ring, at) == client);
+            clientTags.put(client, tag);
+            topClientTag = Math.max(topClientTag, tag);
+        }
+        startTag += topClientTag - topBefore;
+        servedBytes += cost;
+        leastWaitNs = Math.min(leastWaitNs, nowNs - Envelope.forwardedNs(ring, head));
+        head += bytes;
+        onTaken(bytes);
+        return cost;
+    }
+
+    void startMeasuring(long nowNs) {
+        isMeasured = true;
+        servedBytes = 0;
+        servedSinceNs = nowNs;
+        leastWaitNs = Long.MAX_VALUE;
+        hadStandingQueue = false;
+    }
+
+    void limitCredit(int maxBytes) {
+        if (creditBytes > maxBytes) {
+            creditBytes = maxBytes;
+        }
+    }
+
+    /** How fast it was served in its last interval. */
+    double bytesPerNs() {
+        return bytesPerNs;
+    }
+
+    /**
+     * Ends an interval, and returns whether the session's queue is a standing one, as CoDel defines it: even the quickest
+     * envelope waited longer than the target. After two such intervals the credit becomes what the session was served in
+     * {@code horizonNs}. Two, because a stall of the cluster makes one, and says nothing of the rate that will follow.
+     */
+    boolean adjustCredit(long targetNs, long horizonNs, boolean isBelowShare, boolean isOverloaded, long nowNs) {
+        int maxBytes = key.maxCreditBytes;
+        if (servedBytes == 0 && !isEmpty()) {
+            bytesPerNs = Math.min(bytesPerNs, (double) ring.capacity() / (nowNs - servedSinceNs + 1));
+            return false;
+        }
+        double sample = (double) servedBytes / Math.max(1, nowNs - servedSinceNs);
+        bytesPerNs = creditBytes == maxBytes ? sample : bytesPerNs + (sample - bytesPerNs) / SMOOTHING_INTERVALS;
+        boolean hasStandingQueue = !isBelowShare && servedBytes > 0 && leastWaitNs > targetNs;
+        boolean isBacklogged = hasStandingQueue && hadStandingQueue;
+        if (isBacklogged) {
+            long bytes = (long) (bytesPerNs * horizonNs);
+            creditBytes = Math.clamp(bytes, MIN_CREDIT_BYTES, maxBytes);
+        } else if (!hasStandingQueue) {
+            creditBytes = Math.min(maxBytes, creditBytes + creditBytes / (isBelowShare || !isOverloaded ? 4 : 16));
+        }
+        startMeasuring(nowNs);
+        hadStandingQueue = hasStandingQueue;
+        isMeasured = !isEmpty() || hasStandingQueue || creditBytes < maxBytes;
+        return isBacklogged;
+    }
+}
