@@ -45,13 +45,20 @@ final class LinkRate {
     private long narrowUntilNs;
     private boolean isNarrow;
     private boolean isQueued;
+private boolean limitsLive;
     private long lastQueueNs;
 
     double bytesPerNs() {
         return bytesPerNs;
     }
 
-    void onStreamRate(double streamBytesPerNs) {
+    /**
+ * Whether live readers must keep to the rate too. That takes a long queue, twice in a row: a busy host shows short ones that are
+ * not the link's, and readers that were level would fall behind for nothing.
+ */
+boolean limitsLive() { return limitsLive; }
+
+void onStreamRate(double streamBytesPerNs) {
         firstBytesPerNs = Math.max(FIRST_BYTES_PER_NS, streamBytesPerNs);
     }
 
@@ -70,6 +77,7 @@ final class LinkRate {
     void onRound(long queueNs, long latestQueueNs, double sent, double urgent, boolean wasLimited, long nowNs) {
         if (isNarrow && nowNs >= narrowUntilNs) {
             isNarrow = false;
+limitsLive = false;
             capacityBytesPerNs = 0;
             bytesPerNs = Math.max(firstBytesPerNs, bytesPerNs - urgent);
         }
@@ -99,6 +107,7 @@ final class LinkRate {
             capacityBytesPerNs = found;
         }
         isQueued = true;
+limitsLive |= queueNs > LONG_QUEUE_NS && lastQueueNs > LONG_QUEUE_NS;
         isNarrow = true;
         restUntilNs = nowNs + restNs;
         narrowUntilNs = restUntilNs + (capacityBytesPerNs > 0 ? REMEMBERED_NS : DOUBTFUL_NS);

@@ -79,8 +79,7 @@ public final class LinkScheduler {
     /** How much that class may send now. The caller says with {@link #onServed} what it made of that. */
     public synchronized int available(TrafficClass traffic, long nowNs) {
         refill(nowNs);
-        // On a link that has not been seen to fill, live readers must follow any burst of the stream at once.
-        if (traffic == TrafficClass.LIVE && !isNarrow) {
+        if (traffic == TrafficClass.LIVE && !rate.limitsLive() && configuredBytesPerNs == 0) {
             return Integer.MAX_VALUE;
         }
         boolean isOutranked = false;
