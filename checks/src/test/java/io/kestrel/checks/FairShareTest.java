@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient;
 import io.kestrel.client.PlainClient.Caller;
+import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.transport.Grant;
@@ -106,6 +107,7 @@ class FairShareTest {
 
         long commitNs = overload();
 
+        assertThat(rig.nodes[rig.leader()].counters().get(Counter.BOTTLENECK)).isEqualTo(Bottleneck.LINK.ordinal());
         assertThat(commitNs)
                 .as("a commit, which would take seconds if the leader accepted all")
                 .isLessThan(20 * MS);
@@ -141,6 +143,7 @@ class FairShareTest {
                 .isBetween(CAP_BYTES_PER_SECOND * 95 / 100, CAP_BYTES_PER_SECOND * 105 / 100);
         assertAreEqual(held.stream().mapToLong(Flow::bytes));
         assertThat(other.p99Ns()).isLessThan(2 * MS);
+        assertThat(rig.nodes[rig.leader()].counters().get(Counter.BOTTLENECK)).isEqualTo(Bottleneck.NONE.ordinal());
     }
 
     @Test

@@ -9,21 +9,24 @@ import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Machine;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Every node's link is capped, and its readers want more than publishers leave of it. All times are virtual. */
+/** Every node's link is capped, and its readers want more than publishers leave of it. A sync takes up to a millisecond, and all times are virtual. */
 class FullLinkTest {
-    private static final long LINK_BYTES_PER_SECOND = 5_000_000;
+    private static final long LINK_BYTES_PER_SECOND = 10_000_000;
     private static final int PAYLOAD_BYTES = 1_000;
-    private static final int SPAN_SECONDS = 12;
+    private static final int SPAN_SECONDS = 10;
 
     private final Rig rig = new Rig(Rig.realisticSettings(Map.of()));
     private final Machine audience = rig.fabric.addMachine();
@@ -31,8 +34,9 @@ class FullLinkTest {
     private final List<AtomicLong> readBytes = new ArrayList<>();
 
     @ParameterizedTest(name = "{0} live readers and {1} replays on each node")
-    @CsvSource({"6, 0", "0, 4", "1, 3", "20, 20"})
+    @CsvSource({"12, 0", "0, 8", "2, 6", "20, 20"})
     void publishersKeepTheirLatencyAndReadersGetMostOfWhatIsLeft(int live, int replays) {
+        rig.drives.forEach(drive -> drive.slowBy(MS));
         Flow steady = socket.steady(1, PAYLOAD_BYTES, MS);
         Flow history = socket.steady(2, 3 * PAYLOAD_BYTES, MS);
         rig.world.runFor(5 * SECOND);
@@ -47,7 +51,7 @@ class FullLinkTest {
         rig.world.runFor(2 * SECOND);
         assertThat(steady.p99Ns())
                 .as("while the nodes find what their links carry")
-                .isLessThan(6 * aloneNs);
+                .isLessThan(10 * aloneNs);
         long[] crowded = measure(steady);
 
         assertThat(steady.failures).isEmpty();
@@ -67,10 +71,18 @@ class FullLinkTest {
         long aloneBytes = runaway.bytes();
 
         IntStream.range(0, Rig.NODES).forEach(node -> subscribe(node, 4, 4));
+        Set<Long> served = new HashSet<>();
+        rig.world.runFor(2 * SECOND);
+        rig.tap(datagram -> {
+            if (datagram.bytes().length > PAYLOAD_BYTES
+                    && Address.ip(datagram.to()) == Address.ip(audience.address(0))) {
+                served.add(datagram.to());
+            }
+        });
         measure(runaway);
 
         assertThat(runaway.bytes()).isGreaterThan(aloneBytes * 95 / 100);
-        assertThat(readBytes).allMatch(bytes -> bytes.get() > 0);
+        assertThat(served).as("readers that have not stopped").hasSameSizeAs(readBytes);
     }
 
     @Test
@@ -102,7 +114,7 @@ class FullLinkTest {
     }
 
     private void narrowLinks() {
-        rig.hosts.forEach(host -> rig.fabric.throttle(host, LINK_BYTES_PER_SECOND, 250_000));
+        rig.hosts.forEach(host -> rig.fabric.throttle(host, LINK_BYTES_PER_SECOND, 500_000));
     }
 
     private void subscribe(int node, int live, int replays) {

@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import com.sun.management.ThreadMXBean;
 import io.kestrel.client.NodeState;
+import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.server.Node;
@@ -45,15 +46,10 @@ final class Metrics {
     static MultiCollector of(Node node) {
         return () -> {
             NodeState state = node.state();
-            GaugeSnapshot.Builder roles = GaugeSnapshot.builder().name(PREFIX + "role");
-            for (NodeState.Role role : NodeState.Role.values()) {
-                roles.dataPoint(GaugeDataPointSnapshot.builder()
-                        .labels(Labels.of("role", role.name().toLowerCase(Locale.ROOT)))
-                        .value(state.role() == role ? 1 : 0)
-                        .build());
-            }
+            Bottleneck bottleneck = Bottleneck.values()[(int) node.counters().get(Counter.BOTTLENECK)];
             return counters(node.counters())
-                    .metricSnapshot(roles.build())
+                    .metricSnapshot(oneOf("role", "role", state.role()))
+                    .metricSnapshot(oneOf("bottleneck", "resource", bottleneck))
                     .metricSnapshot(gauge("epoch", state.epoch()))
                     .metricSnapshot(gauge("leader", state.leader()))
                     .metricSnapshot(gauge("commit_position", (double) state.commit()))
@@ -75,7 +71,7 @@ final class Metrics {
 
     private static MetricSnapshots.Builder counters(Counters counters) {
         MetricSnapshots.Builder all = MetricSnapshots.builder();
-        for (Counter counter : Counter.values()) {
+        for (Counter counter : EnumSet.complementOf(EnumSet.of(Counter.BOTTLENECK))) {
             String name = counter.name().toLowerCase(Locale.ROOT);
             double value = (double) counters.get(counter);
             if (GAUGES.contains(counter)) {
@@ -113,6 +109,18 @@ final class Metrics {
         return all.metricSnapshot(total("collections", (double) collections))
                 .metricSnapshot(total("collection_seconds", collectionMs / 1e3))
                 .metricSnapshot(allocated.build());
+    }
+
+    /** A series for each value that there is, of which the present one is 1. */
+    private static MetricSnapshot oneOf(String name, String label, Enum<?> present) {
+        GaugeSnapshot.Builder all = GaugeSnapshot.builder().name(PREFIX + name);
+        for (Enum<?> each : present.getDeclaringClass().getEnumConstants()) {
+            all.dataPoint(GaugeDataPointSnapshot.builder()
+                    .labels(Labels.of(label, each.name().toLowerCase(Locale.ROOT)))
+                    .value(each == present ? 1 : 0)
+                    .build());
+        }
+        return all.build();
     }
 
     private static MetricSnapshot gauge(String name, double value) {

@@ -64,5 +64,7 @@ public enum Counter {
     LINK_BYTES_SENT,
     /** What the node's link is taken to carry; 0 unless it has lately been full. */
     LINK_BYTES_PER_SECOND,
-    LINK_QUEUE_MICROSECONDS
+    LINK_QUEUE_MICROSECONDS,
+    /** On a leader: the ordinal of the present {@link Bottleneck}. */
+    BOTTLENECK
 }

@@ -52,7 +52,7 @@ final class Feed implements Worker {
 
     private static final long BUDGET_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(500);
     /** The link's bucket holds little, so a feed that waits for it must look often. */
-    private static final long LINK_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(100);
+    private static final long LINK_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
     /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. */
     record Station(

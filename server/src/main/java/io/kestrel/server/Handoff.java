@@ -32,6 +32,8 @@ final class Handoff {
     final Network laneNetwork;
     /** Set by the core; null unless this node leads. */
     volatile Reign reign;
+    /** Set by the lane. */
+    volatile boolean isLaneSaturated;
 
     private final int index;
     private final Memory memory;

@@ -106,6 +106,7 @@ final class Lane implements Worker, AutoCloseable {
         pace.onCycle(datagrams, work > 0, nowNs);
         if (nowNs >= sweepDueNs) {
             sweepDueNs = nowNs + SWEEP_NS;
+            handoff.isLaneSaturated = pace.isSaturated();
             intakes.sweep(nowNs);
             callEveryone();
         }

@@ -8,6 +8,7 @@ import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Quorum;
+import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Counter;
 import io.kestrel.server.egress.BaseDelay;
 import io.kestrel.transport.Wire;
@@ -92,8 +93,11 @@ final class Leader {
 
     void resign() {
         node.counters().set(Counter.CLOCK_SKEW_MILLISECONDS, 0);
+        node.counters().set(Counter.BOTTLENECK, Bottleneck.NONE.ordinal());
         sequencer.close();
         announce(null);
+        warningDueNs = Long.MIN_VALUE;
+        warnIfHeldUp(node.nowNs());
     }
 
     void handOver(long nowNs) {
@@ -231,6 +235,7 @@ final class Leader {
             replica.terms.markCurrentUntil(quorum.heardNs(nowNs) + SharedStream.leaseNs(node.settings()));
         }
         compareClocks(nowNs);
+        node.counters().set(Counter.BOTTLENECK, sequencer.bottleneck(nowNs).ordinal());
         for (int peer = 0; peer < node.cluster().size(); peer++) {
             if (peer != node.id()) {
                 checkWhatIsAwaitedBy(peer, nowNs);

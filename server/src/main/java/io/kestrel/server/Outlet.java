@@ -184,10 +184,10 @@ final class Outlet implements Outflow.Source {
 
     /**
      * Whether its delays and losses are a signal for the node's link. A leader's answers to publishers take the same way out. Nothing
-     * urgent takes a follower's, and there the readers' own congestion windows are enough, unless they are a crowd.
+     * urgent takes a follower's, so there it takes several readers to tell a full link from a slow reader.
      */
     private boolean showsLink() {
-        return takesLink && (feed.leads() || !feed.terms.isCurrent(nowNs) || feed.gathers());
+        return takesLink && (feed.leads() || !feed.terms.isCurrent(nowNs) || feed.outlets.areSeveral());
     }
 
     void keepStride(long atNs) {
@@ -239,8 +239,9 @@ final class Outlet implements Outflow.Source {
         if (bytes > 0 && showsLink()) {
             // What waits for a repair is late for another reason than a queue.
             timedPosition = -1;
-            feed.link.onReaderLoss(path, Math.min(bytes, freshBytes), nowNs);
-            freshBytes -= Math.min(bytes, freshBytes);
+            int lostBytes = Math.min(bytes, freshBytes);
+            freshBytes -= lostBytes;
+            feed.link.onReaderLoss(path, lostBytes, nowNs);
         }
         feed.counters.add(Counter.REPAIR_BYTES_SENT, bytes);
         return bytes;

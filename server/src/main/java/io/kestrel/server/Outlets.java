@@ -70,6 +70,10 @@ final class Outlets implements Gate.Sessions {
         return gatherNs;
     }
 
+    boolean areSeveral() {
+        return readers > 2;
+    }
+
     /** How long a round of all the readers may take. */
     int spreadUs() {
         return readers * SPREAD_US_PER_READER;

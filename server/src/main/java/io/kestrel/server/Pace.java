@@ -14,6 +14,7 @@ final class Pace {
     private static final double EASY = 0.85;
     private static final int STEP_US = 10;
     private static final int MAX_US = 500;
+    private static final int SATURATED_SAMPLES = 50;
     /** Below this, pacing would merge next to nothing, and whatever keeps the lane busy is not packets. */
     private static final int MIN_DATAGRAMS_PER_SAMPLE = 100;
 
@@ -25,6 +26,7 @@ final class Pace {
     private long busyNs;
     private int datagrams;
     private int micros;
+    private int busySamples;
 
     Pace(Counters counters, long nowNs) {
         this.counters = counters;
@@ -33,6 +35,11 @@ final class Pace {
 
     int micros() {
         return micros;
+    }
+
+    /** Whether the lane has been too busy for a while, in spite of the pace. */
+    boolean isSaturated() {
+        return busySamples >= SATURATED_SAMPLES;
     }
 
     /** A cycle that worked is followed at once by the next, whose start therefore says how long it took. */
@@ -46,6 +53,8 @@ final class Pace {
             return;
         }
         double load = (double) busyNs / elapsedNs;
+        busySamples = Math.clamp(busySamples + (load > TOO_BUSY ? 1 : -1), 0, 2 * SATURATED_SAMPLES);
+        busySamples = load < EASY && elapsedNs > SATURATED_SAMPLES * SAMPLE_NS / 2 ? 0 : busySamples;
         if (datagrams * SAMPLE_NS / elapsedNs < MIN_DATAGRAMS_PER_SAMPLE) {
             micros /= 2;
         } else if (load > TOO_BUSY) {

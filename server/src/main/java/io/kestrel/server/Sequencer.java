@@ -2,6 +2,7 @@ package io.kestrel.server;
 
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Appender;
+import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Frame;
@@ -44,6 +45,9 @@ final class Sequencer {
      */
     private static final long RESTATE_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** For so long, whatever last stopped the sequencer is taken to be the limit. */
+    private static final long HELD_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private final Geometry geometry;
     private final Replica replica;
     private final Ledger ledger;
@@ -80,6 +84,8 @@ final class Sequencer {
     private long unstatedEnd;
     private long restateDueNs = Long.MAX_VALUE;
     private long restUntilNs = Long.MIN_VALUE;
+    private Bottleneck heldBy = Bottleneck.NONE;
+    private long heldUntilNs = Long.MIN_VALUE;
     private int firstLane;
 
     @SuppressWarnings("UnusedVariable")
@@ -134,7 +140,8 @@ final class Sequencer {
         }
         long before = replica.end();
         long limit = Math.min(bufferLimit(), replica.commit() + maxUncommittedBytes);
-        limit = Math.min(limit, registrar.beginBatch(nowNs));
+        long roomLimit = registrar.beginBatch(nowNs);
+        limit = Math.min(limit, roomLimit);
         long creditLimit = Math.min(limit, window.limit(replica.commit()));
         queue.poll(window, nowNs);
         if (reign.creditCeilingBytes != queue.ceilingBytes()) {
@@ -149,6 +156,13 @@ final class Sequencer {
             envelopes += drain(lane, creditLimit, nowNs);
         }
         envelopes += serveQueue(limit, nowNs);
+        if (!queue.isEmpty()) {
+            Bottleneck ofCommits = link.isFull(nowNs) ? Bottleneck.LINK : Bottleneck.DISK;
+            heldBy = appender.position() >= roomLimit
+                    ? Bottleneck.COLD_STORE
+                    : appender.position() >= creditLimit ? ofCommits : heldBy;
+            heldUntilNs = appender.position() >= creditLimit ? nowNs + HELD_NS : heldUntilNs;
+        }
         flushLanes();
         appender.flush();
         if (replica.end() > before) {
@@ -176,6 +190,20 @@ final class Sequencer {
                 handoffs[lane].laneNetwork.wake();
             }
         }
+    }
+
+    /** A queue that neither credit nor room explains is the sequencer's own. */
+    Bottleneck bottleneck(long nowNs) {
+        boolean isHeld = nowNs < heldUntilNs;
+        if (queue.isOverloaded(nowNs) || (isHeld && (window.isNarrow() || heldBy == Bottleneck.COLD_STORE))) {
+            return isHeld ? heldBy : Bottleneck.PROCESSOR;
+        }
+        for (Handoff handoff : handoffs) {
+            if (handoff.isLaneSaturated) {
+                return Bottleneck.PROCESSOR;
+            }
+        }
+        return Bottleneck.NONE;
     }
 
     void close() {

@@ -9,11 +9,17 @@ import java.util.concurrent.TimeUnit;
 public final class BaseDelay {
     private static final long ERA_NS = TimeUnit.SECONDS.toNanos(3);
 
+    /** No queue grows by so much between two datagrams, but a clock does when its host restarts. */
+    private static final long CLOCK_STEP_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private long lastNs;
     private long eraEndNs = Long.MIN_VALUE;
     private long leastNs;
     private long earlierLeastNs;
 
     public long queueNs(long delayNs, long nowNs) {
+        eraEndNs = delayNs - lastNs > CLOCK_STEP_NS ? Long.MIN_VALUE : eraEndNs;
+        lastNs = delayNs;
         if (nowNs >= eraEndNs) {
             earlierLeastNs = nowNs - ERA_NS < eraEndNs ? leastNs : delayNs;
             leastNs = delayNs;

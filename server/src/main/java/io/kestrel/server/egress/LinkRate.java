@@ -21,7 +21,7 @@ final class LinkRate {
     private static final double MILD_CUT = 0.85;
     private static final double SEVERE_CUT = 0.6;
     /** The part of the link's spare capacity that the plateau leaves unused. */
-    private static final double HEADROOM = 0.14;
+    private static final double HEADROOM = 0.13;
 
     private static final double MIN_GROWTH = 1.0 / 256;
     private static final double MAX_GROWTH = 1.0 / 8;
@@ -29,9 +29,10 @@ final class LinkRate {
     /** Two capacities that differ by less than this factor are the same finding. */
     private static final double SAME_CAPACITY = 1.15;
 
-    private static final long MIN_REST_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MIN_REST_NS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_REST_NS = TimeUnit.SECONDS.toNanos(16);
-    private static final int REST_FACTOR = 4;
+    private static final int REST_FACTOR = 8;
+    private static final int MAX_CORRECTIONS = 2;
     /** How long the link counts as narrow after a queue that said nothing of its capacity, and after the rest of one that did. */
     private static final long DOUBTFUL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -41,24 +42,30 @@ final class LinkRate {
     private double firstBytesPerNs = FIRST_BYTES_PER_NS;
     private double capacityBytesPerNs;
     private long restNs;
+    private int corrections;
     private long restUntilNs = Long.MIN_VALUE;
     private long narrowUntilNs;
     private boolean isNarrow;
     private boolean isQueued;
-private boolean limitsLive;
+    private boolean hasJustCut;
+    private boolean limitsLive;
     private long lastQueueNs;
+    private long lastLatestQueueNs;
+    private long lastRoundNs;
 
     double bytesPerNs() {
         return bytesPerNs;
     }
 
     /**
- * Whether live readers must keep to the rate too. That takes a long queue, twice in a row: a busy host shows short ones that are
- * not the link's, and readers that were level would fall behind for nothing.
- */
-boolean limitsLive() { return limitsLive; }
+     * Whether live readers must keep to the rate too. That takes a long queue, twice in a row: a busy host shows short ones that are
+     * not the link's, and readers that were level would fall behind for nothing.
+     */
+    boolean limitsLive() {
+        return limitsLive;
+    }
 
-void onStreamRate(double streamBytesPerNs) {
+    void onStreamRate(double streamBytesPerNs) {
         firstBytesPerNs = Math.max(FIRST_BYTES_PER_NS, streamBytesPerNs);
     }
 
@@ -77,50 +84,69 @@ void onStreamRate(double streamBytesPerNs) {
     void onRound(long queueNs, long latestQueueNs, double sent, double urgent, boolean wasLimited, long nowNs) {
         if (isNarrow && nowNs >= narrowUntilNs) {
             isNarrow = false;
-limitsLive = false;
+            limitsLive = false;
             capacityBytesPerNs = 0;
             bytesPerNs = Math.max(firstBytesPerNs, bytesPerNs - urgent);
         }
         if (queueNs <= TOLERATED_QUEUE_NS) {
             isQueued = false;
-            if (wasLimited && latestQueueNs <= TOLERATED_QUEUE_NS) {
-                grow(sent, urgent, nowNs);
-            } else if (!wasLimited && !isNarrow) {
+            if (wasLimited) {
+                grow(sent, urgent, latestQueueNs > TOLERATED_QUEUE_NS, nowNs);
+            } else if (!isNarrow) {
                 bytesPerNs = Math.max(firstBytesPerNs, bytesPerNs * UNUSED_DECAY);
             }
         } else if (queueNs > LONG_QUEUE_NS || lastQueueNs > TOLERATED_QUEUE_NS) {
-            backOff(queueNs, isNarrow ? Math.min(bytesPerNs, sent) : sent, wasLimited, nowNs);
+            // What one round sent is noisy, so the rate stands for it when the two are close.
+            double offered =
+                    isNarrow && sent * SAME_CAPACITY > bytesPerNs ? Math.min(bytesPerNs, sent * SAME_CAPACITY) : sent;
+            // While a queue stands, the link is busy all the time, so the queue's growth shows how much of that it
+            // carried.
+            double growth = Math.clamp((double) (latestQueueNs - lastLatestQueueNs) / (nowNs - lastRoundNs), 0, 1);
+            backOff(queueNs, offered / (1 + growth), urgent, wasLimited, nowNs);
         }
         lastQueueNs = queueNs;
+        lastLatestQueueNs = latestQueueNs;
+        lastRoundNs = nowNs;
     }
 
-    private void backOff(long queueNs, double sent, boolean wasLimited, long nowNs) {
-        // A queue that is already draining needs no further cut.
-        if (!isQueued || queueNs > lastQueueNs - TOLERATED_QUEUE_NS / 2) {
-            bytesPerNs = Math.max(MIN_BYTES_PER_NS, sent * (queueNs > LONG_QUEUE_NS ? SEVERE_CUT : MILD_CUT));
+    private void backOff(long queueNs, double carried, double urgent, boolean wasLimited, long nowNs) {
+        // A cut takes a round to show, and a queue that is already draining needs no further one.
+        hasJustCut = !isQueued || (!hasJustCut && queueNs > lastQueueNs - TOLERATED_QUEUE_NS / 2);
+        if (hasJustCut) {
+            double cut = queueNs > LONG_QUEUE_NS ? SEVERE_CUT : MILD_CUT;
+            bytesPerNs = Math.max(Math.max(MIN_BYTES_PER_NS, Math.min(urgent, carried) / 2), carried * cut);
         }
         if (!isQueued) {
             // A queue that formed while nothing was waiting may be a host's stall, so it says nothing of the capacity.
-            double found = wasLimited ? sent : 0;
+            double found = wasLimited ? carried : 0;
             boolean isSame = found > capacityBytesPerNs / SAME_CAPACITY && found < capacityBytesPerNs * SAME_CAPACITY;
-            restNs = isSame && nowNs >= restUntilNs ? Math.clamp(REST_FACTOR * restNs, MIN_REST_NS, MAX_REST_NS) : 0;
+            // The token bucket of a shaper hides the first excess, so a probe overshoots and the plateau may need
+            // correcting.
+            if (!isSame || (nowNs < restUntilNs && ++corrections > MAX_CORRECTIONS)) {
+                restNs = found > 0 ? MIN_REST_NS : 0;
+                restUntilNs = nowNs + restNs;
+                corrections = 0;
+            } else if (nowNs >= restUntilNs) {
+                restNs = Math.clamp(REST_FACTOR * restNs, MIN_REST_NS, MAX_REST_NS);
+                restUntilNs = nowNs + restNs;
+                corrections = 0;
+            }
             capacityBytesPerNs = found;
         }
         isQueued = true;
-limitsLive |= queueNs > LONG_QUEUE_NS && lastQueueNs > LONG_QUEUE_NS;
+        limitsLive |= queueNs > LONG_QUEUE_NS && lastQueueNs > LONG_QUEUE_NS;
         isNarrow = true;
-        restUntilNs = nowNs + restNs;
-        narrowUntilNs = restUntilNs + (capacityBytesPerNs > 0 ? REMEMBERED_NS : DOUBTFUL_NS);
+        narrowUntilNs = Math.max(nowNs, restUntilNs) + (capacityBytesPerNs > 0 ? REMEMBERED_NS : DOUBTFUL_NS);
     }
 
-    private void grow(double sent, double urgent, long nowNs) {
+    private void grow(double sent, double urgent, boolean isWarned, long nowNs) {
         double plateau = capacityBytesPerNs - HEADROOM * Math.max(0, capacityBytesPerNs - urgent);
         if (bytesPerNs < plateau) {
             bytesPerNs = Math.min(plateau, bytesPerNs + Math.max(plateau - bytesPerNs, plateau / 16) / 4);
         } else if (nowNs >= restUntilNs && sent > bytesPerNs / 2) {
             double beyond = Math.max(0, 1 - capacityBytesPerNs / bytesPerNs);
             double growth = Math.clamp(beyond * beyond, MIN_GROWTH, MAX_GROWTH);
-            bytesPerNs *= 1 + (isNarrow && capacityBytesPerNs == 0 ? MAX_GROWTH / 2 : growth);
+            bytesPerNs *= 1 + (isWarned ? MIN_GROWTH : isNarrow && capacityBytesPerNs == 0 ? MAX_GROWTH / 2 : growth);
         }
     }
 }

@@ -17,8 +17,12 @@ public final class LinkScheduler {
     private static final int HEADER_BYTES = 42;
 
     private static final long ROUND_NS = TimeUnit.MILLISECONDS.toNanos(10);
-    /** A burst of this length is a queue of this length, for whatever is sent next. */
-    private static final long BURST_NS = TimeUnit.MICROSECONDS.toNanos(250);
+    /** A thread that wakes late makes up for so much. The burst is a queue of that length, for whatever is sent next. */
+    private static final long BURST_NS = TimeUnit.MICROSECONDS.toNanos(400);
+
+    private static final double NARROW_BURST_DATAGRAMS = 1.5;
+    /** As TCP's initial window. */
+    private static final double FIRST_BURST_DATAGRAMS = 10;
 
     private static final long MAX_DEBT_NS = TimeUnit.MILLISECONDS.toNanos(5);
     /** A thread that waits for the link looks again well within this time. */
@@ -147,7 +151,8 @@ public final class LinkScheduler {
     }
 
     private double burstBytes() {
-        return Math.max(1.5 * datagramBytes, bytesPerNs() * BURST_NS);
+        return Math.max(
+                (isNarrow ? NARROW_BURST_DATAGRAMS : FIRST_BURST_DATAGRAMS) * datagramBytes, bytesPerNs() * BURST_NS);
     }
 
     private void refill(long nowNs) {

@@ -79,7 +79,7 @@ public final class CommitWindow {
     }
 
     /** Whether commits have been slow, and the window is what holds gateways back. */
-    boolean isNarrow() {
+    public boolean isNarrow() {
         return isNarrow;
     }
 
