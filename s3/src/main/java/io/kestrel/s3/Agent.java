@@ -11,10 +11,13 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.IntUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The process in which the S3 client runs for an {@link AgentStore}. It ends when its stdin does. */
 final class Agent {
+    private static final ScopedValue<IntUnaryOperator> PACER = ScopedValue.newInstance();
+
     private final Store store;
     private final Call call;
 
@@ -33,7 +36,7 @@ final class Agent {
         socket.toFile().deleteOnExit();
         ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
         server.bind(UnixDomainSocketAddress.of(socket));
-        Store store = new S3Store(args[0], args[1]);
+        Store store = new S3Store(args[0], args[1], () -> PACER.orElse(IntUnaryOperator.identity()));
         Thread.ofPlatform().daemon().start(() -> accept(server, store));
         System.out.println(socket);
         System.out.close();
@@ -73,15 +76,26 @@ final class Agent {
         switch (call.kind) {
             case PUT -> {
                 call.read(room().slice(0, call.length));
-                store.put(call.text, new UnsafeBuffer(bytes), call.length);
+                ScopedValue.where(PACER, this::askToSend)
+                        .run(() -> store.put(call.text, new UnsafeBuffer(bytes), call.length));
             }
             case GET -> length = store.get(call.text, call.offset, new UnsafeBuffer(room()), call.length);
             case LIST -> text = String.join("\n", store.list(call.length));
             case DELETE -> store.delete(call.text);
-            case DONE, FAILED -> throw new IOException("that is no request");
+            case DONE, FAILED, PERMIT -> throw new IOException("that is no request");
         }
         call.send(Call.Kind.DONE, 0, length, text);
         call.write(bytes.slice(0, Math.max(0, length)));
+    }
+
+    private int askToSend(int wantedBytes) {
+        try {
+            call.send(Call.Kind.PERMIT, 0, wantedBytes, "");
+            call.receive();
+            return call.length;
+        } catch (IOException e) {
+            throw new UncheckedIOException("the node has hung up", e);
+        }
     }
 
     /** With some to spare, as objects differ a little in size. */

@@ -8,6 +8,9 @@ import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -16,17 +19,22 @@ import org.agrona.concurrent.UnsafeBuffer;
  * again if it dies.
  */
 public final class AgentStore implements Store {
+    private static final long PACER_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(100);
+
     private final List<String> command;
+    private final boolean isOnThisHost;
 
     @SuppressWarnings("ThreadLocalUsage") // a node has one store, for as long as its threads live
     private final ThreadLocal<Call> calls = new ThreadLocal<>();
 
+    private volatile IntUnaryOperator pacer = IntUnaryOperator.identity();
     private Process agent;
     private Path socket;
     private boolean closed;
 
     /** As for {@link S3Store}. */
     public AgentStore(String location, String endpoint) {
+        this.isOnThisHost = endpoint.matches("https?://(localhost|127\\.[\\d.]+)([:/].*)?");
         this.command = List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseSerialGC",
@@ -64,6 +72,11 @@ public final class AgentStore implements Store {
     }
 
     @Override
+    public void paceUploads(IntUnaryOperator newPacer) {
+        pacer = isOnThisHost ? pacer : newPacer;
+    }
+
+    @Override
     public synchronized void close() {
         closed = true;
         if (agent != null) {
@@ -88,14 +101,16 @@ public final class AgentStore implements Store {
         return call;
     }
 
-    private static void exchange(Call call, Call.Kind kind, String name, long offset, UnsafeBuffer buffer, int length)
+    private void exchange(Call call, Call.Kind kind, String name, long offset, UnsafeBuffer buffer, int length)
             throws IOException {
         try {
             call.send(kind, offset, length, name);
             if (kind == Call.Kind.PUT) {
                 call.write(buffer.byteBuffer().slice(0, length));
             }
-            call.receive();
+            for (call.receive(); call.kind == Call.Kind.PERMIT; call.receive()) {
+                call.send(Call.Kind.DONE, 0, awaitPermit(call.length), "");
+            }
             if (call.length > 0) {
                 call.read(buffer.byteBuffer().slice(0, call.length));
             }
@@ -103,6 +118,14 @@ public final class AgentStore implements Store {
             call.channel.close();
             throw e;
         }
+    }
+
+    private int awaitPermit(int wantedBytes) {
+        int bytes;
+        while ((bytes = pacer.applyAsInt(wantedBytes)) == 0) {
+            LockSupport.parkNanos(PACER_WAIT_NS);
+        }
+        return bytes;
     }
 
     private synchronized Path socket() throws IOException {

@@ -17,7 +17,9 @@ final class Call {
         LIST,
         DELETE,
         DONE,
-        FAILED
+        FAILED,
+        /** From the agent, during a put: how much may it send now? */
+        PERMIT
     }
 
     private static final Kind[] KINDS = Kind.values();

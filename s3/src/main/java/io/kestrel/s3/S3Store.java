@@ -8,6 +8,8 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.io.DirectBufferInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -36,6 +38,7 @@ public final class S3Store implements Store {
     private final String prefix;
     private final String endpoint;
 
+    private final Supplier<IntUnaryOperator> pacers;
     private S3Client client;
 
     /**
@@ -43,6 +46,12 @@ public final class S3Store implements Store {
      * @param endpoint empty for Amazon's
      */
     public S3Store(String location, String endpoint) {
+        this(location, endpoint, IntUnaryOperator::identity);
+    }
+
+    /** @param pacers as for {@link PacedHttpClient} */
+    S3Store(String location, String endpoint, Supplier<IntUnaryOperator> pacers) {
+        this.pacers = pacers;
         String[] parts = (location.substring("s3://".length()) + "/")
                 .replaceAll("/+", "/")
                 .split("/", 2);
@@ -125,7 +134,11 @@ public final class S3Store implements Store {
     private synchronized S3Client client() {
         if (client == null) {
             S3ClientBuilder builder = S3Client.builder()
-                    .httpClientBuilder(UrlConnectionHttpClient.builder().socketTimeout(SILENCE))
+                    .httpClient(new PacedHttpClient(
+                            UrlConnectionHttpClient.builder()
+                                    .socketTimeout(SILENCE)
+                                    .build(),
+                            pacers))
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                     .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                     .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))

@@ -7,6 +7,7 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.server.egress.LinkScheduler;
 import io.kestrel.server.egress.MeteredSocket;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -29,6 +30,12 @@ record Context(Host host, Cluster cluster, Key key, int id, Counters counters, L
                         Long.getLong("kestrel.linkBytesPerSecond", 0),
                         counters,
                         host.clock().nanoTime()));
+    }
+
+    /** A datagram to that node waited so long in queues. If the two share a host, none of them was the link's. */
+    void onQueueTo(int peer, long queueNs, long nowNs) {
+        boolean isApart = Address.ip(cluster.peerAddress(peer)) != Address.ip(cluster.peerAddress(id));
+        link.onPeerQueue(isApart ? queueNs : 0, nowNs);
     }
 
     /** A socket whose traffic counts against the link. */

@@ -109,7 +109,7 @@ final class Follower {
         echoNs = heartbeat.timeNs();
         heartbeatQueueNs = heartbeatDelay.queueNs(nowNs - echoNs, nowNs);
         if (heartbeat.reportQueueNs() >= 0) {
-            node.link().onPeerQueue(heartbeat.reportQueueNs(), nowNs);
+            node.onQueueTo(leader, heartbeat.reportQueueNs(), nowNs);
         }
         leaderCommit = Math.max(leaderCommit, heartbeat.commit());
         leaderFloor = heartbeat.floor();

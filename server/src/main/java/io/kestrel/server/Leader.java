@@ -130,7 +130,7 @@ final class Leader {
         long queueNs = reportDelays[sender].queueNs(nowNs - report.timeNs(), nowNs);
         reportQueuesNs[sender] = reportQueuesNs[sender] < 0 ? queueNs : Math.min(reportQueuesNs[sender], queueNs);
         if (report.heartbeatQueueNs() >= 0) {
-            node.link().onPeerQueue(report.heartbeatQueueNs(), nowNs);
+            node.onQueueTo(sender, report.heartbeatQueueNs(), nowNs);
         }
     }
 

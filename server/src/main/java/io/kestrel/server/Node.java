@@ -123,6 +123,9 @@ public final class Node implements AutoCloseable {
             feedSockets.put(network, node.open(network, address));
         }
 
+        if (store != null) {
+            store.paceUploads(bytes -> node.link().acquireForUpload(bytes, node.nowNs()));
+        }
         Storage storage = new Storage(node, disk, store, mode);
         peers.enter(storage.history());
         resources.add(storage::close);

@@ -1,6 +1,7 @@
 package io.kestrel.archive.cold;
 
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -23,6 +24,12 @@ public interface Store extends AutoCloseable {
 
     /** Does nothing if there is no such object. */
     void delete(String name);
+
+    /**
+     * Has uploads to another host ask before they send, if the store can. The pacer is told how many bytes are waiting, and returns
+     * at once how many of them may go, which may be none.
+     */
+    default void paceUploads(IntUnaryOperator pacer) {}
 
     /** Makes the calls that are waiting fail, if it can. */
     @Override
