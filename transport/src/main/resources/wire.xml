@@ -254,13 +254,13 @@
     <field name="agreedEnd" id="5" type="int64"/>
     <field name="expiredEnd" id="6" type="int64"/>
     <field name="storedEnd" id="7" type="int64"/>
-    <field name="busyEnd" id="8" type="int64"/>
+    <field name="uploadLease" id="8" type="int64"/>
     <field name="keepsFromNs" id="9" type="int64"/>
     <field name="damageCount" id="10" type="int64"/>
     <field name="lastDamaged" id="11" type="int64"/>
     <field name="history" id="12" type="int64"/>
     <field name="node" id="13" type="int32"/>
     <field name="leads" id="14" type="int8"/>
-    <field name="troubled" id="15" type="int8"/>
+    <field name="fitToUpload" id="15" type="int8"/>
   </sbe:message>
 </sbe:messageSchema>

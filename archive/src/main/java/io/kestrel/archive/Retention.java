@@ -16,15 +16,19 @@ public final class Retention {
     /** Recovery starts up to this many segments before the end. */
     private static final int SEGMENTS_ALWAYS_KEPT = 4;
 
-    private static final int SEGMENTS_RATIONED = 16;
-    private static final int RESERVE_SHARE_OF_RATIONED = 8;
-    private static final long WAIT_FOR_ROOM_NS = TimeUnit.SECONDS.toNanos(20);
+    /** Room is short below this many segments, or below half the disk if that is less. */
+    private static final int WATERMARK_SEGMENTS = 32;
 
-    /** Longer than the wait for room: giving up on a store that is only slow spends the room at once, and stops the stream. */
-    private static final long RATION_WITHOUT_UPLOADS_NS = TimeUnit.SECONDS.toNanos(40);
+    /** A store that takes no segment for this long while room is short is down. A long upload must not be taken for that. */
+    private static final long SILENT_STORE_NS = TimeUnit.SECONDS.toNanos(40);
 
-    /** Checking or sealing that has not advanced for this long is no longer counted on in the forecast. */
-    private static final long HEADWAY_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
+    /** So is a store whose calls go on failing for this long, with no segment taken in between. */
+    private static final long FAILING_STORE_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** This node's checking or sealing is no longer counted on once it has not advanced for this long. */
+    private static final long STALL_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long NEVER = Long.MAX_VALUE;
 
     private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
 
@@ -33,6 +37,20 @@ public final class Retention {
      * @param expireBySize whether the budget may cost data that is younger than {@code ageNs}
      */
     public record Policy(long ageNs, long budgetBytes, boolean expireBySize, int spareSegments) {}
+
+    /**
+     * One measurement of the room, as positions in the log.
+     *
+     * @param end no message may start here or later. The node's own records still fit after it.
+     * @param expectedEnd what {@code end} will be once this node has checked all that is in the cold tier
+     * @param watermarkBytes the least room that is not short; 0 unless a cold tier has answered
+     * @param isBeingFreed there is a cold tier, and it is not down, so what does not fit should wait rather than be refused
+     */
+    public record Room(long end, long expectedEnd, long watermarkBytes, boolean isBeingFreed) {
+        public boolean isShortAt(long position) {
+            return watermarkBytes > 0 && expectedEnd - position < watermarkBytes;
+        }
+    }
 
     /** What must have happened to a segment before it may go. Each answer is cheap. */
     public interface Custody {
@@ -61,22 +79,23 @@ public final class Retention {
     private final Counters counters;
     private final UnsafeBuffer stride;
     private final Forecast forecast = new Forecast();
-    private final Headway checking = new Headway(-1);
-    private final Headway sealing = new Headway(0);
+    private final StallTimer checking = new StallTimer();
+    private final StallTimer sealing = new StallTimer();
 
-    private final Patience waiting = new Patience(WAIT_FOR_ROOM_NS);
-    private final Patience rationing = new Patience(RATION_WITHOUT_UPLOADS_NS);
-    private final Ration ration;
+    private volatile Room room = new Room(NEVER, NEVER, 0, false);
+    /** How much of the log a follower may have on its disk for now. */
+    private volatile long copyBytes = NEVER;
 
-    private volatile long roomEnd = Long.MAX_VALUE;
-    private volatile long rationEnd = Ration.NONE;
-    private volatile long reserveBytes;
     private volatile boolean isShort;
     private volatile long measuredNs;
     private volatile long fullFrom;
     private long datedSegment = -1;
     private long datedTimeNs;
-    private volatile boolean makingRoom;
+    private long furthestStored;
+    private long storeWasUpNs;
+    private long failures;
+    private long firstFailureNs = NEVER;
+    private long lastFailureNs;
     private long usableBytes;
 
     public Retention(
@@ -95,15 +114,25 @@ public final class Retention {
         this.wallClock = wallClock;
         this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
-        this.ration = new Ration(geometry.strideBytes());
     }
 
-    /** For any thread: messages are refused beyond this position. The node's own records still fit after it. */
-    public long roomEnd() {
-        return roomEnd;
+    /** For any thread. */
+    public Room room() {
+        return room;
     }
 
-    /** For any thread: a {@link #roomEnd} read after this was measured no earlier than the time returned. */
+    /**
+     * For any thread: how far a follower may copy the log for now. It waits at the end of its disk only for its own checks
+     * of the cold tier, as after a restart, and only while they advance. Otherwise its majority might wait for good.
+     *
+     * @param isBehind it copies faster than segments are recycled, so what is only about to be recycled is no room
+     */
+    public long copyEnd(boolean isBehind) {
+        long bytes = copyBytes;
+        return bytes == NEVER ? NEVER : isBehind ? segments.oldest() + bytes : room.end() + geometry.segmentBytes() / 2;
+    }
+
+    /** For any thread: a {@link #room} read after this was measured no earlier than the time returned. */
     public long measuredNs() {
         return measuredNs;
     }
@@ -113,22 +142,7 @@ public final class Retention {
         return fullFrom;
     }
 
-    /** For any thread: the cold tier has freed room lately, so what does not fit should wait rather than be refused. */
-    public boolean isMakingRoom() {
-        return makingRoom;
-    }
-
-    /** For any thread: while room is being made, messages wait from this position on. */
-    public long rationEnd() {
-        return rationEnd;
-    }
-
-    /** For any thread: the last of the room, which the ration lets only trickle out. */
-    public long reserveBytes() {
-        return reserveBytes;
-    }
-
-    /** For any thread: the cold tier is so far behind that publishers may soon wait for its next segment. */
+    /** For any thread: the cold tier is so far behind that publishers are held to its speed. */
     public boolean isShort() {
         return isShort;
     }
@@ -176,33 +190,43 @@ public final class Retention {
         // What the cold tier holds is as good as gone, so a late review refuses nothing.
         long needed = Math.max(segments.oldest(), custody.heldEnd());
         long end = needed + geometry.segmentStart(usableBytes) - geometry.segmentBytes() / 2;
-        long storedEnd = custody.storedEnd();
-        long failures = counters.get(Counter.COLD_FAILURES);
-        makingRoom =
-                custody.heldEnd() >= 0 && waiting.lasts(durable < end || end != roomEnd, storedEnd, failures, nowNs);
-        measureRation(durable, end, failures, nowNs);
-        roomEnd = end;
+        long storedEnd = custody.storedEndAnywhere();
+        long expectedEnd = end + Math.max(0, storedEnd - needed);
+        long watermarkBytes = storedEnd < 0 ? 0 : Math.min(bytes(WATERMARK_SEGMENTS), usableBytes / 2);
+        boolean hasColdTier = custody.heldEnd() >= 0;
+        boolean isAwaited = (isShort || durable >= end) && end <= room.end();
+        room = new Room(end, expectedEnd, watermarkBytes, hasColdTier && isStoreUp(storedEnd, isAwaited, nowNs));
+        isShort = room.isShortAt(durable);
         measuredNs = nowNs;
-        foretell(needed, storedEnd, durable, nowNs);
+        boolean isChecking = hasColdTier && checking.stalledNs(custody.checkedEnd(), nowNs) < STALL_NS;
+        boolean checksWouldHelp = storedEnd < 0 || expectedEnd > Math.max(end, durable);
+        copyBytes = isChecking && checksWouldHelp ? geometry.segmentStart(usableBytes) : NEVER;
+        foretell(needed, isChecking, durable, nowNs);
     }
 
-    /** A store that seems to have stopped gets no more time this way: the rest of the room goes, and then publishers wait. */
-    private void measureRation(long durable, long end, long failures, long nowNs) {
-        long storedEnd = custody.storedEndAnywhere();
-        long spareBytes = usableBytes - (durable - Math.max(segments.oldest(), storedEnd));
-        long rationedBytes = Math.min(bytes(SEGMENTS_RATIONED), usableBytes / 2);
-        isShort = storedEnd >= 0 && spareBytes < rationedBytes;
-        boolean isWorthIt = rationing.lasts(!isShort, storedEnd, failures, nowNs);
-        reserveBytes = isShort ? rationedBytes / RESERVE_SHARE_OF_RATIONED : 0;
-        rationEnd = ration.update(isShort && isWorthIt, storedEnd, durable, end, reserveBytes, nowNs);
+    /** A failure detector for the cold store. Any node's upload is a sign of life, and one failure alone is no outage. */
+    private boolean isStoreUp(long storedEnd, boolean isAwaited, long nowNs) {
+        if (storedEnd > furthestStored || !isAwaited) {
+            storeWasUpNs = nowNs;
+        }
+        if (storedEnd > furthestStored) {
+            furthestStored = storedEnd;
+            firstFailureNs = NEVER;
+        } else if (counters.get(Counter.COLD_FAILURES) > failures) {
+            firstFailureNs = Math.min(firstFailureNs, nowNs);
+            lastFailureNs = nowNs;
+        }
+        failures = counters.get(Counter.COLD_FAILURES);
+        boolean isFailing = firstFailureNs != NEVER && lastFailureNs - firstFailureNs >= FAILING_STORE_NS;
+        return !isFailing && nowNs - storeWasUpNs < SILENT_STORE_NS;
     }
 
     /** Tells the operator how long the room will last, counting what the cold tier would free. */
-    private void foretell(long needed, long storedEnd, long durable, long nowNs) {
-        long checkedEnd = storedEnd < 0 ? -1 : custody.checkedEnd();
-        long spareEnd = checking.stalledNs(checkedEnd, nowNs) < HEADWAY_PATIENCE_NS ? storedEnd : checkedEnd;
-        long roomBytes = Math.max(0, roomEnd + Math.max(0, spareEnd - needed) - durable);
-        boolean knowsColdTier = custody.heldEnd() < 0 || storedEnd >= 0 || !makingRoom;
+    private void foretell(long needed, boolean isChecking, long durable, long nowNs) {
+        long storedEnd = custody.storedEnd();
+        long spareEnd = isChecking || storedEnd < 0 ? storedEnd : custody.checkedEnd();
+        long roomBytes = Math.max(0, room.end() + Math.max(0, spareEnd - needed) - durable);
+        boolean knowsColdTier = storedEnd >= 0 || !room.isBeingFreed();
         if (isSealingABacklog(durable, nowNs) || !reader.isCurrent(nowNs)) {
             forecast.restart();
         } else if (knowsColdTier && forecast.update(roomBytes, usableBytes, nowNs)) {
@@ -219,8 +243,7 @@ public final class Retention {
     /** A node that has just caught up can recycle nothing until it has hashed its copy, which needs no operator. */
     private boolean isSealingABacklog(long durable, long nowNs) {
         long sealedEnd = custody.sealedEnd();
-        return sealing.stalledNs(sealedEnd, nowNs) < HEADWAY_PATIENCE_NS
-                && durable - sealedEnd > bytes(SEGMENTS_ALWAYS_KEPT);
+        return sealing.stalledNs(sealedEnd, nowNs) < STALL_NS && durable - sealedEnd > bytes(SEGMENTS_ALWAYS_KEPT);
     }
 
     private long bytes(int segmentCount) {

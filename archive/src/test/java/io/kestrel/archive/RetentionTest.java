@@ -72,7 +72,7 @@ class RetentionTest {
         Retention retention = review(new Retention.Policy(NEVER, 9L * SEGMENT, false, 1));
 
         assertThat(archive.segments.oldest()).isZero();
-        assertThat(retention.roomEnd()).isLessThan(archive.end());
+        assertThat(retention.room().end()).isLessThan(archive.end());
     }
 
     @Test
@@ -80,7 +80,7 @@ class RetentionTest {
         Retention retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, true, 1));
 
         assertThat(archive.segments.oldest()).isEqualTo(3L * SEGMENT);
-        assertThat(retention.roomEnd()).isGreaterThan(archive.end());
+        assertThat(retention.room().end()).isGreaterThan(archive.end());
     }
 
     @Test
@@ -117,12 +117,12 @@ class RetentionTest {
         custody = new Custody(9L * SEGMENT, SEGMENT, 9L * SEGMENT);
         Retention retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
         assertThat(archive.segments.oldest()).isEqualTo(SEGMENT);
-        assertThat(retention.roomEnd()).isLessThan(archive.end());
+        assertThat(retention.room().end()).isLessThan(archive.end());
 
         custody = new Custody(9L * SEGMENT, 9L * SEGMENT, 9L * SEGMENT);
         retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
         assertThat(archive.segments.oldest()).isEqualTo(3L * SEGMENT);
-        assertThat(retention.roomEnd()).isGreaterThan(archive.end());
+        assertThat(retention.room().end()).isGreaterThan(archive.end());
     }
 
     @Test
@@ -131,14 +131,14 @@ class RetentionTest {
         custody = new Custody(9L * SEGMENT, 0, 0);
         Retention retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
         retention.review(archive.writer.durable(), minuteNs);
-        assertThat(retention.isMakingRoom()).isFalse();
+        assertThat(retention.room().isBeingFreed()).isFalse();
 
         custody.storedEnd = 9L * SEGMENT;
         retention.review(archive.writer.durable(), minuteNs + 1);
-        assertThat(retention.isMakingRoom()).isTrue();
+        assertThat(retention.room().isBeingFreed()).isTrue();
 
         retention.review(archive.writer.durable(), 2 * minuteNs);
-        assertThat(retention.isMakingRoom()).isFalse();
+        assertThat(retention.room().isBeingFreed()).isFalse();
     }
 
     @Test
@@ -146,50 +146,77 @@ class RetentionTest {
         custody = new Custody(9L * SEGMENT, 0, 0);
         Retention retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
         retention.review(archive.writer.durable(), 10_000_000_000L);
-        assertThat(retention.isMakingRoom()).isTrue();
+        assertThat(retention.room().isBeingFreed()).isTrue();
 
-        archive.counters.increment(Counter.COLD_FAILURES);
-        retention.review(archive.writer.durable(), 10_000_000_001L);
-        assertThat(retention.isMakingRoom()).isFalse();
+        fail(retention, 10 * SECOND);
+        fail(retention, 13 * SECOND);
+        assertThat(retention.room().isBeingFreed()).isFalse();
     }
 
     @Test
-    void roomIsNotRationedWhenOnlyThisNodeHasTroubleWithTheStore() {
-        Retention retention = rationed();
+    void roomIsNotShortWhenOnlyThisNodeHasTroubleWithTheStore() {
+        Retention retention = shortOfRoom();
 
         custody.storedEndOnPeers = 9L * SEGMENT;
         retention.review(archive.writer.durable(), 3 * SECOND);
 
-        assertThat(retention.rationEnd()).isEqualTo(Ration.NONE);
+        assertThat(retention.isShort()).isFalse();
+        assertThat(retention.room().isShortAt(archive.end())).isFalse();
     }
 
     @Test
-    void failingStoreEndsTheRationWithoutUsingUpThePublishersWait() {
-        Retention retention = rationed();
+    void storeIsDownOnlyOnceItsCallsHaveFailedForThreeSecondsWithNoUploadBetween() {
+        Retention retention = shortOfRoom();
 
-        archive.counters.increment(Counter.COLD_FAILURES);
-        retention.review(archive.writer.durable(), 5 * SECOND);
+        fail(retention, 5 * SECOND);
+        retention.review(archive.writer.durable(), 20 * SECOND);
+        assertThat(retention.room().isBeingFreed()).isTrue();
 
-        assertThat(retention.rationEnd()).isEqualTo(Ration.NONE);
-        assertThat(retention.isMakingRoom()).isTrue();
+        custody.storedEndOnPeers = SEGMENT;
+        retention.review(archive.writer.durable(), 21 * SECOND);
+        fail(retention, 22 * SECOND);
+        fail(retention, 25 * SECOND - 1);
+        assertThat(retention.room().isBeingFreed()).isTrue();
+
+        fail(retention, 25 * SECOND);
+        assertThat(retention.room().isBeingFreed()).isFalse();
     }
 
     @Test
-    void silentStoreEndsTheRationOnlyAfterLongerThanPublishersWait() {
-        Retention retention = rationed();
+    void silentStoreIsDownAfterFortySeconds() {
+        Retention retention = shortOfRoom();
 
         retention.review(archive.writer.durable(), 35 * SECOND);
-        assertThat(retention.rationEnd()).isNotEqualTo(Ration.NONE);
+        assertThat(retention.room().isBeingFreed()).isTrue();
 
         retention.review(archive.writer.durable(), 45 * SECOND);
-        assertThat(retention.rationEnd()).isEqualTo(Ration.NONE);
+        assertThat(retention.room().isBeingFreed()).isFalse();
     }
 
-    private Retention rationed() {
+    @Test
+    void followerWaitsAtItsBudgetOnlyWhileItsOwnChecksAreMakingRoom() {
+        custody = new Custody(9L * SEGMENT, 0, 0);
+        Retention retention = review(new Retention.Policy(NEVER, 10L * SEGMENT, false, 1));
+        assertThat(retention.copyEnd(false)).isEqualTo(NEVER);
+
+        custody.storedEndOnPeers = 5L * SEGMENT;
+        retention.review(archive.writer.durable(), SECOND);
+        assertThat(retention.copyEnd(false)).isEqualTo(10L * SEGMENT);
+
+        retention.review(archive.writer.durable(), 3 * SECOND);
+        assertThat(retention.copyEnd(false)).isEqualTo(NEVER);
+    }
+
+    private void fail(Retention retention, long nowNs) {
+        archive.counters.increment(Counter.COLD_FAILURES);
+        retention.review(archive.writer.durable(), nowNs);
+    }
+
+    private Retention shortOfRoom() {
         custody = new Custody(9L * SEGMENT, 0, 0);
         Retention retention = review(new Retention.Policy(NEVER, 12L * SEGMENT, false, 1));
-        retention.review(archive.writer.durable(), 2 * SECOND);
-        assertThat(retention.rationEnd()).isLessThan(retention.roomEnd());
+        assertThat(retention.room().isShortAt(archive.end())).isTrue();
+        assertThat(retention.room().isBeingFreed()).isTrue();
         return retention;
     }
 

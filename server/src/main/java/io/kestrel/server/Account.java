@@ -5,12 +5,12 @@ import io.kestrel.archive.Imprint;
 /**
  * What a node says of its archive.
  *
- * @param troubled its last upload failed, not long ago
+ * @param fitToUpload it has the stream, and its uploads have neither failed lately nor hung
  * @param oldest the start of its own disk's segments
  * @param agreedEnd how far it has segments that a majority has sealed alike, and so could upload
  * @param expiredEnd as far as it knows, some node has let all before this go for its age
  * @param storedEnd the first segment that it does not know to be in the cold tier; negative if it cannot tell
- * @param busyEnd the end of what it is uploading, or 0
+ * @param uploadLease the number of the lease by which it uploads, or 0
  * @param keepsFromNs its clock less its retention
  * @param history the ID of its history
  * @param damageCount how many damaged strides it has found since it started
@@ -19,13 +19,13 @@ import io.kestrel.archive.Imprint;
 public record Account(
         int node,
         boolean leads,
-        boolean troubled,
+        boolean fitToUpload,
         long oldest,
         long commit,
         long agreedEnd,
         long expiredEnd,
         long storedEnd,
-        long busyEnd,
+        long uploadLease,
         long keepsFromNs,
         long history,
         long damageCount,

@@ -12,16 +12,16 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** What all the parts of one node share. */
-record Context(Host host, Cluster cluster, Key key, int id, Counters counters) {
-    Settings settings() {
+public record Context(Host host, Cluster cluster, Key key, int id, Counters counters) {
+    public Settings settings() {
         return cluster.settings();
     }
 
-    Geometry geometry() {
+    public Geometry geometry() {
         return cluster.settings().geometry();
     }
 
-    long nowNs() {
+    public long nowNs() {
         return host.clock().nanoTime();
     }
 

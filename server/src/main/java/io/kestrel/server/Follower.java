@@ -60,6 +60,7 @@ final class Follower {
     private long leaderCommit;
     private long awaitedCommit;
     private long leaderFloor;
+    private long offeredEnd;
     private long admitAt = Quorum.UNSET;
     /** The number of the admission that {@link #admitAt} is for. */
     private long admission;
@@ -226,6 +227,7 @@ final class Follower {
         flow++;
         reportOwed = true;
         wantOwed = true;
+        offeredEnd = replica.end();
         inflow.restartAt(replica.end());
         if (next == Stage.CATCHING_UP) {
             catchUp.start(nowNs);
@@ -260,11 +262,14 @@ final class Follower {
         }
     }
 
-    /** Nothing may overwrite what the disk has yet to take. */
+    /** Nothing may overwrite what the disk has yet to take. Room that has been offered in this flow is never taken back. */
     private long limit() {
-        return replica.isSettled()
-                ? Math.min(replica.end() + windowBytes, replica.terms.limit(replica.durable()))
-                : replica.end();
+        if (!replica.isSettled()) {
+            return replica.end();
+        }
+        long inMemory = Math.min(replica.end() + windowBytes, replica.terms.limit(replica.durable()));
+        offeredEnd = Math.min(inMemory, Math.max(offeredEnd, retention.copyEnd(behindBytes() > windowBytes)));
+        return offeredEnd;
     }
 
     private long received() {
@@ -286,7 +291,7 @@ final class Follower {
                 .incarnation(election.incarnation())
                 .durable(stage == Stage.MATCHING ? 0 : toldDurable)
                 .echoNs(echoNs)
-                .roomEnd(retention.roomEnd())
+                .roomEnd(retention.room().end())
                 .standing(Wire.flag(replica.hasStanding()))
                 .admission(election.state().admissions().of(node.id()))
                 .admissionsSaved(latestAdmission)

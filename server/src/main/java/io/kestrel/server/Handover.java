@@ -25,6 +25,7 @@ final class Handover {
     private final Context node;
     private final Replica replica;
     private final Retention retention;
+    private final boolean hasColdTier;
     private final long[] roomEnds;
     private final Peers peers;
     private final Quorum quorum;
@@ -47,6 +48,7 @@ final class Handover {
         this.node = node;
         this.replica = parts.replica();
         this.retention = parts.retention();
+        this.hasColdTier = parts.custody().heldEnd() >= 0;
         this.roomEnds = new long[node.cluster().size()];
         this.peers = peers;
         this.quorum = quorum;
@@ -102,16 +104,21 @@ final class Handover {
         }
     }
 
-    /** The leader is the last to learn of room that the cold tier has freed, so room that the others have only just got is no reason to go. */
+    /**
+     * A leader that is throttled compares the others' room with what its own will be, as theirs may be no larger. Nodes learn
+     * at different times of room that the cold tier has freed, so room that the others have only just got is no reason to go.
+     */
     private void makeWayForRoom(long nowNs) {
-        long neededEnd = replica.end() + retention.reserveBytes();
-        boolean isShort = retention.roomEnd() - neededEnd < node.geometry().segmentBytes() / 2;
+        Retention.Room room = retention.room();
+        boolean isFull = room.end() - replica.end() < node.geometry().segmentBytes() / 2;
+        boolean isThrottled = room.isBeingFreed() && room.isShortAt(replica.end());
+        long neededEnd = isThrottled && !isFull ? room.expectedEnd() : replica.end();
         int roomier = successorWithRoom(neededEnd, nowNs);
         if (roomier == Ballot.NOBODY) {
             othersShortNs = nowNs;
-        } else if (isShort
+        } else if ((isFull || isThrottled)
                 && nowNs >= retryDueNs
-                && (!retention.isMakingRoom() || nowNs - othersShortNs > TIMEOUTS_TO_LEARN_OF_ROOM * timeoutNs)) {
+                && (!hasColdTier || nowNs - othersShortNs > TIMEOUTS_TO_LEARN_OF_ROOM * timeoutNs)) {
             start(roomier, "its archive is short of room", nowNs);
         }
     }

@@ -1,6 +1,5 @@
 package io.kestrel.server;
 
-import io.kestrel.archive.Disk;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.Forerunner;
 import io.kestrel.archive.Retention;
@@ -9,6 +8,12 @@ import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.log.Memory;
+import io.kestrel.server.tiering.ColdTierJanitor;
+import io.kestrel.server.tiering.PeerArchives;
+import io.kestrel.server.tiering.Tiering;
+import io.kestrel.server.tiering.UploadLease;
+import io.kestrel.server.tiering.UploadPacer;
+import io.kestrel.server.tiering.Uploader;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.ArrayList;
@@ -26,18 +31,18 @@ final class Keeping implements Retention.Custody {
     private final Context node;
     private final Resources resources;
     private final Storage storage;
-    private final Roster roster;
-    private final Disk disk;
+    private final PeerArchives peers;
+    private final BooleanSupplier leads;
     private final Store store;
     private final ColdTier tier;
     private final Network notaryNetwork;
 
-    Keeping(Context node, Resources resources, Storage storage, Roster roster, Disk disk) {
+    Keeping(Context node, Resources resources, Storage storage, PeerArchives peers, BooleanSupplier leads) {
         this.node = node;
         this.resources = resources;
         this.storage = storage;
-        this.roster = roster;
-        this.disk = disk;
+        this.peers = peers;
+        this.leads = leads;
         this.store = storage.store;
         this.coldTierCheck = new ColdTierCheck(node, storage);
         StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry());
@@ -51,8 +56,11 @@ final class Keeping implements Retention.Custody {
     }
 
     List<Worker> workers(DiskWriter writer, Retention retention) {
-        Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size(), roster::leads);
-        Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, roster, tier);
+        Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size(), leads);
+        UploadPacer pacer = new UploadPacer(
+                node.settings().cold().streams(), node.settings().electionTimeoutNs());
+        UploadLease lease = new UploadLease(node, peers, retention::isShort, pacer::isUploading);
+        Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, peers, lease, leads, tier);
         List<Worker> workers = new ArrayList<>(List.of(new Notary(node, notaryNetwork, parts)));
         Memory memory = node.host().memory();
         workers.add(chore(
@@ -61,12 +69,12 @@ final class Keeping implements Retention.Custody {
         if (store != null) {
             workers.addAll(annex.librarians());
             workers.add(chore("disk-cold-check", _ -> coldTierCheck::advance));
-            workers.add(chore(
-                    "disk-steward", network -> new Steward(node, network, parts, retention, store, disk)::advance));
+            Tiering tiering = new Tiering(
+                    storage.terms, storage.segments, sealer, parts::agreedEnd, retention, store, tier, peers, lease);
+            workers.add(chore("disk-janitor", network -> new ColdTierJanitor(node, network, tiering)::advance));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
-                workers.add(chore(
-                        "disk-porter-" + i,
-                        network -> new Porter(node, network, parts, retention, store, disk)::advance));
+                workers.add(
+                        chore("disk-uploader-" + i, network -> new Uploader(node, network, tiering, pacer)::advance));
             }
         }
         return workers;
@@ -99,7 +107,6 @@ final class Keeping implements Retention.Custody {
 
     @Override
     public long storedEndAnywhere() {
-        long here = storedEnd();
-        return here < 0 ? here : Math.max(here, roster.storedEndOnPeers());
+        return tier == null ? -1 : Math.max(tier.storedEnd(), peers.storedEnd());
     }
 }

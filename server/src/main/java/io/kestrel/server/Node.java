@@ -20,6 +20,7 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -129,8 +130,8 @@ public final class Node implements AutoCloseable {
         Segments segments = storage.segments;
         TermBuffers terms = storage.terms;
         vitals = new Vitals(node, segments);
-        Roster roster = new Roster(node, vitals::leads);
-        Keeping keeping = new Keeping(node, resources, storage, roster, disk);
+        PeerArchives archives = new PeerArchives(node);
+        Keeping keeping = new Keeping(node, resources, storage, archives, vitals::leads);
         Librarian librarian = hireLibrarians(node, storage, keeping.annex);
         Feed.Station station = new Feed.Station(
                 node.key(),
@@ -159,7 +160,7 @@ public final class Node implements AutoCloseable {
                 feed.onPublished();
             }
         });
-        Retention retention = addHousekeeping(node, storage, writer, keeping, roster);
+        Retention retention = addHousekeeping(node, storage, writer, keeping, archives);
         workers.addAll(keeping.workers(writer, retention));
         Handoff[] handoffs = addLanes(node, coreNetwork, storage.ledger);
         Core.Parts parts = new Core.Parts(
@@ -196,7 +197,7 @@ public final class Node implements AutoCloseable {
     }
 
     private Retention addHousekeeping(
-            Context node, Storage storage, DiskWriter writer, Keeping keeping, Roster roster) {
+            Context node, Storage storage, DiskWriter writer, Keeping keeping, PeerArchives archives) {
         Host host = node.host();
         Settings settings = node.settings();
         Retention.Policy policy = new Retention.Policy(
@@ -206,7 +207,7 @@ public final class Node implements AutoCloseable {
                 settings.spareSegments());
         StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry());
         Retention retention = new Retention(
-                storage.segments, policy, keeping, reader, host.memory(), roster::majorityTimeNs, counters);
+                storage.segments, policy, keeping, reader, host.memory(), archives::majorityTimeNs, counters);
         retention.review(writer.durable(), node.nowNs());
         Spares spares = new Spares(storage.segments, policy, host.memory(), writer.durable(), node.nowNs());
         resources.add(spares::close);

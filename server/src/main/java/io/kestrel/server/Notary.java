@@ -5,6 +5,8 @@ import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Sealer;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.log.Counter;
+import io.kestrel.server.tiering.PeerArchives;
+import io.kestrel.server.tiering.UploadLease;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -16,6 +18,7 @@ import io.kestrel.transport.wire.AccountEncoder;
 import io.kestrel.transport.wire.QueryDecoder;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,8 +34,16 @@ final class Notary implements Worker {
     private static final long LOOK_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** What it shares with the porters and the steward. {@code tier} is null without a cold tier. */
-    record Parts(Storage storage, DiskWriter writer, Sealer sealer, Agreement agreement, Roster roster, ColdTier tier) {
+    /** What it works with. {@code tier} is null without a cold tier. */
+    record Parts(
+            Storage storage,
+            DiskWriter writer,
+            Sealer sealer,
+            Agreement agreement,
+            PeerArchives peers,
+            UploadLease lease,
+            BooleanSupplier leads,
+            ColdTier tier) {
         /** For any thread: this node has all before this, and a majority has sealed it alike. */
         long agreedEnd() {
             long here = Math.min(writer.durable(), storage.terms.commit());
@@ -87,6 +98,9 @@ final class Notary implements Worker {
         socket.receive(receiver);
         socket.flush();
         accounts.poll();
+        if (parts.tier != null) {
+            parts.lease.review(parts.leads.getAsBoolean(), parts.agreedEnd(), parts.tier.storedEnd());
+        }
         if (nowNs >= queryDueNs || sealer.frontier() != askedFrontier) {
             ask(nowNs);
         }
@@ -123,7 +137,7 @@ final class Notary implements Worker {
             return;
         }
         parts.storage.segments.expiry().extendTo(heard.expiredEnd());
-        parts.roster.onAccount(heard, parts.agreedEnd());
+        parts.peers.onAccount(heard);
         try {
             parts.agreement.onAccount(heard);
         } catch (UncheckedIOException e) {
@@ -172,14 +186,14 @@ final class Notary implements Worker {
                 .agreedEnd(parts.agreedEnd())
                 .expiredEnd(parts.storage.segments.expiry().end())
                 .storedEnd(tier == null ? -1 : tier.storedEnd())
-                .busyEnd(tier == null ? 0 : tier.busyEnd())
-                .keepsFromNs(parts.roster.keepsFromNs())
+                .uploadLease(parts.lease.number())
+                .keepsFromNs(parts.peers.keepsFromNs())
                 .history(parts.storage.history().id())
                 .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
                 .lastDamaged(parts.storage.segments.lastDamaged())
                 .node(node.id())
-                .leads(Wire.flag(parts.roster.leads()))
-                .troubled(Wire.flag(parts.roster.isTroubled()));
+                .leads(Wire.flag(parts.leads.getAsBoolean()))
+                .fitToUpload(Wire.flag(parts.lease.isFit()));
         if (imprint != null) {
             imprint.write(wire.out(), wire.extend(Imprint.BYTES));
         }

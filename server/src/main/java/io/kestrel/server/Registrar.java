@@ -10,6 +10,7 @@ import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.tiering.RoomThrottle;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Budget;
 import io.kestrel.transport.Request;
@@ -38,6 +39,7 @@ final class Registrar {
     private final TermBuffers buffers;
     private final Recalls recalls;
     private final Retention retention;
+    private final RoomThrottle throttle;
     private final Counters counters;
     private final StepDown stepDown;
     private final Appender appender;
@@ -66,6 +68,7 @@ final class Registrar {
         this.buffers = replica.terms;
         this.recalls = parts.recalls();
         this.retention = parts.retention();
+        this.throttle = new RoomThrottle(node.counters());
         this.counters = node.counters();
         this.stepDown = stepDown;
         this.appender = appender;
@@ -82,10 +85,9 @@ final class Registrar {
         sequenced = 0;
         checkedStride = -1;
         roomMeasuredNs = retention.measuredNs();
-        long end = retention.roomEnd();
-        boolean makingRoom = retention.isMakingRoom();
-        roomEnd = makingRoom ? Long.MAX_VALUE : end;
-        return makingRoom ? Math.min(end, retention.rationEnd()) : Long.MAX_VALUE;
+        Retention.Room room = retention.room();
+        roomEnd = room.isBeingFreed() ? Long.MAX_VALUE : room.end();
+        return throttle.limit(room, appender.position(), nowNs);
     }
 
     /** How many messages it has appended in this batch. */

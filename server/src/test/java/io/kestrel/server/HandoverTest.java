@@ -11,9 +11,10 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The leader's room ends at 39.5 segments. The last two are its reserve, as the store has taken nothing yet. */
+/** The leader's room ends at 39.5 segments. It is throttled in the last 20, as the store has taken nothing yet. */
 class HandoverTest {
     private static final Retention.Policy POLICY = new Retention.Policy(Long.MAX_VALUE, 40L * SEGMENT, false, 1);
+    private static final Custody CUSTODY = new Custody(0, 0, 0, 0, 0);
     private static final long LATER_NS = TimeUnit.SECONDS.toNanos(1);
 
     private record Custody(long sealedEnd, long heldEnd, long checkedEnd, long storedEnd, long storedEndAnywhere)
@@ -22,37 +23,51 @@ class HandoverTest {
     @TempDir
     Path folder;
 
+    private int nodes;
+
     @Test
-    void leaderThatHasOnlyItsReserveLeftHandsOverToNodesWithRoom() {
+    void leaderThatIsThrottledHandsOverToNodesWithMoreRoom() {
+        assertThat(handsOver(20, 42)).isTrue();
         assertThat(handsOver(38, 42)).isTrue();
     }
 
     @Test
-    void leaderWithRoomBeforeItsReserveStays() {
-        assertThat(handsOver(37, 100)).isFalse();
+    void leaderWithRoomAboveTheWatermarkStays() {
+        assertThat(handsOver(19, 100)).isFalse();
     }
 
     @Test
-    void leaderStaysIfTheOthersHaveLittleMoreThanAReserve() {
+    void leaderStaysIfTheOthersWouldBeThrottledAlike() {
+        assertThat(handsOver(20, 41)).isFalse();
         assertThat(handsOver(38, 41)).isFalse();
     }
 
+    @Test
+    void leaderThatRefusesForAStoreThatIsDownStaysIfTheOthersHaveOnlyJustGotRoom() {
+        assertThat(handsOver(40, 100, 60 * LATER_NS, LATER_NS / 10)).isFalse();
+        assertThat(handsOver(40, 100, 60 * LATER_NS, LATER_NS)).isTrue();
+    }
+
     private boolean handsOver(long endSegments, long othersRoomEndSegments) {
-        try (EmptyNode node = new EmptyNode(folder)) {
+        return handsOver(endSegments, othersRoomEndSegments, 0, LATER_NS);
+    }
+
+    private boolean handsOver(long endSegments, long othersRoomEndSegments, long storeSilentNs, long othersHadRoomNs) {
+        try (EmptyNode node = new EmptyNode(folder.resolve("node-" + nodes++))) {
             node.replica.restartAt(endSegments * SEGMENT);
             Retention retention = retention(node);
-            retention.review(node.replica.durable(), 0);
-            assertThat(retention.reserveBytes()).isEqualTo(2L * SEGMENT);
+            retention.review(endSegments * SEGMENT, 0);
+            retention.review(endSegments * SEGMENT, storeSilentNs);
+            assertThat(retention.room().watermarkBytes()).isEqualTo(20L * SEGMENT);
+            assertThat(retention.room().isBeingFreed()).isEqualTo(storeSilentNs == 0);
             Quorum quorum = new Quorum(0, 3, null, 0);
-            Core.Parts parts = new Core.Parts(node.replica, null, null, null, retention, null, null, null);
+            Core.Parts parts = new Core.Parts(node.replica, null, null, null, retention, CUSTODY, null, null);
             Handover handover = new Handover(node.context, parts, null, quorum, 1);
             for (int follower = 1; follower <= 2; follower++) {
-                quorum.onReport(follower, 1, true, 0, LATER_NS, LATER_NS);
+                quorum.onReport(follower, 1, true, 0, othersHadRoomNs, othersHadRoomNs);
                 handover.onRoom(follower, othersRoomEndSegments * SEGMENT);
             }
-
-            handover.poll(LATER_NS);
-
+            handover.poll(othersHadRoomNs);
             return handover.isUnderWay();
         }
     }
@@ -62,7 +77,7 @@ class HandoverTest {
         return new Retention(
                 node.storage.segments,
                 POLICY,
-                new Custody(0, 0, 0, 0, 0),
+                CUSTODY,
                 new StreamReader(node.storage.terms, node.storage.segments, context.geometry()),
                 context.host().memory(),
                 context.host().wallClock(),

@@ -117,8 +117,13 @@ record Plan(
     }
 
     static Plan cold(int nodes, Retention retention, long retentionNs, long diskSegments) {
+        return cold(nodes, retention, retentionNs, diskSegments, 16 << 10, 2);
+    }
+
+    static Plan cold(
+            int nodes, Retention retention, long retentionNs, long diskSegments, int segmentBytes, int streams) {
         Settings settings = new Settings(
-                16 << 10,
+                segmentBytes,
                 4,
                 1500,
                 Settings.defaults(32).electionTimeoutNs(),
@@ -127,12 +132,12 @@ record Plan(
                 16 << 10,
                 1024,
                 retentionNs,
-                diskSegments * (16 << 10),
+                diskSegments * segmentBytes,
                 false,
                 2,
                 1 << 30,
                 4 << 20,
-                new Settings.Cold("bucket", "", 2),
+                new Settings.Cold("bucket", "", streams),
                 "",
                 Impairment.NONE,
                 Settings.DEFAULT_BEHIND_AFTER_NS);

@@ -34,7 +34,6 @@ public final class ColdTier {
     private volatile long checkedEnd;
     private volatile long recheckedEnd;
     private volatile long outFromNs = Long.MAX_VALUE;
-    private volatile long busyEnd;
     private volatile long complaintDueNs = Long.MIN_VALUE;
 
     public ColdTier(Geometry geometry, Counters counters, NanoClock clock) {
@@ -108,11 +107,6 @@ public final class ColdTier {
         outFromNs = clock.nanoTime() + OUTAGE_NS;
     }
 
-    /** The end of the last segment that is being uploaded, or 0. */
-    public long busyEnd() {
-        return busyEnd;
-    }
-
     /** Goes forward past what needs no upload, or back to something that is missing after all. */
     public synchronized void setStoredEnd(long position) {
         stored.clear();
@@ -131,13 +125,8 @@ public final class ColdTier {
         return segment < 0 ? takeFirst(storedEnd, end, wanted) : segment;
     }
 
-    public synchronized void onUploading(long segment) {
-        busyEnd = Math.max(busyEnd, segment + segmentBytes);
-    }
-
     public synchronized void giveBack(long segment, boolean isStored) {
         taken.remove(segment);
-        busyEnd = taken.isEmpty() ? 0 : busyEnd;
         if (isStored && segment >= storedEnd) {
             stored.add(segment);
         }

@@ -39,24 +39,24 @@ public final class Packer {
     }
 
     /**
-     * Uploads the segment, reads it back, and writes its index only if what came back has the imprint's digest.
+     * Uploads the segment that was packed last, reads it back, and writes its index only if what came back has the
+     * imprint's digest.
      *
-     * @throws UncheckedIOException if any of that failed; it is safe to try again
+     * @throws UncheckedIOException if any of that failed; it is safe to pack the segment and try again
      */
-    public Index offload(Imprint imprint) {
-        if (object == null) {
-            object = memory.allocate(pieces * Codec.bound(geometry.strideBytes()));
-        }
-        Index index = pack(imprint);
+    public void store(Index index) {
         store.put(index.objectName(), object, index.objectBytes());
         if (!readsBack(index)) {
             throw failure(index.objectName() + " did not read back as the segment that was sealed");
         }
-        store.put(Index.name(imprint.segment()), object, index.write(object, codec));
-        return index;
+        store.put(Index.name(index.imprint().segment()), object, index.write(object, codec));
     }
 
-    private Index pack(Imprint imprint) {
+    /** Compresses the segment into this packer's buffer. */
+    public Index pack(Imprint imprint) {
+        if (object == null) {
+            object = memory.allocate(pieces * Codec.bound(geometry.strideBytes()));
+        }
         int[] ends = new int[pieces];
         int[] checksums = new int[pieces];
         for (int piece = 0, at = 0; piece < pieces; at = ends[piece++]) {

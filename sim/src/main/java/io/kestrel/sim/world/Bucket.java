@@ -13,6 +13,18 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The cold tier's store. It can be down or slow, a failed write may still land, and an upload may arrive damaged. */
 public final class Bucket {
+    /** Calls that share a bandwidth take turns at it in pieces of this size. */
+    private static final int PIECE_BYTES = 4096;
+
+    /** What a store's bandwidth applies to. */
+    public enum Sharing {
+        /** All calls together, as with one slow device. */
+        ALL_CALLS,
+        /** Uploads and downloads apart, as with a slow link. */
+        EACH_DIRECTION,
+        /** Each call by itself, as with a large service whose connections are slow. */
+        EACH_CALL
+    }
 
     private final World world;
     private final TreeMap<String, byte[]> objects = new TreeMap<>();
@@ -23,6 +35,10 @@ public final class Bucket {
     private double failures;
     private long slownessNs;
     private double damagedUploads;
+    private Sharing sharing;
+    private long bytesPerSecond;
+    /** When each direction has carried all that is waiting for it. */
+    private final long[] freeNs = new long[2];
 
     public Bucket(World world, double interleaving) {
         this.world = world;
@@ -39,6 +55,12 @@ public final class Bucket {
     /** Until it heals, that share of the troubled hosts' uploads arrives damaged, besides those that are unlucky. */
     public void damageUploads(double share) {
         damagedUploads = share;
+    }
+
+    /** From now on calls last as long as their bytes take, and an object exists only once all of it has arrived. */
+    public void limitBandwidth(long newBytesPerSecond, Sharing newSharing) {
+        bytesPerSecond = newBytesPerSecond;
+        sharing = newSharing;
     }
 
     public void heal() {
@@ -80,6 +102,7 @@ public final class Bucket {
                 world.mark(Mark.UPLOAD_DAMAGED);
                 bytes[world.random().nextInt(length)] ^= 1;
             }
+            transfer(length, true);
             objects.put(name, bytes);
             world.note("uploads %s", name);
             step();
@@ -93,6 +116,7 @@ public final class Bucket {
             if (count > 0) {
                 into.putBytes(0, bytes, (int) offset, count);
             }
+            transfer(Math.max(1, count), false);
             step();
             return count;
         }
@@ -112,6 +136,20 @@ public final class Bucket {
             world.note("expires %s", name);
             world.mark(Mark.EXPIRED_IN_STORE);
             step();
+        }
+
+        private void transfer(int bytes, boolean isUpload) {
+            Task caller = world.running;
+            if (sharing == null || caller == null) {
+                return;
+            }
+            int direction = sharing == Sharing.EACH_DIRECTION && isUpload ? 1 : 0;
+            for (int left = bytes; left > 0; left -= PIECE_BYTES) {
+                long startNs =
+                        sharing == Sharing.EACH_CALL ? world.nowNs() : Math.max(world.nowNs(), freeNs[direction]);
+                freeNs[direction] = startNs + Math.min(left, PIECE_BYTES) * World.SECOND / bytesPerSecond;
+                caller.blockUntil(freeNs[direction]);
+            }
         }
 
         /** A slow call returns at once, and its thread pays before its next cycle. */

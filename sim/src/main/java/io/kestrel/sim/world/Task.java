@@ -26,6 +26,9 @@ public final class Task {
     private boolean inCycle;
     private boolean woken;
     private int sleeplessCycles;
+    private boolean mayBlock;
+    /** The cycle that is under way, once cycles may block. */
+    private Coroutine coroutine;
 
     Task(Program program, Worker worker) {
         this.program = program;
@@ -57,6 +60,19 @@ public final class Task {
         storeAnswersNs = Math.max(storeAnswersNs, world.nowNs() + durationNs);
     }
 
+    /**
+     * Stops the running cycle in the middle of a call until that time, while the world goes on. The cycle in which a task
+     * first does so cannot stop, and pays before the next.
+     */
+    void blockUntil(long atNs) {
+        awaitStore(atNs - world.nowNs());
+        mayBlock = true;
+        if (coroutine != null) {
+            runAfter(0);
+            coroutine.suspend();
+        }
+    }
+
     void onStoreAnswered() {
         storeAnswersNs = 0;
         resume();
@@ -79,7 +95,7 @@ public final class Task {
     }
 
     boolean isInCycle() {
-        return inCycle;
+        return inCycle || coroutine != null;
     }
 
     void resume() {
@@ -120,12 +136,22 @@ public final class Task {
         Task outer = world.running;
         world.running = this;
         inCycle = true;
-        boolean alive = program.execute(work);
+        boolean alive = program.execute(mayBlock ? this::workUntilBlocked : work);
         inCycle = false;
         if (alive) {
             afterCycle.run();
         }
         world.running = outer;
+    }
+
+    private void workUntilBlocked() {
+        if (coroutine == null) {
+            coroutine = new Coroutine(() -> {
+                TraceLogging.sendTo(world);
+                work();
+            });
+        }
+        coroutine = coroutine.resume() ? null : coroutine;
     }
 
     private void work() {

@@ -1,29 +1,29 @@
-package io.kestrel.server;
+package io.kestrel.server.tiering;
 
 import io.kestrel.archive.Catalog;
-import io.kestrel.archive.Disk;
 import io.kestrel.archive.Imprint;
-import io.kestrel.archive.Retention;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Packer;
-import io.kestrel.archive.cold.Store;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Memory;
+import io.kestrel.server.Context;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.function.LongPredicate;
 
-/** One of the threads that see to it that sealed segments are in the cold tier, each taking one segment at a time. */
-final class Porter {
+/**
+ * One of the threads that see to it that sealed segments are in the cold tier, each taking one segment at a time. Every
+ * node looks for what its peers have stored, and uploads it if it is missing after all. The rest needs the lease.
+ */
+public final class Uploader {
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
 
     private final Context node;
-
-    private final Notary.Parts parts;
-    private final Retention retention;
+    private final Tiering parts;
+    private final UploadPacer pacer;
     private final ColdTier tier;
     private final ColdReader cold;
     private final Packer packer;
@@ -33,41 +33,48 @@ final class Porter {
     private long storedByPeers;
     private long dueNs = Long.MIN_VALUE;
 
-    Porter(Context node, Network network, Notary.Parts parts, Retention retention, Store store, Disk disk) {
+    public Uploader(Context node, Network network, Tiering parts, UploadPacer pacer) {
         Memory memory = node.host().memory();
         this.node = node;
-
         this.parts = parts;
-        this.retention = retention;
+        this.pacer = pacer;
         this.tier = parts.tier();
-        this.cold = new ColdReader(store, node.geometry(), memory);
+        this.cold = new ColdReader(parts.store(), node.geometry(), memory);
         StreamReader reader = new StreamReader(
-                parts.storage().terms,
-                parts.storage().segments,
+                parts.terms(),
+                parts.segments(),
                 node.geometry(),
                 node.settings().cold().streams());
-        this.packer = new Packer(store, reader, memory, node.id(), network::giveWay);
-        this.catalog = new Catalog(disk, memory, node.geometry());
-        this.isWanted = segment -> segment < storedByPeers || !isLeftToPeer(segment);
+        this.packer = new Packer(parts.store(), reader, memory, node.id(), network::giveWay);
+        this.catalog = parts.segments().catalog(memory);
+        this.isWanted =
+                segment -> segment < storedByPeers || (parts.lease().mayUpload() && pacer.mayStart(node.nowNs()));
     }
 
     /** A node that hears no majority still looks for what its peers have stored, or it could never recycle. */
-    boolean advance() {
-        storedByPeers = Math.min(parts.sealer().sealedEnd(), parts.roster().storedEndOnPeers());
-        long segment = node.nowNs() < dueNs
-                ? -1
-                : tier.take(preferredFrom(), Math.max(parts.agreedEnd(), storedByPeers), isWanted);
+    public boolean advance() {
+        long nowNs = node.nowNs();
+        storedByPeers = Math.min(parts.sealer().sealedEnd(), parts.peers().storedEnd());
+        long limit = Math.max(parts.agreedEnd().getAsLong(), storedByPeers);
+        long segment = nowNs < dueNs ? -1 : tier.take(preferredFrom(), limit, isWanted);
         if (segment < 0) {
             return false;
         }
+        boolean isPaced = segment >= storedByPeers;
+        if (isPaced) {
+            pacer.onStarted(nowNs);
+        }
         boolean stored = false;
         try {
-            stored = segment < parts.storage().segments.oldest() || cold.stored(segment) != null || upload(segment);
+            stored = segment < parts.segments().oldest() || cold.stored(segment) != null || upload(segment);
         } catch (UncheckedIOException e) {
             tier.onFailure(e.getMessage());
-            parts.roster().onUpload(false);
+            parts.lease().onUpload(false);
         }
         tier.giveBack(segment, stored);
+        if (isPaced) {
+            pacer.onEnded(node.nowNs() - nowNs);
+        }
         dueNs = stored
                 ? Long.MIN_VALUE
                 : node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
@@ -76,18 +83,14 @@ final class Porter {
 
     /** What is in memory, less the term that is about to be overwritten; but once room runs short, the oldest. */
     private long preferredFrom() {
-        return retention.isShort()
+        return parts.retention().isShort()
                 ? 0
-                : parts.storage().terms.floor() + node.geometry().segmentBytes();
-    }
-
-    private boolean isLeftToPeer(long segment) {
-        return parts.roster().isLeftToPeer(segment, tier.storedEnd());
+                : parts.terms().floor() + node.geometry().segmentBytes();
     }
 
     /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */
     private boolean upload(long segment) {
-        if (segment >= parts.agreedEnd() || isLeftToPeer(segment)) {
+        if (segment >= parts.agreedEnd().getAsLong()) {
             return false;
         }
         Imprint imprint = catalog.get(segment);
@@ -95,11 +98,16 @@ final class Porter {
             parts.sealer().doubt(segment);
             return false;
         }
-        tier.onUploading(segment);
-        Index index = packer.offload(imprint);
-        parts.roster().onUpload(true);
+        Index index = packer.pack(imprint);
+        send(index);
+        parts.lease().onUpload(true);
         node.counters().increment(Counter.SEGMENTS_OFFLOADED);
         node.counters().add(Counter.COLD_BYTES_WRITTEN, index.objectBytes());
         return true;
+    }
+
+    /** Here the {@link Index#objectBytes} of every upload leave the node, and come back once to be checked. */
+    private void send(Index index) {
+        packer.store(index);
     }
 }

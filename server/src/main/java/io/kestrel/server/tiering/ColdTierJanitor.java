@@ -1,7 +1,6 @@
-package io.kestrel.server;
+package io.kestrel.server.tiering;
 
 import io.kestrel.archive.Catalog;
-import io.kestrel.archive.Disk;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
 import io.kestrel.archive.Imprint;
@@ -14,6 +13,7 @@ import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Memory;
+import io.kestrel.server.Context;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -24,14 +24,13 @@ import org.agrona.concurrent.UnsafeBuffer;
  * The thread for the cold tier's upkeep: finding where it starts and ends, vouching for each segment
  * before its local copy goes, expiry, and repairing the local disk from it.
  */
-final class Steward {
+public final class ColdTierJanitor {
     private static final long MAX_REVIEW_GAP_NS = TimeUnit.SECONDS.toNanos(10);
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
     private static final int NAMES_PER_SWEEP = 128;
 
     private final Context node;
-
-    private final Notary.Parts parts;
+    private final Tiering parts;
     private final Retention retention;
     private final Store store;
     private final ColdTier tier;
@@ -52,25 +51,24 @@ final class Steward {
 
     private long repaired = -1;
 
-    Steward(Context node, Network network, Notary.Parts parts, Retention retention, Store store, Disk disk) {
+    public ColdTierJanitor(Context node, Network network, Tiering parts) {
         Memory memory = node.host().memory();
         this.node = node;
-
         this.parts = parts;
-        this.retention = retention;
-        this.store = store;
+        this.retention = parts.retention();
+        this.store = parts.store();
         this.tier = parts.tier();
-        this.segments = parts.storage().segments;
+        this.segments = parts.segments();
         this.cold = new ColdReader(store, node.geometry(), memory);
-        this.catalog = new Catalog(disk, memory, node.geometry());
-        this.reader = new StreamReader(parts.storage().terms, segments, node.geometry());
+        this.catalog = segments.catalog(memory);
+        this.reader = new StreamReader(parts.terms(), segments, node.geometry());
         this.hasher = new Hasher(network::giveWay);
         this.stride = memory.allocate(node.geometry().strideBytes());
         this.segmentBytes = node.geometry().segmentBytes();
     }
 
     /** Takes a step, and returns whether there was one. */
-    boolean advance() {
+    public boolean advance() {
         if (node.nowNs() < dueNs) {
             return false;
         }
@@ -98,7 +96,7 @@ final class Steward {
         long first = ColdReader.firstIn(names);
         passGap(tier.takeMissed(), first, oldest);
         tier.setStart(Math.min(oldest, Math.max(first, agedEnd)));
-        long limit = Math.min(oldest, parts.roster().oldestOnPeers());
+        long limit = Math.min(oldest, parts.peers().oldest());
         boolean deleted = first < limit && expire(names, limit);
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
         reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
@@ -125,16 +123,16 @@ final class Steward {
         if (missed < segments.expiry().end()) {
             agedEnd = Math.min(next, segments.expiry().end());
         } else if (next < oldest || reader.read(next, stride) > 0) {
-            long ageNs = parts.roster().majorityTimeNs()
-                    - new Batch().wrap(stride, 0).timeNs();
+            long ageNs =
+                    parts.peers().majorityTimeNs() - new Batch().wrap(stride, 0).timeNs();
             agedEnd = ageNs > node.settings().retentionNs() ? next : agedEnd;
         }
     }
 
-    /** Oldest first, and only once the expiry is on record. What has no index goes when a later index is too old. */
+    /** The node that uploads also deletes: oldest first, and only once the expiry is on record. What has no index goes when a later index is too old. */
     private boolean expire(List<String> names, long limit) {
-        long timeNs = parts.roster().timeForExpiryNs();
-        if (timeNs < 0) {
+        long timeNs = parts.peers().majorityTimeNs();
+        if (timeNs == 0 || !parts.lease().mayUpload()) {
             return false;
         }
 
@@ -250,9 +248,8 @@ final class Steward {
 
     /** A node that has lost the record of its start would otherwise fetch the whole cold tier, only to recycle it. */
     private boolean giveUpWhatHasGoneCold(long damaged, int resets) {
-        long onPeers = parts.roster().oldestOnPeers();
-        long kept = node.geometry()
-                .segmentStart(Math.min(onPeers, parts.storage().terms.floor()));
+        long onPeers = parts.peers().oldest();
+        long kept = node.geometry().segmentStart(Math.min(onPeers, parts.terms().floor()));
         boolean gone = onPeers != Long.MAX_VALUE && damaged < kept && cold.stored(kept - segmentBytes) != null;
         if (gone) {
             segments.expireBefore(kept, resets);

@@ -1,13 +1,9 @@
 package io.kestrel.archive;
 
-/** Tells how long a position has not advanced. */
-final class Headway {
-    private long last;
+/** Tells for how long a position has not advanced, counting from the first call at the earliest. */
+final class StallTimer {
+    private long last = Long.MIN_VALUE;
     private long advancedNs;
-
-    Headway(long first) {
-        this.last = first;
-    }
 
     long stalledNs(long position, long nowNs) {
         advancedNs = position > last ? nowNs : advancedNs;

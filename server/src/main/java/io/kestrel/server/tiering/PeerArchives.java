@@ -1,0 +1,79 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.server.Account;
+import io.kestrel.server.Context;
+import java.util.Arrays;
+import java.util.function.ToLongFunction;
+
+/** What the peers last said of their archives, and the time that a majority's clocks agree on. For any thread. */
+public final class PeerArchives {
+    private static final int TIMEOUTS_UNTIL_SILENT = 20;
+
+    private final Context node;
+    private final Account[] accounts;
+    private final long[] heardNs;
+    private final long[] times;
+
+    public PeerArchives(Context node) {
+        this.node = node;
+        this.accounts = new Account[node.cluster().size()];
+        this.heardNs = new long[accounts.length];
+        this.times = new long[accounts.length];
+    }
+
+    public synchronized void onAccount(Account account) {
+        accounts[account.node()] = account;
+        heardNs[account.node()] = node.nowNs();
+    }
+
+    /** Some peer has found all before this in the store; negative if none has said so. */
+    public long storedEnd() {
+        return furthest(Account::storedEnd);
+    }
+
+    /** What this node's own clock and setting would keep. */
+    public long keepsFromNs() {
+        return node.host().wallClock().nanoTime() - node.settings().retentionNs();
+    }
+
+    /**
+     * The time by which ages are judged; 0 if too few answer. A majority finds too old whatever this node then does, so
+     * neither one wrong clock nor one wrong setting expires anything.
+     */
+    public synchronized long majorityTimeNs() {
+        for (int id = 0; id < times.length; id++) {
+            Account peer = live(id);
+            times[id] = peer == null ? Long.MIN_VALUE : peer.keepsFromNs();
+        }
+        times[node.id()] = keepsFromNs();
+        Arrays.sort(times);
+        long agreedNs = times[times.length / 2];
+        return agreedNs == Long.MIN_VALUE ? 0 : agreedNs + node.settings().retentionNs();
+    }
+
+    /** No peer that answers has anything before this on its disk. */
+    long oldest() {
+        long oldest = Long.MAX_VALUE;
+        for (int id = 0; id < accounts.length; id++) {
+            Account peer = live(id);
+            oldest = peer == null ? oldest : Math.min(oldest, peer.oldest());
+        }
+        return oldest;
+    }
+
+    /** The greatest value of any peer that answers, or -1. */
+    long furthest(ToLongFunction<Account> field) {
+        long furthest = -1;
+        for (int id = 0; id < accounts.length; id++) {
+            Account peer = live(id);
+            furthest = peer == null ? furthest : Math.max(furthest, field.applyAsLong(peer));
+        }
+        return furthest;
+    }
+
+    /** Null for this node, and for a peer that has fallen silent. */
+    synchronized Account live(int id) {
+        long silenceNs = TIMEOUTS_UNTIL_SILENT * node.settings().electionTimeoutNs();
+        return node.nowNs() - heardNs[id] < silenceNs ? accounts[id] : null;
+    }
+}
