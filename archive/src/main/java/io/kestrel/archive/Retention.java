@@ -63,11 +63,8 @@ public final class Retention {
         /** What {@link #heldEnd} would be if the store went out. */
         long checkedEnd();
 
-        /** As {@link #checkedEnd}, but not yet checked by this node: good enough for a forecast while the checks go on. */
+        /** Some node has found all before this in the store; negative if none is known to have looked. */
         long storedEnd();
-
-        /** The furthest {@link #storedEnd} of any node, which tells a slow store from this node's trouble with it. */
-        long storedEndAnywhere();
     }
 
     private final Segments segments;
@@ -82,7 +79,7 @@ public final class Retention {
     private final StallTimer checking = new StallTimer();
     private final StallTimer sealing = new StallTimer();
 
-    private volatile Room room = new Room(NEVER, NEVER, 0, false);
+    private volatile Room room = new Room(-1, -1, 0, false);
     /** How much of the log a follower may have on its disk for now. */
     private volatile long copyBytes = NEVER;
 
@@ -190,7 +187,7 @@ public final class Retention {
         // What the cold tier holds is as good as gone, so a late review refuses nothing.
         long needed = Math.max(segments.oldest(), custody.heldEnd());
         long end = needed + geometry.segmentStart(usableBytes) - geometry.segmentBytes() / 2;
-        long storedEnd = custody.storedEndAnywhere();
+        long storedEnd = custody.storedEnd();
         long expectedEnd = end + Math.max(0, storedEnd - needed);
         long watermarkBytes = storedEnd < 0 ? 0 : Math.min(bytes(WATERMARK_SEGMENTS), usableBytes / 2);
         boolean hasColdTier = custody.heldEnd() >= 0;
@@ -223,10 +220,9 @@ public final class Retention {
 
     /** Tells the operator how long the room will last, counting what the cold tier would free. */
     private void foretell(long needed, boolean isChecking, long durable, long nowNs) {
-        long storedEnd = custody.storedEnd();
-        long spareEnd = isChecking || storedEnd < 0 ? storedEnd : custody.checkedEnd();
-        long roomBytes = Math.max(0, room.end() + Math.max(0, spareEnd - needed) - durable);
-        boolean knowsColdTier = storedEnd >= 0 || !room.isBeingFreed();
+        long end = isChecking ? room.expectedEnd() : room.end() + Math.max(0, custody.checkedEnd() - needed);
+        long roomBytes = Math.max(0, end - durable);
+        boolean knowsColdTier = custody.storedEnd() >= 0 || !room.isBeingFreed();
         if (isSealingABacklog(durable, nowNs) || !reader.isCurrent(nowNs)) {
             forecast.restart();
         } else if (knowsColdTier && forecast.update(roomBytes, usableBytes, nowNs)) {

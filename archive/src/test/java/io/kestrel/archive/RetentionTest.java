@@ -19,7 +19,6 @@ class RetentionTest {
         private final long sealedEnd;
         private final long heldEnd;
         private long storedEnd;
-        private long storedEndOnPeers = -1;
 
         Custody(long sealedEnd, long heldEnd, long storedEnd) {
             this.sealedEnd = sealedEnd;
@@ -45,11 +44,6 @@ class RetentionTest {
         @Override
         public long storedEnd() {
             return storedEnd;
-        }
-
-        @Override
-        public long storedEndAnywhere() {
-            return Math.max(storedEnd, storedEndOnPeers);
         }
     }
 
@@ -157,7 +151,7 @@ class RetentionTest {
     void roomIsNotShortWhenOnlyThisNodeHasTroubleWithTheStore() {
         Retention retention = shortOfRoom();
 
-        custody.storedEndOnPeers = 9L * SEGMENT;
+        custody.storedEnd = 9L * SEGMENT;
         retention.review(archive.writer.durable(), 3 * SECOND);
 
         assertThat(retention.isShort()).isFalse();
@@ -172,7 +166,7 @@ class RetentionTest {
         retention.review(archive.writer.durable(), 20 * SECOND);
         assertThat(retention.room().isBeingFreed()).isTrue();
 
-        custody.storedEndOnPeers = SEGMENT;
+        custody.storedEnd = SEGMENT;
         retention.review(archive.writer.durable(), 21 * SECOND);
         fail(retention, 22 * SECOND);
         fail(retention, 25 * SECOND - 1);
@@ -199,7 +193,7 @@ class RetentionTest {
         Retention retention = review(new Retention.Policy(NEVER, 10L * SEGMENT, false, 1));
         assertThat(retention.copyEnd(false)).isEqualTo(NEVER);
 
-        custody.storedEndOnPeers = 5L * SEGMENT;
+        custody.storedEnd = 5L * SEGMENT;
         retention.review(archive.writer.durable(), SECOND);
         assertThat(retention.copyEnd(false)).isEqualTo(10L * SEGMENT);
 

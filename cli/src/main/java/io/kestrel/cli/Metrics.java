@@ -33,7 +33,6 @@ final class Metrics {
             Counter.SUBSCRIBERS_BEHIND,
             Counter.ARCHIVE_ROOM_BYTES,
             Counter.ARCHIVE_ROOM_SECONDS,
-            Counter.ROOM_BYTES_PER_SECOND,
             Counter.UPLOAD_LEASE_HELD,
             Counter.SEALED_END,
             Counter.COLD_START,

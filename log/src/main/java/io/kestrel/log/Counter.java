@@ -62,9 +62,6 @@ public enum Counter {
     CLOCK_SKEW_MILLISECONDS,
     /** On a leader: for how long a lack of room has held publishers back, or had them refused. */
     ROOM_LIMITED_NS,
-    /** On a leader: the rate that the room which is left allows; 0 while it sets none. */
-    ROOM_BYTES_PER_SECOND,
-    UPLOAD_LEASES_TAKEN,
     /** 1 on the node that has the lease. */
     UPLOAD_LEASE_HELD
 }

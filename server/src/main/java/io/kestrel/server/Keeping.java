@@ -12,7 +12,6 @@ import io.kestrel.server.tiering.ColdTierJanitor;
 import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.server.tiering.Tiering;
 import io.kestrel.server.tiering.UploadLease;
-import io.kestrel.server.tiering.UploadPacer;
 import io.kestrel.server.tiering.Uploader;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
@@ -57,9 +56,7 @@ final class Keeping implements Retention.Custody {
 
     List<Worker> workers(DiskWriter writer, Retention retention) {
         Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size(), leads);
-        UploadPacer pacer = new UploadPacer(
-                node.settings().cold().streams(), node.settings().electionTimeoutNs());
-        UploadLease lease = new UploadLease(node, peers, retention::isShort, pacer::isUploading);
+        UploadLease lease = new UploadLease(node, peers, retention::isShort, () -> tier.isBusy());
         Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, peers, lease, leads, tier);
         List<Worker> workers = new ArrayList<>(List.of(new Notary(node, notaryNetwork, parts)));
         Memory memory = node.host().memory();
@@ -73,8 +70,7 @@ final class Keeping implements Retention.Custody {
                     storage.terms, storage.segments, sealer, parts::agreedEnd, retention, store, tier, peers, lease);
             workers.add(chore("disk-janitor", network -> new ColdTierJanitor(node, network, tiering)::advance));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
-                workers.add(
-                        chore("disk-uploader-" + i, network -> new Uploader(node, network, tiering, pacer)::advance));
+                workers.add(chore("disk-uploader-" + i, network -> new Uploader(node, network, tiering)::advance));
             }
         }
         return workers;
@@ -102,11 +98,6 @@ final class Keeping implements Retention.Custody {
 
     @Override
     public long storedEnd() {
-        return tier == null ? -1 : tier.storedEnd();
-    }
-
-    @Override
-    public long storedEndAnywhere() {
         return tier == null ? -1 : Math.max(tier.storedEnd(), peers.storedEnd());
     }
 }

@@ -85,7 +85,6 @@ final class Leader {
 
     void resign() {
         node.counters().set(Counter.CLOCK_SKEW_MILLISECONDS, 0);
-        node.counters().set(Counter.ROOM_BYTES_PER_SECOND, 0);
         announce(null);
     }
 

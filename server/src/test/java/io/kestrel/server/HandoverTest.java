@@ -14,10 +14,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** The leader's room ends at 39.5 segments. It is throttled in the last 20, as the store has taken nothing yet. */
 class HandoverTest {
     private static final Retention.Policy POLICY = new Retention.Policy(Long.MAX_VALUE, 40L * SEGMENT, false, 1);
-    private static final Custody CUSTODY = new Custody(0, 0, 0, 0, 0);
+    private static final Custody CUSTODY = new Custody(0, 0, 0, 0);
     private static final long LATER_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private record Custody(long sealedEnd, long heldEnd, long checkedEnd, long storedEnd, long storedEndAnywhere)
+    private record Custody(long sealedEnd, long heldEnd, long checkedEnd, long storedEnd)
             implements Retention.Custody {}
 
     @TempDir

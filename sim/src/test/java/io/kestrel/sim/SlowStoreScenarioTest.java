@@ -27,10 +27,12 @@ class SlowStoreScenarioTest {
         KILL_UPLOADER,
         PAUSE_UPLOADER,
         RESTART_UPLOADER,
+        KILL_LEADING_UPLOADER,
         KILL_LEADER,
         PAUSE_LEADER,
         MAKE_UPLOADER_LEAD,
-        MAKE_OTHER_FOLLOWER_LEAD
+        MAKE_OTHER_FOLLOWER_LEAD,
+        MAKE_RESTARTED_FOLLOWER_LEAD
     }
 
     /** @param slowestSecondBytes the least that was committed in any whole second */
@@ -56,19 +58,23 @@ class SlowStoreScenarioTest {
 
         Watched watched = watch(80);
 
-        System.out.printf(
-                "OUT %s %s: %.0f%% slowest %.0f%% silence %d ms uploads %d ratio %.3f%n",
-                sharing,
-                bandwidthSegments,
-                watched.committedBytes * 100.0 / 80 / storeBytes,
-                watched.slowestSecondBytes * 100.0 / storeBytes,
-                watched.longestSilenceNs / MS,
-                watched.uploads,
-                compressionRatio());
         assertThat(watched.committedBytes).isGreaterThan(80 * storeBytes * 9 / 10);
-        assertThat(watched.slowestSecondBytes).isGreaterThan(storeBytes / 3);
+        assertThat(watched.slowestSecondBytes).isGreaterThan(storeBytes * 2 / 3);
         assertThat(watched.longestSilenceNs).isLessThan(SECOND);
         assertThat(stage.venue.count(Counter.ROOM_LIMITED_NS) - limitedNs).isBetween(72 * SECOND, 81 * SECOND);
+        finish();
+    }
+
+    /** Uploads that began together would all write, and then all read back, and each direction would be idle for half the time. */
+    @Test
+    void uploaderThatBeginsWithABacklogKeepsBothDirectionsBusy() {
+        fillDisks(Sharing.EACH_DIRECTION, 1);
+        busiestUploader().kill();
+        stage.world.runFor(20 * SECOND);
+
+        Watched watched = watch(60);
+
+        assertThat(watched.committedBytes).isGreaterThan((long) (0.9 * 60 * compressionRatio() * SEGMENT));
         finish();
     }
 
@@ -91,6 +97,15 @@ class SlowStoreScenarioTest {
                 uploader.kill();
                 stage.world.after(2 * SECOND, uploader::start);
             }
+            case KILL_LEADING_UPLOADER -> {
+                handOverTo(uploader);
+                stage.world.after(SECOND, uploader::kill);
+            }
+            case MAKE_RESTARTED_FOLLOWER_LEAD -> {
+                other.kill();
+                other.start();
+                stage.world.after(SECOND / 2, () -> handOverTo(other));
+            }
             case KILL_LEADER -> leader.kill();
             case PAUSE_LEADER -> pause(leader);
             case MAKE_UPLOADER_LEAD -> handOverTo(uploader);
@@ -98,15 +113,6 @@ class SlowStoreScenarioTest {
         }
         Watched watched = watch(60);
 
-        System.out.printf(
-                "OUT %s: %.0f%% slowest %.0f%% silence %d ms uploads %d others %d handovers %d%n",
-                change,
-                watched.committedBytes * 100.0 / 15 / compressionRatio() / SEGMENT,
-                watched.slowestSecondBytes * 400.0 / compressionRatio() / SEGMENT,
-                watched.longestSilenceNs / MS,
-                watched.uploads,
-                stage.venue.count(Counter.SEGMENTS_OFFLOADED) - uploads(uploader) - uploadedByOthers,
-                stage.venue.count(Counter.HANDOVERS));
         assertThat(watched.longestSilenceNs).isLessThan(SECOND);
         assertThat(watched.uploads).isGreaterThan(10);
         if (!change.name().endsWith("_UPLOADER")) {

@@ -19,8 +19,6 @@ public final class RoomThrottle {
     /** Unused tokens are kept for this long, which covers the longest sleep of the core's thread. */
     private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private static final double SECOND_NS = 1e9;
-
     private final Counters counters;
 
     /** The last limit, or the end of the room if that was lower. */
@@ -31,7 +29,6 @@ public final class RoomThrottle {
 
     private long lastPosition;
     private long lastNs;
-    private long reportedRate;
 
     public RoomThrottle(Counters counters) {
         this.counters = counters;
@@ -44,16 +41,14 @@ public final class RoomThrottle {
             counters.add(Counter.ROOM_LIMITED_NS, elapsedNs);
         }
         long limit = room.isBeingFreed() ? room.end() : Long.MAX_VALUE;
-        double bytesPerNs = 0;
         if (room.isBeingFreed() && room.isShortAt(position)) {
-            bytesPerNs = bytesPerNs(Math.max(0, room.expectedEnd() - position), room.watermarkBytes());
+            double bytesPerNs = bytesPerNs(Math.max(0, room.expectedEnd() - position), room.watermarkBytes());
             tokenBytes += bytesPerNs * elapsedNs - (position - lastPosition);
             tokenBytes = lastPosition == 0 ? 0 : Math.min(tokenBytes, bytesPerNs * BURST_NS);
             limit = Math.min(limit, position + (long) Math.ceil(tokenBytes));
         } else {
             tokenBytes = 0;
         }
-        report((long) (bytesPerNs * SECOND_NS));
         heldFrom = Math.min(limit, room.end());
         lastPosition = position;
         lastNs = nowNs;
@@ -66,12 +61,5 @@ public final class RoomThrottle {
      */
     private static double bytesPerNs(long roomBytes, long watermarkBytes) {
         return roomBytes / SPREAD_NS * watermarkBytes / (watermarkBytes - roomBytes);
-    }
-
-    private void report(long bytesPerSecond) {
-        if (bytesPerSecond != reportedRate) {
-            reportedRate = bytesPerSecond;
-            counters.set(Counter.ROOM_BYTES_PER_SECOND, bytesPerSecond);
-        }
     }
 }

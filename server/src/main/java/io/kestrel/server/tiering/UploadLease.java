@@ -97,7 +97,6 @@ public final class UploadLease {
         if (nowNs >= claimDueNs) {
             int nodes = node.cluster().size();
             highestNumber = (highestNumber / nodes + 1) * nodes + node.id();
-            node.counters().increment(Counter.UPLOAD_LEASES_TAKEN);
             hold(highestNumber);
         }
         mayUpload = number > 0 ? !passesOn : isNext && storedEnd >= 0 && (mayUpload || !isFit);

@@ -21,9 +21,11 @@ import java.util.function.LongPredicate;
 public final class Uploader {
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
 
+    /** Uploads start a little closer together than an even spread, so that no thread is kept idle for long. */
+    private static final double SHARE_OF_EVEN_GAP = 0.75;
+
     private final Context node;
     private final Tiering parts;
-    private final UploadPacer pacer;
     private final ColdTier tier;
     private final ColdReader cold;
     private final Packer packer;
@@ -33,11 +35,10 @@ public final class Uploader {
     private long storedByPeers;
     private long dueNs = Long.MIN_VALUE;
 
-    public Uploader(Context node, Network network, Tiering parts, UploadPacer pacer) {
+    public Uploader(Context node, Network network, Tiering parts) {
         Memory memory = node.host().memory();
         this.node = node;
         this.parts = parts;
-        this.pacer = pacer;
         this.tier = parts.tier();
         this.cold = new ColdReader(parts.store(), node.geometry(), memory);
         StreamReader reader = new StreamReader(
@@ -47,22 +48,16 @@ public final class Uploader {
                 node.settings().cold().streams());
         this.packer = new Packer(parts.store(), reader, memory, node.id(), network::giveWay);
         this.catalog = parts.segments().catalog(memory);
-        this.isWanted =
-                segment -> segment < storedByPeers || (parts.lease().mayUpload() && pacer.mayStart(node.nowNs()));
+        this.isWanted = segment -> segment < storedByPeers || (parts.lease().mayUpload() && tier.isUploadDue());
     }
 
     /** A node that hears no majority still looks for what its peers have stored, or it could never recycle. */
     public boolean advance() {
-        long nowNs = node.nowNs();
         storedByPeers = Math.min(parts.sealer().sealedEnd(), parts.peers().storedEnd());
         long limit = Math.max(parts.agreedEnd().getAsLong(), storedByPeers);
-        long segment = nowNs < dueNs ? -1 : tier.take(preferredFrom(), limit, isWanted);
+        long segment = node.nowNs() < dueNs ? -1 : tier.take(preferredFrom(), limit, isWanted);
         if (segment < 0) {
             return false;
-        }
-        boolean isPaced = segment >= storedByPeers;
-        if (isPaced) {
-            pacer.onStarted(nowNs);
         }
         boolean stored = false;
         try {
@@ -72,9 +67,6 @@ public final class Uploader {
             parts.lease().onUpload(false);
         }
         tier.giveBack(segment, stored);
-        if (isPaced) {
-            pacer.onEnded(node.nowNs() - nowNs);
-        }
         dueNs = stored
                 ? Long.MIN_VALUE
                 : node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
@@ -98,16 +90,18 @@ public final class Uploader {
             parts.sealer().doubt(segment);
             return false;
         }
+        long startedNs = node.nowNs();
         Index index = packer.pack(imprint);
-        send(index);
+        // Here the index.objectBytes() of every upload leave the node, and come back once to be checked.
+        packer.store(index);
+        long gapNs = (long) (SHARE_OF_EVEN_GAP
+                * (node.nowNs() - startedNs)
+                / node.settings().cold().streams());
+        // An idle thread looks for work once in a timeout, so a shorter gap would only delay it.
+        tier.setUploadGap(gapNs < node.settings().electionTimeoutNs() ? 0 : gapNs);
         parts.lease().onUpload(true);
         node.counters().increment(Counter.SEGMENTS_OFFLOADED);
         node.counters().add(Counter.COLD_BYTES_WRITTEN, index.objectBytes());
         return true;
-    }
-
-    /** Here the {@link Index#objectBytes} of every upload leave the node, and come back once to be checked. */
-    private void send(Index index) {
-        packer.store(index);
     }
 }

@@ -16,6 +16,8 @@ class RoomThrottleTest {
     private static final long STEP_NS = 5 * MS;
     private static final long SEGMENT = 1 << 20;
     private static final long WATERMARK = 32 * SEGMENT;
+    /** Eight segments in 20 s, and a third more, as three quarters of the watermark are used. */
+    private static final long FIRST_BYTES_PER_SECOND = 8 * SEGMENT / 20 * 4 / 3;
 
     private final Counters counters = new Counters();
     private final RoomThrottle throttle = new RoomThrottle(counters);
@@ -71,8 +73,7 @@ class RoomThrottleTest {
             assertThat(nowNs - startNs).isLessThan(SECOND);
         }
 
-        long bytesPerSecond = counters.get(Counter.ROOM_BYTES_PER_SECOND);
-        assertThat((nowNs - startNs) * bytesPerSecond / SECOND).isBetween(64 * 1024L, 68 * 1024L);
+        assertThat((nowNs - startNs) * FIRST_BYTES_PER_SECOND / SECOND).isBetween(64 * 1024L, 68 * 1024L);
     }
 
     @Test
@@ -81,7 +82,7 @@ class RoomThrottleTest {
             limit();
         }
 
-        assertThat(limit() - position).isLessThan(counters.get(Counter.ROOM_BYTES_PER_SECOND) / 10);
+        assertThat(limit() - position).isLessThan(FIRST_BYTES_PER_SECOND / 10);
         assertThat(counters.get(Counter.ROOM_LIMITED_NS)).isLessThanOrEqualTo(STEP_NS);
     }
 
