@@ -228,7 +228,11 @@ public final class Segments implements Shelf {
         disk.syncFolder();
     }
 
+    /** A writer that has outrun its spares takes an expired file, so that the disk does not hold both that and a new one. */
     synchronized Disk.File openOrCreate(long segment) {
+        if (files.ceiling(segment) == null) {
+            recycleAs(segment);
+        }
         Disk.File file = files.contains(segment) ? disk.open(name(segment)) : null;
         if (file == null) {
             file = disk.create(name(segment), geometry.segmentBytes());
