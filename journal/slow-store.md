@@ -1,5 +1,7 @@
 # A store that is slow, and who goes first
 
+The ration and the turns at uploading that this entry describes have since been replaced: see [room-and-uploader.md](room-and-uploader.md).
+
 **Problem.** [An independent check](audit.md#a-slow-store-holes-in-it-and-a-full-device) offered 5 MB/s to three nodes with 48 segments of 1 MiB each, and throttled their store to 1.2 or 0.4 MB/s.
 We had written that publishers are then held back to its pace. They were refused instead, and once heard nothing for 28 s. The check's rule allows no refusal of any kind while the store is slow.
 
