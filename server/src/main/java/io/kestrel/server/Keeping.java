@@ -12,6 +12,7 @@ import io.kestrel.server.tiering.ColdTierJanitor;
 import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.server.tiering.Tiering;
 import io.kestrel.server.tiering.UploadLease;
+import io.kestrel.server.tiering.UploadWindow;
 import io.kestrel.server.tiering.Uploader;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
@@ -56,7 +57,9 @@ final class Keeping implements Retention.Custody {
 
     List<Worker> workers(DiskWriter writer, Retention retention) {
         Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size(), leads);
-        UploadLease lease = new UploadLease(node, peers, retention::isShort, () -> tier.isBusy());
+        UploadWindow window = new UploadWindow(
+                node.settings().cold().streams(), node.settings().electionTimeoutNs());
+        UploadLease lease = new UploadLease(node, peers, retention::isShort, window::isUploading);
         Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, peers, lease, leads, tier);
         List<Worker> workers = new ArrayList<>(List.of(new Notary(node, notaryNetwork, parts)));
         Memory memory = node.host().memory();
@@ -70,7 +73,8 @@ final class Keeping implements Retention.Custody {
                     storage.terms, storage.segments, sealer, parts::agreedEnd, retention, store, tier, peers, lease);
             workers.add(chore("disk-janitor", network -> new ColdTierJanitor(node, network, tiering)::advance));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
-                workers.add(chore("disk-uploader-" + i, network -> new Uploader(node, network, tiering)::advance));
+                workers.add(
+                        chore("disk-uploader-" + i, network -> new Uploader(node, network, tiering, window)::advance));
             }
         }
         return workers;

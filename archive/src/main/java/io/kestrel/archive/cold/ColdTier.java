@@ -35,9 +35,6 @@ public final class ColdTier {
     private volatile long recheckedEnd;
     private volatile long outFromNs = Long.MAX_VALUE;
     private volatile long complaintDueNs = Long.MIN_VALUE;
-    private long takenNs;
-    /** The first upload runs alone, as nothing is known of the store. */
-    private long uploadGapNs = Long.MAX_VALUE;
 
     public ColdTier(Geometry geometry, Counters counters, NanoClock clock) {
         this.segmentBytes = geometry.segmentBytes();
@@ -128,22 +125,6 @@ public final class ColdTier {
         return segment < 0 ? takeFirst(storedEnd, end, wanted) : segment;
     }
 
-    public synchronized boolean isBusy() {
-        return !taken.isEmpty();
-    }
-
-    /**
-     * Staggers uploads. Those that start together share a slow store and end together, so room would come in rare bursts,
-     * and one direction would be idle while all of them write or all read back.
-     */
-    public synchronized boolean isUploadDue() {
-        return taken.isEmpty() || clock.nanoTime() - takenNs >= uploadGapNs;
-    }
-
-    public synchronized void setUploadGap(long gapNs) {
-        uploadGapNs = gapNs;
-    }
-
     public synchronized void giveBack(long segment, boolean isStored) {
         taken.remove(segment);
         if (isStored && segment >= storedEnd) {
@@ -170,7 +151,6 @@ public final class ColdTier {
         for (long segment = from; segment < end; segment += segmentBytes) {
             if (!taken.contains(segment) && !stored.contains(segment) && wanted.test(segment)) {
                 taken.add(segment);
-                takenNs = clock.nanoTime();
                 return segment;
             }
         }

@@ -21,11 +21,9 @@ import java.util.function.LongPredicate;
 public final class Uploader {
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
 
-    /** Uploads start a little closer together than an even spread, so that no thread is kept idle for long. */
-    private static final double SHARE_OF_EVEN_GAP = 0.75;
-
     private final Context node;
     private final Tiering parts;
+    private final UploadWindow window;
     private final ColdTier tier;
     private final ColdReader cold;
     private final Packer packer;
@@ -35,10 +33,11 @@ public final class Uploader {
     private long storedByPeers;
     private long dueNs = Long.MIN_VALUE;
 
-    public Uploader(Context node, Network network, Tiering parts) {
+    public Uploader(Context node, Network network, Tiering parts, UploadWindow window) {
         Memory memory = node.host().memory();
         this.node = node;
         this.parts = parts;
+        this.window = window;
         this.tier = parts.tier();
         this.cold = new ColdReader(parts.store(), node.geometry(), memory);
         StreamReader reader = new StreamReader(
@@ -48,7 +47,8 @@ public final class Uploader {
                 node.settings().cold().streams());
         this.packer = new Packer(parts.store(), reader, memory, node.id(), network::giveWay);
         this.catalog = parts.segments().catalog(memory);
-        this.isWanted = segment -> segment < storedByPeers || (parts.lease().mayUpload() && tier.isUploadDue());
+        this.isWanted =
+                segment -> segment < storedByPeers || (parts.lease().mayUpload() && window.mayStart(node.nowNs()));
     }
 
     /** A node that hears no majority still looks for what its peers have stored, or it could never recycle. */
@@ -59,14 +59,23 @@ public final class Uploader {
         if (segment < 0) {
             return false;
         }
+        long startedNs = node.nowNs();
+        boolean isNew = segment >= storedByPeers;
+        boolean isAlone = isNew && window.onStarted(startedNs);
         boolean stored = false;
+        boolean uploaded = false;
         try {
-            stored = segment < parts.segments().oldest() || cold.stored(segment) != null || upload(segment);
+            stored = segment < parts.segments().oldest() || cold.stored(segment) != null;
+            uploaded = !stored && upload(segment);
+            stored |= uploaded;
         } catch (UncheckedIOException e) {
             tier.onFailure(e.getMessage());
             parts.lease().onUpload(false);
         }
         tier.giveBack(segment, stored);
+        if (isNew) {
+            window.onEnded(uploaded, isAlone, node.nowNs() - startedNs);
+        }
         dueNs = stored
                 ? Long.MIN_VALUE
                 : node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
@@ -90,15 +99,9 @@ public final class Uploader {
             parts.sealer().doubt(segment);
             return false;
         }
-        long startedNs = node.nowNs();
         Index index = packer.pack(imprint);
         // Here the index.objectBytes() of every upload leave the node, and come back once to be checked.
         packer.store(index);
-        long gapNs = (long) (SHARE_OF_EVEN_GAP
-                * (node.nowNs() - startedNs)
-                / node.settings().cold().streams());
-        // An idle thread looks for work once in a timeout, so a shorter gap would only delay it.
-        tier.setUploadGap(gapNs < node.settings().electionTimeoutNs() ? 0 : gapNs);
         parts.lease().onUpload(true);
         node.counters().increment(Counter.SEGMENTS_OFFLOADED);
         node.counters().add(Counter.COLD_BYTES_WRITTEN, index.objectBytes());
