@@ -37,7 +37,7 @@ A lease in the log needs room, which is what is lacking, and one in the store ne
 and peers only notice its silence. Leases are numbered, so that a holder that wakes from a pause gives way to its successor. A claim waits for two rounds of accounts, because a node that has just woken has heard nobody.
 
 A lease that never moved would leave the uploads, and their two or three cores, on the leader after about every second fail-over. So a leader passes it on, but only while room is not short and after its uploads have ended.
-At 150 MB/s into a folder, two runs each uploaded 42 segments; the old turns uploaded 2 and 3 of them twice, and the lease none. Those runs were before the window.
+At 150 MB/s into a folder, two runs each uploaded 42 segments; the old turns uploaded 2 and 3 of them twice, and the lease none. A third run, with the window below, had none either.
 
 ## How many uploads at once
 
