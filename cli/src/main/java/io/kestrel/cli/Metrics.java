@@ -34,6 +34,7 @@ final class Metrics {
             Counter.SUBSCRIBERS_BEHIND,
             Counter.ARCHIVE_ROOM_BYTES,
             Counter.ARCHIVE_ROOM_SECONDS,
+            Counter.UPLOAD_LEASE_HELD,
             Counter.SEALED_END,
             Counter.COLD_START,
             Counter.COLD_END,

@@ -66,5 +66,9 @@ public enum Counter {
     LINK_BYTES_PER_SECOND,
     LINK_QUEUE_MICROSECONDS,
     /** On a leader: the ordinal of the present {@link Bottleneck}. */
-    BOTTLENECK
+    BOTTLENECK,
+    /** On a leader: for how long a lack of room has held publishers back, or had them refused. */
+    ROOM_LIMITED_NS,
+    /** 1 on the node that has the lease. */
+    UPLOAD_LEASE_HELD
 }

@@ -16,8 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** What all the parts of one node share. */
-record Context(Host host, Cluster cluster, Key key, int id, Counters counters, LinkScheduler link) {
-    Context(Host host, Cluster cluster, Key key, int id, Counters counters) {
+public record Context(Host host, Cluster cluster, Key key, int id, Counters counters, LinkScheduler link) {
+    public Context(Host host, Cluster cluster, Key key, int id, Counters counters) {
         this(
                 host,
                 cluster,
@@ -43,15 +43,15 @@ record Context(Host host, Cluster cluster, Key key, int id, Counters counters, L
         return new MeteredSocket(network.open(address), link);
     }
 
-    Settings settings() {
+    public Settings settings() {
         return cluster.settings();
     }
 
-    Geometry geometry() {
+    public Geometry geometry() {
         return cluster.settings().geometry();
     }
 
-    long nowNs() {
+    public long nowNs() {
         return host.clock().nanoTime();
     }
 
