@@ -324,6 +324,7 @@ final class Disaster {
                 hasColdTier ? new Settings.Cold("bucket", "", 2) : Settings.Cold.NONE,
                 "",
                 Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS);
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                true);
     }
 }

@@ -91,7 +91,8 @@ class ExpiringAuditTest {
                 Settings.Cold.NONE,
                 "",
                 Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS);
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                true);
     }
 
     private record Sleeper(Network network, World world) implements Network {

@@ -59,7 +59,8 @@ class LossyLinkTest {
                 Settings.Cold.NONE,
                 "",
                 Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS));
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                true));
         LongArrayList latencies = new LongArrayList();
         List<Load> gateways = IntStream.range(0, GATEWAYS)
                 .mapToObj(id -> new Load(rig, id, latencies))

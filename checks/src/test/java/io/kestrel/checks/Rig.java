@@ -191,7 +191,8 @@ final class Rig {
                 Settings.Cold.NONE,
                 "",
                 Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS);
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                true);
     }
 
     private record Poller(String name, Network network, Runnable poll) implements Worker {

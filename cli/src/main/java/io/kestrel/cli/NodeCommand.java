@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -140,7 +141,9 @@ final class NodeCommand implements Runnable {
 
     private static Disk impaired(Disk disk, Cluster cluster) {
         String file = cluster.settings().impairment().isolationSwitch();
-        return file.isEmpty() ? disk : new SlowDisk(disk, IsolationSwitch.watch(Path.of(file))::diskDelayNs);
+        long bytesPerSecond = Long.getLong("kestrel.slowDiskBytesPerSecond", 0);
+        LongSupplier delayNs = file.isEmpty() ? () -> 0 : IsolationSwitch.watch(Path.of(file))::diskDelayNs;
+        return file.isEmpty() && bytesPerSecond == 0 ? disk : new SlowDisk(disk, delayNs, bytesPerSecond);
     }
 
     private static boolean isReady(NodeState state) {

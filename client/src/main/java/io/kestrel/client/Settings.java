@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
  * @param sharedMemory the folder under which shared memory is kept
  * @param impairment trouble that every process injects into its links, for tests
  * @param behindAfterNs how long a live subscriber's next message may wait before it is told that it has fallen behind
+ * @param catchUpPriority whether publishers give way to a voter's catch-up where a disk or link cannot carry both
  */
 public record Settings(
         int segmentBytes,
@@ -45,7 +46,8 @@ public record Settings(
         Cold cold,
         String sharedMemory,
         Impairment impairment,
-        long behindAfterNs) {
+        long behindAfterNs,
+        boolean catchUpPriority) {
     public static final long DEFAULT_BEHIND_AFTER_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int IP_AND_UDP_HEADER_BYTES = 28;
 
@@ -84,7 +86,8 @@ public record Settings(
                 Cold.NONE,
                 "/dev/shm",
                 Impairment.NONE,
-                DEFAULT_BEHIND_AFTER_NS);
+                DEFAULT_BEHIND_AFTER_NS,
+                true);
     }
 
     public Geometry geometry() {

@@ -62,6 +62,7 @@ final class EmptyNode implements AutoCloseable {
                 Settings.Cold.NONE,
                 "",
                 Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS);
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                true);
     }
 }

@@ -72,7 +72,8 @@ record Plan(
                 cold ? new Settings.Cold("bucket", "", 1 + world.random().nextInt(3)) : Settings.Cold.NONE,
                 "",
                 Impairment.NONE,
-                BEHIND_AFTER_NS);
+                BEHIND_AFTER_NS,
+                true);
         return new Plan(
                 world.chance(0.65) ? 3 : 5,
                 world.oneOf(List.of(0, 0, 1, 2)),
@@ -107,7 +108,8 @@ record Plan(
                 Settings.Cold.NONE,
                 "",
                 Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS);
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                true);
         return new Plan(nodes, 0, Retention.KEEP_ALL, settings, 50 * US, 100 * US, 0);
     }
 
@@ -135,7 +137,8 @@ record Plan(
                 new Settings.Cold("bucket", "", 2),
                 "",
                 Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS);
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                true);
         return new Plan(nodes, 0, retention, settings, 50 * US, 100 * US, 0);
     }
 
@@ -173,6 +176,7 @@ record Plan(
                 settings.cold(),
                 settings.sharedMemory(),
                 settings.impairment(),
-                settings.behindAfterNs());
+                settings.behindAfterNs(),
+                settings.catchUpPriority());
     }
 }

@@ -54,7 +54,8 @@ final class Tools {
                 s.cold(),
                 s.sharedMemory(),
                 s.impairment(),
-                Settings.DEFAULT_BEHIND_AFTER_NS);
+                Settings.DEFAULT_BEHIND_AFTER_NS,
+                s.catchUpPriority());
         return new Plan(
                 p.nodes(), p.relays(), p.retention(), t, p.networkLatencyNs(), p.diskLatencyNs(), p.interleaving());
     }

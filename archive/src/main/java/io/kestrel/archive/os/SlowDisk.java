@@ -2,6 +2,8 @@ package io.kestrel.archive.os;
 
 import io.kestrel.archive.Disk;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -10,7 +12,19 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Another disk, whose syncs return late when a test says so. The real sync always comes first, so the delay can make a
  * node slower but never less safe.
  */
-public record SlowDisk(Disk disk, LongSupplier delayNs) implements Disk {
+public final class SlowDisk implements Disk {
+    private final Disk disk;
+    private final LongSupplier delayNs;
+    private final long bytesPerSecond;
+    private final AtomicLong busyUntilNs = new AtomicLong(System.nanoTime());
+
+    /** @param bytesPerSecond unless 0, reads and writes queue for a device of that speed, first come, first served */
+    public SlowDisk(Disk disk, LongSupplier delayNs, long bytesPerSecond) {
+        this.disk = disk;
+        this.delayNs = delayNs;
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
     @Override
     public int blockBytes() {
         return disk.blockBytes();
@@ -24,12 +38,12 @@ public record SlowDisk(Disk disk, LongSupplier delayNs) implements Disk {
     @Override
     public File open(String name) {
         File file = disk.open(name);
-        return file == null ? null : new SlowFile(file, delayNs);
+        return file == null ? null : new SlowFile(file, this);
     }
 
     @Override
     public File create(String name, long bytes) {
-        return new SlowFile(disk.create(name, bytes), delayNs);
+        return new SlowFile(disk.create(name, bytes), this);
     }
 
     @Override
@@ -60,21 +74,31 @@ public record SlowDisk(Disk disk, LongSupplier delayNs) implements Disk {
         }
     }
 
-    private record SlowFile(File file, LongSupplier delayNs) implements File {
+    private void queue(int bytes) {
+        if (bytesPerSecond > 0) {
+            long nowNs = System.nanoTime();
+            long serviceNs = TimeUnit.SECONDS.toNanos(bytes) / bytesPerSecond;
+            linger(busyUntilNs.updateAndGet(untilNs -> Math.max(untilNs, nowNs) + serviceNs) - nowNs);
+        }
+    }
+
+    private record SlowFile(File file, SlowDisk device) implements File {
         @Override
         public int read(long offset, UnsafeBuffer into, int at, int length) {
+            device.queue(length);
             return file.read(offset, into, at, length);
         }
 
         @Override
         public void write(long offset, UnsafeBuffer from, int at, int length) {
+            device.queue(length);
             file.write(offset, from, at, length);
         }
 
         @Override
         public void sync() {
             file.sync();
-            linger(delayNs.getAsLong());
+            linger(device.delayNs.getAsLong());
         }
 
         @Override

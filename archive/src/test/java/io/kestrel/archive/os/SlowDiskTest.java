@@ -16,7 +16,7 @@ class SlowDiskTest {
     @Test
     void syncNeverReturnsBeforeItsDelayAndStillReachesTheDisk(@TempDir Path folder) {
         try (FolderDisk real = new FolderDisk(folder)) {
-            Disk.File file = new SlowDisk(real, () -> DELAY_NS).create("segment", FolderDisk.BLOCK_BYTES);
+            Disk.File file = new SlowDisk(real, () -> DELAY_NS, 0).create("segment", FolderDisk.BLOCK_BYTES);
             long startNs = System.nanoTime();
 
             file.sync();

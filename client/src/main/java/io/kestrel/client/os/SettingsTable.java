@@ -43,6 +43,7 @@ final class SettingsTable {
         all.put("expire_by_size", String.valueOf(settings.expireBySize()));
         all.put("spare_segments", String.valueOf(settings.spareSegments()));
         all.put("replay_per_second", Quantities.formatBytes(settings.replayBytesPerSecond()));
+        all.put("catch_up_priority", String.valueOf(settings.catchUpPriority()));
         all.put("scrub_per_second", Quantities.formatBytes(settings.scrubBytesPerSecond()));
         all.put("cold_store", settings.cold().store());
         all.put("cold_endpoint", settings.cold().endpoint());
@@ -108,7 +109,8 @@ final class SettingsTable {
                         duration("delay", 0, MINUTE_NS),
                         duration("jitter", 0, MINUTE_NS),
                         values.get("isolation_switch")),
-                duration("behind_after", 100 * MILLISECOND_NS, 5 * MINUTE_NS));
+                duration("behind_after", 100 * MILLISECOND_NS, 5 * MINUTE_NS),
+                flag("catch_up_priority"));
     }
 
     private long size(String name, long min, long max) {

@@ -25,6 +25,8 @@ public final class Drive {
     double otherFailures;
 
     private final List<Watcher> watchers = new ArrayList<>();
+    private long bytesPerSecond;
+    private long busyUntilNs;
     private int stepsUntilCrash;
     private Runnable crash;
 
@@ -78,6 +80,20 @@ public final class Drive {
 
     public void slowReadsBy(long extraNs) {
         readSlownessNs = extraNs;
+    }
+
+    /** Reads and writes then queue for the device, first come, first served. 0 lifts the limit. */
+    public void limitTo(long newBytesPerSecond) {
+        bytesPerSecond = newBytesPerSecond;
+    }
+
+    /** Queues a transfer, and returns how long it is until the device has finished it. */
+    long queue(int bytes) {
+        if (bytesPerSecond == 0) {
+            return 0;
+        }
+        busyUntilNs = Math.max(busyUntilNs, world.nowNs()) + bytes * World.SECOND / bytesPerSecond;
+        return busyUntilNs - world.nowNs();
     }
 
     /** Something else takes all the free space but this much. */

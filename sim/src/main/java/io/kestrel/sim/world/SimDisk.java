@@ -123,9 +123,9 @@ final class SimDisk implements Disk {
     }
 
     /** The call returns at once, and its thread pays before its next cycle. */
-    private void takeTime(long slownessNs) {
+    private void takeTime(long slownessNs, int bytes) {
         if (world.running != null) {
-            world.running.hold(world.random().nextLong(2 * drive.latencyNs + slownessNs));
+            world.running.hold(drive.queue(bytes) + world.random().nextLong(2 * drive.latencyNs + slownessNs));
         }
     }
 
@@ -152,7 +152,7 @@ final class SimDisk implements Disk {
             if (bytes > 0) {
                 into.putBytes(at, inode.live, (int) offset, bytes);
             }
-            takeTime(drive.readSlownessNs);
+            takeTime(drive.readSlownessNs, bytes);
             stepUnlocked();
             return bytes;
         }
@@ -164,7 +164,7 @@ final class SimDisk implements Disk {
             byte[] bytes = new byte[length];
             from.getBytes(at, bytes);
             drive.write(inode, Math.toIntExact(offset), bytes);
-            takeTime(drive.writeSlownessNs);
+            takeTime(drive.writeSlownessNs, length);
             step();
         }
 
