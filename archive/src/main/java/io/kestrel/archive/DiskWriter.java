@@ -23,11 +23,25 @@ public final class DiskWriter implements AutoCloseable {
 
     private static final long NOTHING = -1;
 
+    /** Whoever shares out the rest of the disk. It is called on the writer's thread, and must not block. */
+    public interface Listener {
+        Listener NONE = new Listener() {};
+
+        /** Returns how many strides that are not yet committed the write may take, up to {@code maxStrides}. */
+        default int onWrite(int maxStrides, long nowNs) {
+            return maxStrides;
+        }
+
+        /** @param overran whether more is waiting now than the largest write of uncommitted bytes takes */
+        default void onSync(long latencyNs, boolean overran) {}
+    }
+
     private final Segments segments;
     private final Geometry geometry;
     private final Ring ring;
     private final NanoClock clock;
     private final Counters counters;
+    private final Listener listener;
     private final Runnable onProgress;
     private final int blockBytes;
     /** Writing from a copy keeps the block's unused end zero, and its bytes still while the device reads them. */
@@ -52,12 +66,14 @@ public final class DiskWriter implements AutoCloseable {
             Memory memory,
             NanoClock clock,
             Counters counters,
+            Listener listener,
             Runnable onProgress) {
         this.segments = segments;
         this.geometry = segments.geometry();
         this.ring = ring;
         this.clock = clock;
         this.counters = counters;
+        this.listener = listener;
         this.onProgress = onProgress;
         this.blockBytes = segments.disk().blockBytes();
         this.staging = memory.allocate(MAX_STRIDES_PER_WRITE * geometry.strideBytes());
@@ -152,7 +168,8 @@ public final class DiskWriter implements AutoCloseable {
         startedNs = clock.nanoTime();
         long start = from & -blockBytes;
         long end = Math.min(available, segment + geometry.segmentBytes());
-        long to = Math.min(end, geometry.strideStart(from) + staging.capacity());
+        long maxBytes = (long) listener.onWrite(MAX_STRIDES_PER_WRITE, startedNs) * geometry.strideBytes();
+        long to = Math.min(end, geometry.strideStart(from) + maxBytes);
         long backlogEnd = geometry.strideStart(Math.min(end, committed.get()));
         if (backlogEnd >= to) {
             // A node that is behind must outrun its peers, even on a disk that they keep busy. Whole strides need no
@@ -173,10 +190,16 @@ public final class DiskWriter implements AutoCloseable {
 
     private void sync() {
         file.sync();
+        long backlogBytes = target.get() - written;
         durable.set(written);
         written = NOTHING;
         onProgress.run();
         counters.increment(Counter.SYNCS);
-        counters.add(Counter.SYNC_NS, clock.nanoTime() - startedNs);
+        long latencyNs = clock.nanoTime() - startedNs;
+        counters.add(Counter.SYNC_NS, latencyNs);
+        if (backlogBytes >= geometry.strideBytes()) {
+            counters.add(Counter.DISK_LIMITED_NS, latencyNs);
+        }
+        listener.onSync(latencyNs, backlogBytes > staging.capacity());
     }
 }

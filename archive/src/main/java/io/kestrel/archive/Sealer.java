@@ -24,7 +24,6 @@ public final class Sealer {
     private final StreamReader reader;
     private final Catalog catalog;
     private final Counters counters;
-    private final UnsafeBuffer run;
     private final UnsafeBuffer stride;
     private final Hasher hasher;
     private final NavigableSet<Long> doubts = new ConcurrentSkipListSet<>();
@@ -45,8 +44,7 @@ public final class Sealer {
         this.reader = reader;
         this.catalog = new Catalog(segments.disk(), memory, geometry);
         this.counters = counters;
-        this.run = memory.allocate(Math.min(geometry.segmentBytes(), ReadSize.MAX_STRIDES * geometry.strideBytes()));
-        this.stride = new UnsafeBuffer(run, 0, geometry.strideBytes());
+        this.stride = memory.allocate(geometry.strideBytes());
     }
 
     /** For any thread: the chain reaches this far. */
@@ -109,12 +107,11 @@ public final class Sealer {
             hashedEnd = end;
             return true;
         }
-        int bytes = hashedEnd + stride.capacity() <= readyEnd ? readNext() : 0;
-        if (bytes == 0) {
+        if (hashedEnd + stride.capacity() > readyEnd || reader.read(hashedEnd, stride) != stride.capacity()) {
             return false;
         }
-        hasher.add(run, bytes);
-        hashedEnd += bytes;
+        hasher.add(stride, stride.capacity());
+        hashedEnd += stride.capacity();
         digest = hashedEnd == end ? hasher.finish() : null;
         return true;
     }
@@ -125,12 +122,6 @@ public final class Sealer {
         if (imprint.end() >= segment) {
             moveTo(imprint.end(), imprint);
         }
-    }
-
-    /** A run that fails is tried again as one stride, which shows where the damage is. */
-    private int readNext() {
-        int bytes = reader.readRun(hashedEnd, run);
-        return bytes == 0 && reader.read(hashedEnd, stride) == stride.capacity() ? stride.capacity() : bytes;
     }
 
     /** The catalog may be ahead of a log that was cut short, and what it says is never computed anew. */

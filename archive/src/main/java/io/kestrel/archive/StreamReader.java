@@ -22,19 +22,18 @@ public final class StreamReader {
     private final Shelf shelf;
     private final Geometry geometry;
     private final Chain chain;
-    private final ReadSize readSize;
+    private final ReadGate gate;
 
     public StreamReader(TermBuffers terms, Shelf shelf, Geometry geometry) {
-        this(terms, shelf, geometry, 1);
+        this(terms, shelf, geometry, ReadGate.OPEN);
     }
 
-    /** For one of that many threads that keep up with the stream between them. */
-    public StreamReader(TermBuffers terms, Shelf shelf, Geometry geometry, int threads) {
+    public StreamReader(TermBuffers terms, Shelf shelf, Geometry geometry, ReadGate gate) {
         this.terms = terms;
         this.shelf = shelf;
         this.geometry = geometry;
         this.chain = new Chain(geometry);
-        this.readSize = new ReadSize(geometry.strideBytes(), threads);
+        this.gate = gate;
     }
 
     public Geometry geometry() {
@@ -56,8 +55,8 @@ public final class StreamReader {
 
     /** Returns how many of the stride's bytes are committed and now in the buffer, or a negative constant. */
     public int read(long stride, UnsafeBuffer into) {
-        int bytes = (int) Math.min(geometry.strideBytes(), terms.commit() - stride);
-        if (bytes <= 0) {
+        int bytes = Math.clamp(terms.commit() - stride, 0, geometry.strideBytes());
+        if (bytes == 0) {
             return UNREADABLE;
         }
         if (terms.copy(stride, into, 0, bytes)) {
@@ -71,7 +70,13 @@ public final class StreamReader {
         if (!knowsEpochsOf(stride)) {
             return stride < shelf.oldest() ? EXPIRED : UNREADABLE;
         }
-        if (readShelf(stride, into, readSize.bytes()) && verifies(stride, into, geometry.strideBytes())) {
+        int pieceBytes = gate.enter();
+        if (pieceBytes == 0) {
+            return UNREADABLE;
+        }
+        boolean isWhole = shelf.read(stride, into, pieceBytes);
+        gate.leave();
+        if (isWhole && verifies(stride, into, geometry.strideBytes())) {
             return geometry.strideBytes();
         }
         // It may have been recycled, or the whole log dropped, while it was being read.
@@ -82,21 +87,6 @@ public final class StreamReader {
             shelf.onDamage(stride);
         }
         return shelf.isMissing(stride) ? MISSING : UNREADABLE;
-    }
-
-    /**
-     * For a reader that goes through everything in order: takes several strides of one segment from the shelf at once, if
-     * it is too busy for single ones to gain on the stream. Returns how many bytes, or 0 if {@link #read} is to be used.
-     */
-    int readRun(long stride, UnsafeBuffer into) {
-        long onShelfEnd = Math.min(terms.floor(), geometry.strideStart(terms.commit()));
-        long end = Math.min(onShelfEnd, geometry.segmentStart(stride) + geometry.segmentBytes());
-        int bytes = Math.clamp(end - stride, 0, readSize.strides() * geometry.strideBytes());
-        if (bytes <= geometry.strideBytes() || !knowsEpochsOf(stride)) {
-            return 0;
-        }
-        UnsafeBuffer run = new UnsafeBuffer(into, 0, bytes);
-        return readShelf(stride, run, bytes) && verifies(stride, run, bytes) ? bytes : 0;
     }
 
     /**
@@ -128,12 +118,5 @@ public final class StreamReader {
             offset += chain.batch().length();
         }
         return offset == to;
-    }
-
-    private boolean readShelf(long stride, UnsafeBuffer into, int pieceBytes) {
-        long commit = terms.commit();
-        boolean whole = shelf.read(stride, into, pieceBytes);
-        readSize.onStrideRead((terms.commit() - commit) * geometry.strideBytes() / into.capacity());
-        return whole;
     }
 }

@@ -71,7 +71,8 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
             disk.close();
             throw e;
         }
-        this.writer = new DiskWriter(segments, terms.ring(), end(), memory, () -> 0, counters, () -> {});
+        this.writer = new DiskWriter(
+                segments, terms.ring(), end(), memory, () -> 0, counters, DiskWriter.Listener.NONE, () -> {});
         this.reader = new StreamReader(terms, segments, geometry);
     }
 

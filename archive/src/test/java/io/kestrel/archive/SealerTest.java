@@ -22,13 +22,13 @@ class SealerTest {
 
     private Archive archive;
     private Sealer sealer;
-    private Forerunner forerunner;
+    private HashAhead hashAhead;
 
     @BeforeEach
     void open() {
         archive = new Archive(folder);
         sealer = new Sealer(archive.segments, archive.reader, archive.memory, archive.counters, () -> {});
-        forerunner = new Forerunner(sealer, archive.terms, Archive.GEOMETRY, archive.memory, () -> {});
+        hashAhead = new HashAhead(sealer, archive.terms, Archive.GEOMETRY, archive.memory, () -> {});
     }
 
     @AfterEach
@@ -42,7 +42,7 @@ class SealerTest {
         long backlogBytes = archive.terms.floor();
 
         for (int step = 0; step < 60; step++) {
-            while (forerunner.advance()) {}
+            while (hashAhead.advance()) {}
             sealer.advance(archive.writer.durable());
             archive.commitUntil(archive.end() + SEGMENT / 3);
         }
@@ -54,20 +54,20 @@ class SealerTest {
     }
 
     @Test
-    void forerunnerRestsWhileTheSealerKeepsUp() {
+    void hashAheadRestsWhileTheSealerKeepsUp() {
         for (int step = 0; step < 12; step++) {
             archive.commitUntil(archive.end() + SEGMENT / 2);
-            assertThat(forerunner.advance()).isFalse();
+            assertThat(hashAhead.advance()).isFalse();
             seal();
         }
     }
 
     @Test
-    void forerunnerThatIsLappedInsideASegmentOffersNothingForIt() throws Exception {
+    void hashAheadThatIsLappedInsideASegmentOffersNothingForIt() throws Exception {
         archive.commitUntil(3L * SEGMENT + 100);
-        assertThat(forerunner.advance()).isTrue();
+        assertThat(hashAhead.advance()).isTrue();
         archive.commitUntil(8L * SEGMENT + 100);
-        while (forerunner.advance()) {}
+        while (hashAhead.advance()) {}
 
         seal();
 

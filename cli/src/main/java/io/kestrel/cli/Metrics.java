@@ -36,6 +36,7 @@ final class Metrics {
             Counter.SEALED_END,
             Counter.COLD_START,
             Counter.COLD_END,
+            Counter.DISK_READ_WINDOW_BYTES,
             Counter.CLOCK_SKEW_MILLISECONDS);
 
     private Metrics() {}

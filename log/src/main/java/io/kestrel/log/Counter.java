@@ -34,7 +34,7 @@ public enum Counter {
     SUBSCRIBERS,
     SUBSCRIBERS_BEHIND,
     FEED_BYTES_SENT,
-    /** The part of that which counts against {@code replay_per_second}, peers' catch-ups aside. */
+    /** The part of that which came from the archive, peers' catch-ups aside. */
     REPLAY_BYTES_SENT,
     ARCHIVE_BYTES_READ,
     DAMAGED_STRIDES,
@@ -59,5 +59,13 @@ public enum Counter {
     /** A batch from the leader did not verify, and was asked for again. */
     BATCHES_REJECTED,
     /** On a leader: how far its wall clock is from the majority's. */
-    CLOCK_SKEW_MILLISECONDS
+    CLOCK_SKEW_MILLISECONDS,
+    /** Time that the log's writer spent on writes at whose end a stride or more was waiting: the disk was the limit. */
+    DISK_LIMITED_NS,
+    /** How many bytes of reads may now be outstanding at the disk. */
+    DISK_READ_WINDOW_BYTES,
+    /** This, the next two and {@link #SCRUBBED_BYTES} say what the archive was read for. */
+    CATCH_UP_BYTES_READ,
+    RECLAIM_BYTES_READ,
+    REPLAY_BYTES_READ
 }

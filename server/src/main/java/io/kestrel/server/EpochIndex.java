@@ -1,6 +1,6 @@
 package io.kestrel.server;
 
-import io.kestrel.archive.ReadSize;
+import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Shelf;
 import io.kestrel.consensus.EpochTable;
@@ -75,12 +75,12 @@ final class EpochIndex implements LongToIntFunction {
         long first = geometry.strideStart(known.start());
         int expectedCrc = 0;
         for (long stride = first; stride >= segments.oldest(); stride -= geometry.strideBytes()) {
-            int bytes = (int) Math.min(geometry.strideBytes(), terms.commit() - stride);
+            int bytes = Math.clamp(terms.commit() - stride, 0, geometry.strideBytes());
             if (stride == first && stride + bytes <= known.start()) {
                 break;
             }
             boolean isRead =
-                    terms.copy(stride, buffer, 0, bytes) || segments.read(stride, buffer, ReadSize.GENTLE_BYTES);
+                    terms.copy(stride, buffer, 0, bytes) || segments.read(stride, buffer, ReadGate.USUAL_PIECE_BYTES);
             EpochTable within = EpochTable.EMPTY;
             chain.startAt(stride);
             for (int at = 0;

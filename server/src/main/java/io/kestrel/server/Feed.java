@@ -6,9 +6,10 @@ import io.kestrel.client.Settings;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
-import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.replay.ArchiveReader;
+import io.kestrel.server.replay.StrideCache;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Budget;
 import io.kestrel.transport.Feeds;
@@ -35,7 +36,7 @@ import org.agrona.concurrent.NanoClock;
 
 /**
  * A thread that serves the committed stream over UDP, on a node or a relay. Readers take turns, and each has only a
- * position, so a slow one costs no memory and holds nobody back. Repairs and replays draw on budgets of their own.
+ * position, so a slow one costs no memory and holds nobody back. Repairs draw on a budget of their own.
  */
 final class Feed implements Worker {
     /** A turn may draw several answers, so a feed that listened no more than it spoke would drop NAKs when busiest. */
@@ -63,7 +64,7 @@ final class Feed implements Worker {
     final TermBuffers terms;
     final CommitTimeCache commitTimes;
     final StreamReader reader;
-    final Replays replays;
+    final StrideCache strides;
     final Stragglers stragglers;
     final Budget repairs;
     final Switchboard switchboard;
@@ -75,7 +76,7 @@ final class Feed implements Worker {
     private final NanoClock clock;
     private final Network network;
     private final Station station;
-    private final Librarian librarian;
+    private final ArchiveReader archive;
     private final Gate gate;
     private final Searches searches;
     private final Share share = new Share();
@@ -87,7 +88,6 @@ final class Feed implements Worker {
     private long nowNs;
     private long sweepDueNs;
     private long serial;
-    private boolean stragglersGoFirst;
 
     private long sweptCommit;
     private long unsweptBytes;
@@ -101,13 +101,13 @@ final class Feed implements Worker {
             Network network,
             Socket socket,
             Station station,
-            Librarian librarian,
+            ArchiveReader archive,
             Counters counters) {
         this.clock = host.clock();
         this.network = network;
         this.socket = socket;
         this.station = station;
-        this.librarian = librarian;
+        this.archive = archive;
         this.counters = counters;
         this.terms = station.terms;
         this.commitTimes = new CommitTimeCache(terms.commitTimes());
@@ -115,16 +115,12 @@ final class Feed implements Worker {
         this.sweepDueNs = nowNs;
         this.wire = new Wire(settings.datagramBytes());
         this.reader = new StreamReader(terms, station.shelf, settings.geometry());
-        Geometry geometry = settings.geometry();
-        this.replays = new Replays(
-                space -> new StrideCache(librarian, network, space, terms, geometry),
-                (_, earlier) -> earlier != null ? earlier : host.memory().allocate(geometry.strideBytes()),
-                new Lender(host, geometry, socket.address()));
+        this.strides = new StrideCache(host, archive, network, terms, settings.geometry(), socket.address());
         this.repairs = new Budget(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.switchboard = station.switchboard;
         this.stragglers = new Stragglers(switchboard.allowance);
         this.absence = new Absence(SharedStream.leaseNs(settings));
-        this.searches = new Searches(this, librarian);
+        this.searches = new Searches(this, archive);
         this.outlets = new Outlets(this, station.ledger);
         Key key = station.key;
         this.gate =
@@ -143,9 +139,9 @@ final class Feed implements Worker {
         }
     }
 
-    /** After its thread and the librarian's have stopped. */
+    /** After its thread and the readers' have stopped. */
     void close() {
-        replays.lender().close();
+        strides.close();
     }
 
     @Override
@@ -168,7 +164,7 @@ final class Feed implements Worker {
         }
         searches.poll(nowNs);
         int bytes = takeTurns(terms.commit());
-        replays.serve(nowNs);
+        strides.serve(nowNs);
         socket.flush();
         if (bytes > 0) {
             counters.add(Counter.FEED_BYTES_SENT, bytes);
@@ -194,8 +190,7 @@ final class Feed implements Worker {
     }
 
     private int takeTurns(long commit) {
-        int first = stragglersGoFirst ? stragglers.serve(commit, nowNs) : 0;
-        return first + outlets.takeTurns(commit, nowNs) + stragglers.serve(commit, nowNs);
+        return outlets.takeTurns(commit, nowNs) + stragglers.serve(commit, nowNs);
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
@@ -239,22 +234,13 @@ final class Feed implements Worker {
         return Math.max(earlierCommit, terms.floor());
     }
 
-    /** Stragglers and the rest draw on one budget, so whichever has just done so comes last when it refills. */
-    void onReplayed(Outlet outlet, int bytes) {
-        switchboard.onReplayed(outlet.session.grant(), bytes, leads(), nowNs);
-        if (outlet.session.grant().role() != Grant.Role.NODE) {
-            counters.add(Counter.REPLAY_BYTES_SENT, bytes);
-            stragglersGoFirst = !outlet.straggles();
-        }
-    }
-
     boolean leads() {
         return station.leads.getAsBoolean();
     }
 
     /** A peer is never offered the cold tier: it needs no copy of it, and must not come to wait for the store. */
     long oldestFor(Session session) {
-        return session.grant().role() == Grant.Role.NODE ? reader.oldest() : librarian.oldest();
+        return session.grant().role() == Grant.Role.NODE ? reader.oldest() : archive.oldest();
     }
 
     private void sendOffer(Outlet outlet, long echoNs) {

@@ -3,6 +3,7 @@ package io.kestrel.server;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Spares;
+import io.kestrel.server.storage.Scrubber;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +19,7 @@ final class Housekeeping implements Worker {
     private final DiskWriter writer;
     private final Retention retention;
     private final Spares spares;
-    private final Mender mender;
+    private final Scrubber scrubber;
     private final Witness witness;
 
     private long reviewDueNs = Long.MIN_VALUE;
@@ -31,7 +32,7 @@ final class Housekeeping implements Worker {
             DiskWriter writer,
             Retention retention,
             Spares spares,
-            Mender mender,
+            Scrubber scrubber,
             Witness witness) {
         this.witness = witness;
         this.clock = clock;
@@ -39,7 +40,7 @@ final class Housekeeping implements Worker {
         this.writer = writer;
         this.retention = retention;
         this.spares = spares;
-        this.mender = mender;
+        this.scrubber = scrubber;
     }
 
     @Override
@@ -58,7 +59,7 @@ final class Housekeeping implements Worker {
         if (nowNs >= reviewDueNs) {
             reviewDueNs = retention.review(durable, nowNs) ? nowNs : nowNs + REVIEW_NS;
         }
-        dueNs = Math.min(reviewDueNs, Math.min(spares.prepare(durable, nowNs), mender.poll(durable, nowNs)));
+        dueNs = Math.min(reviewDueNs, Math.min(spares.prepare(durable, nowNs), scrubber.poll(durable, nowNs)));
         return 0;
     }
 

@@ -98,7 +98,10 @@ final class Inquiries {
                 .disk((byte) state.disk().ordinal())
                 .members(state.members())
                 .history(state.history());
-        state.counters().values().forEach(value -> wire.out().putLong(wire.extend(Long.BYTES), value));
+        // The smallest MTU has no room for the last counters.
+        state.counters().values().stream()
+                .limit(wire.room() / Long.BYTES)
+                .forEach(value -> wire.out().putLong(wire.extend(Long.BYTES), value));
         wire.send(peers.socket, asker.from, asker.seal);
     }
 }

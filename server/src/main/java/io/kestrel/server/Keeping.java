@@ -2,13 +2,18 @@ package io.kestrel.server;
 
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.DiskWriter;
-import io.kestrel.archive.Forerunner;
+import io.kestrel.archive.HashAhead;
+import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Sealer;
 import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.Tiers;
 import io.kestrel.log.Memory;
+import io.kestrel.server.replay.ColdReaderPool;
+import io.kestrel.server.storage.ReadClass;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.ArrayList;
@@ -21,7 +26,7 @@ final class Keeping implements Retention.Custody {
     final Sealer sealer;
     final ColdTierCheck coldTierCheck;
     /** Null without a cold tier. */
-    final Annex annex;
+    final ColdReaderPool coldReaders;
 
     private final Context node;
     private final Resources resources;
@@ -40,14 +45,15 @@ final class Keeping implements Retention.Custody {
         this.disk = disk;
         this.store = storage.store;
         this.coldTierCheck = new ColdTierCheck(node, storage);
-        StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry());
         this.notaryNetwork = resources.network();
+        ReadGate gate = storage.scheduler.gate(ReadClass.RECLAIM, notaryNetwork);
+        StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry(), gate);
         this.sealer =
                 new Sealer(storage.segments, reader, node.host().memory(), node.counters(), notaryNetwork::giveWay);
         this.tier = store == null
                 ? null
                 : new ColdTier(node.geometry(), node.counters(), node.host().clock());
-        this.annex = store == null ? null : new Annex(node, resources, storage, tier, store);
+        this.coldReaders = store == null ? null : new ColdReaderPool(tier);
     }
 
     List<Worker> workers(DiskWriter writer, Retention retention) {
@@ -56,20 +62,27 @@ final class Keeping implements Retention.Custody {
         List<Worker> workers = new ArrayList<>(List.of(new Notary(node, notaryNetwork, parts)));
         Memory memory = node.host().memory();
         workers.add(chore(
-                "forerunner",
-                network -> new Forerunner(sealer, storage.terms, node.geometry(), memory, network::giveWay)::advance));
+                "hash-ahead",
+                network -> new HashAhead(sealer, storage.terms, node.geometry(), memory, network::giveWay)::advance));
         if (store != null) {
-            workers.addAll(annex.librarians());
             workers.add(chore("disk-cold-check", _ -> coldTierCheck::advance));
             workers.add(chore(
                     "disk-steward", network -> new Steward(node, network, parts, retention, store, disk)::advance));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
+                workers.add(chore("disk-cold-" + i, this::addColdReader));
                 workers.add(chore(
                         "disk-porter-" + i,
                         network -> new Porter(node, network, parts, retention, store, disk)::advance));
             }
         }
         return workers;
+    }
+
+    private BooleanSupplier addColdReader(Network network) {
+        Memory memory = node.host().memory();
+        Tiers tiers =
+                new Tiers(storage.segments, tier, new ColdReader(store, node.geometry(), memory), node.counters());
+        return coldReaders.addThread(network, new StreamReader(storage.terms, tiers, node.geometry()), memory);
     }
 
     private Chore chore(String name, Function<Network, BooleanSupplier> steps) {

@@ -20,6 +20,10 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.replay.ArchiveReader;
+import io.kestrel.server.storage.DiskScheduler;
+import io.kestrel.server.storage.ReadClass;
+import io.kestrel.server.storage.Scrubber;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -33,7 +37,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -41,8 +44,6 @@ import java.util.stream.IntStream;
  * the process if any of them throws.
  */
 public final class Node implements AutoCloseable {
-    private static final int LIBRARIANS = 3;
-
     private final Counters counters = new Counters();
     private final List<Worker> workers = new ArrayList<>();
     private final Resources resources;
@@ -131,7 +132,11 @@ public final class Node implements AutoCloseable {
         vitals = new Vitals(node, segments);
         Roster roster = new Roster(node, vitals::leads);
         Keeping keeping = new Keeping(node, resources, storage, roster, disk);
-        Librarian librarian = hireLibrarians(node, storage, keeping.annex);
+        ArchiveReader archive =
+                new ArchiveReader(host, terms, segments, node.geometry(), storage.scheduler, keeping.coldReaders);
+        for (int i = 0; i < DiskScheduler.MAX_READS; i++) {
+            workers.add(archive.addThread(resources.network()));
+        }
         Feed.Station station = new Feed.Station(
                 node.key(),
                 new Switchboard(host, settings, feedAddresses),
@@ -140,7 +145,7 @@ public final class Node implements AutoCloseable {
                 storage.ledger,
                 vitals::leads);
         Feed[] feeds = feedSockets.entrySet().stream()
-                .map(bound -> new Feed(host, settings, bound.getKey(), bound.getValue(), station, librarian, counters))
+                .map(bound -> new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters))
                 .toArray(Feed[]::new);
         Arrays.stream(feeds).forEach(feed -> resources.add(feed::close));
 
@@ -152,6 +157,7 @@ public final class Node implements AutoCloseable {
                 host.memory(),
                 host.clock(),
                 counters,
+                storage.scheduler,
                 coreNetwork::wake);
         resources.add(writer::close);
         Replica replica = new Replica(node.host().clock(), storage, writer, counters, writerNetwork::wake, () -> {
@@ -166,33 +172,14 @@ public final class Node implements AutoCloseable {
                 replica,
                 handoffs,
                 addReplicators(node, storage),
-                new Recalls(librarian, counters),
+                new Recalls(archive, counters),
                 retention,
                 keeping,
                 keeping.coldTierCheck,
                 vitals);
         core = new Core(node, coreNetwork, peers, parts, storage, mode);
-        workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), librarian, core));
+        workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), core));
         Collections.addAll(workers, feeds);
-    }
-
-    /** Returns the first, who takes the errands of all. */
-    private Librarian hireLibrarians(Context node, Storage storage, Annex annex) {
-        IntFunction<StreamReader> readers =
-                staff -> new StreamReader(storage.terms, storage.segments, node.geometry(), staff);
-        Librarian first = new Librarian(node.host(), resources.network(), readers.apply(LIBRARIANS), annex);
-        fillStaff(node.host(), first, LIBRARIANS, readers);
-        Librarian reserve =
-                first.hireReserve(node.host(), resources.network(), readers.apply(StrideCache.HURRIED_READS));
-        workers.add(reserve);
-        fillStaff(node.host(), reserve, StrideCache.HURRIED_READS, readers);
-        return first;
-    }
-
-    private void fillStaff(Host host, Librarian first, int staff, IntFunction<StreamReader> readers) {
-        for (int hired = 1; hired < staff; hired++) {
-            workers.add(first.hire(host, resources.network(), readers.apply(staff)));
-        }
     }
 
     private Retention addHousekeeping(
@@ -202,7 +189,7 @@ public final class Node implements AutoCloseable {
         Retention.Policy policy = new Retention.Policy(
                 settings.retentionNs(),
                 settings.diskBudgetBytes(),
-                settings.expireBySize() && keeping.annex == null,
+                settings.expireBySize() && keeping.coldReaders == null,
                 settings.spareSegments());
         StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry());
         Retention retention = new Retention(
@@ -215,8 +202,17 @@ public final class Node implements AutoCloseable {
         }
         Network network = resources.network();
         Inspector inspector = new Inspector(storage.segments, keeping.sealer, host.memory(), network::giveWay);
-        Mender mender = new Mender(node, network, storage.segments, storage.terms, inspector, writer::rewriteTail);
-        workers.add(new Housekeeping(host.clock(), network, writer, retention, spares, mender, storage.witness));
+        Scrubber scrubber = new Scrubber(
+                host,
+                settings.scrubBytesPerSecond(),
+                counters,
+                storage.scheduler.gate(ReadClass.SCRUB, network),
+                () -> node.peerUpstream(network),
+                storage.segments,
+                storage.terms,
+                inspector,
+                writer::rewriteTail);
+        workers.add(new Housekeeping(host.clock(), network, writer, retention, spares, scrubber, storage.witness));
         return retention;
     }
 

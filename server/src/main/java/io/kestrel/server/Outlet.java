@@ -2,6 +2,7 @@ package io.kestrel.server;
 
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
+import io.kestrel.server.replay.StrideCache;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Budget;
 import io.kestrel.transport.Feeds;
@@ -33,9 +34,7 @@ final class Outlet implements Outflow.Source {
     /** Earned by getting on, so that a reader that only ever asks again gets a trickle, but one that lost much does not. */
     private final Budget repairs;
 
-    private final StrideCache.Ticket warm;
-    private final StrideCache.Ticket cold;
-    private final StrideCache.Ticket lent;
+    private final StrideCache.Ticket strides;
     private final Stragglers.Ticket straggler;
     private final boolean isPeer;
     private final boolean yields;
@@ -56,11 +55,7 @@ final class Outlet implements Outflow.Source {
         this.feed = feed;
         this.heardNs = nowNs;
         this.isPeer = session.grant().role() == Grant.Role.NODE;
-        this.warm = feed.replays
-                .warm(session.grant())
-                .ticket(isPeer ? new Haste(feed.reader.geometry(), feed.counters) : null);
-        this.cold = feed.replays.cold().ticket(null);
-        this.lent = feed.replays.lent().ticket(null);
+        this.strides = feed.strides.ticket(session.grant());
         this.straggler = feed.stragglers.ticket(this);
         this.yields = feed.mustYield(session);
         this.repairs = new Budget(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
@@ -86,10 +81,6 @@ final class Outlet implements Outflow.Source {
         return flowing && outflow.sent() < feed.terms.floor();
     }
 
-    boolean lacksReplayBudget(long atNs) {
-        return isBehind() && !feed.switchboard.mayReplay(session.grant(), atNs);
-    }
-
     boolean straggles() {
         return yields && outflow.sent() < feed.recentFrom();
     }
@@ -100,9 +91,7 @@ final class Outlet implements Outflow.Source {
     }
 
     void leaveQueues() {
-        warm.cancel();
-        cold.cancel();
-        lent.cancel();
+        strides.cancel();
         straggler.cancel();
     }
 
@@ -124,6 +113,7 @@ final class Outlet implements Outflow.Source {
             borrows = demand.borrows() != 0;
             repairs.spend(-Math.max(0, Math.min(demand.received(), outflow.sent()) - outflow.acknowledged()));
             outflow.onStatus(demand.received(), Math.min(demand.window(), feed.outlets.windowBytesFor(this)));
+            strides.onReceived(outflow.acknowledged());
             straggler.onReceived(demand.received(), atNs);
             if (feed.wire.restBytes() > 0) {
                 feed.counters.increment(Counter.NAKS_RECEIVED);
@@ -162,8 +152,7 @@ final class Outlet implements Outflow.Source {
     }
 
     void keepStride(long atNs) {
-        warm.keep(outflow.sent(), atNs);
-        cold.keep(outflow.sent(), atNs);
+        strides.keep(outflow.sent(), atNs);
     }
 
     @Override
@@ -216,13 +205,13 @@ final class Outlet implements Outflow.Source {
 
     /** Sends as much of one stride as is wanted, in many datagrams or as one loan. */
     private int replay(long position, int wanted) {
-        if (position < feed.oldestFor(session) || !feed.switchboard.mayReplay(session.grant(), nowNs)) {
+        if (position < feed.oldestFor(session)) {
             return 0;
         }
         long stride = feed.reader.geometry().strideStart(position);
         boolean isCold = position < feed.reader.oldest();
-        boolean lends = borrows && !isCold && feed.replays.lender().open();
-        StrideCache.Slot slot = (isCold ? cold : lends ? lent : warm).get(stride, nowNs);
+        boolean lends = borrows && !isCold && feed.strides.canLend();
+        StrideCache.Slot slot = strides.get(stride, isCold, lends, nowNs);
         if (slot == null) {
             return 0;
         }
@@ -238,8 +227,7 @@ final class Outlet implements Outflow.Source {
         } else {
             supply(slot, stride, offset, end);
         }
-        slot.spent |= end == slot.bytes.capacity();
-        feed.onReplayed(this, end - offset);
+        feed.counters.add(Counter.REPLAY_BYTES_SENT, isPeer ? 0 : end - offset);
         return end - offset;
     }
 
@@ -248,7 +236,7 @@ final class Outlet implements Outflow.Source {
                 .begin(feed.loan)
                 .session(session.id())
                 .position(position)
-                .stamp(feed.replays.lender().stamp(slot.index))
+                .stamp(feed.strides.stamp(slot))
                 .flow(flow)
                 .slot(slot.index)
                 .length(bytes)

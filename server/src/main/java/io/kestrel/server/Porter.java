@@ -41,11 +41,7 @@ final class Porter {
         this.retention = retention;
         this.tier = parts.tier();
         this.cold = new ColdReader(store, node.geometry(), memory);
-        StreamReader reader = new StreamReader(
-                parts.storage().terms,
-                parts.storage().segments,
-                node.geometry(),
-                node.settings().cold().streams());
+        StreamReader reader = parts.storage().reclaimReader(network);
         this.packer = new Packer(store, reader, memory, node.id(), network::giveWay);
         this.catalog = new Catalog(disk, memory, node.geometry());
         this.isWanted = segment -> segment < storedByPeers || !isLeftToPeer(segment);

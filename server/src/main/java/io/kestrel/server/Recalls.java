@@ -2,13 +2,16 @@ package io.kestrel.server;
 
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
+import io.kestrel.server.replay.ArchiveReader;
+import io.kestrel.server.replay.ReadContext;
+import io.kestrel.server.replay.ReadRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.IntArrayQueue;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Has retries that are too old for memory looked up by a {@link Librarian}, and remembers the latest answers. It belongs
+ * Has retries that are too old for memory looked up by the {@link ArchiveReader}, and remembers the latest answers. It belongs
  * to the core's thread and is asked over and over, so it allocates only to start a search.
  */
 final class Recalls {
@@ -17,9 +20,9 @@ final class Recalls {
     private static final int MAX_PENDING = 8;
     private static final long NO_SEQ = 0;
 
-    private record Search(int client, Errand<Recall> errand) {}
+    private record Search(int client, ReadRequest<Recall> lookup) {}
 
-    private final Librarian librarian;
+    private final ArchiveReader archive;
     private final Counters counters;
     /** Oldest first. */
     private final List<Recall> kept = new ArrayList<>();
@@ -32,8 +35,8 @@ final class Recalls {
 
     private int keptBytes;
 
-    Recalls(Librarian librarian, Counters counters) {
-        this.librarian = librarian;
+    Recalls(ArchiveReader archive, Counters counters) {
+        this.archive = archive;
         this.counters = counters;
     }
 
@@ -51,15 +54,26 @@ final class Recalls {
         while (!waiting.isEmpty() && pendingOnDisk() < MAX_PENDING) {
             int next = waiting.pollInt();
             counters.increment(Counter.ARCHIVE_LOOKUPS);
-            pending.add(new Search(next, librarian.recall(next, wanted.remove(next))));
+            long nextSeq = wanted.remove(next);
+            pending.add(
+                    new Search(next, archive.lookUp(context -> search(context, next, nextSeq), Recall.NOTHING, null)));
         }
         return null;
     }
 
+    /** On a reader's thread. Returns null if the answer lies in the cold tier. */
+    private static Recall search(ReadContext context, int client, long seq) {
+        Recall recall = Recall.search(context.reader(), context.stride(), client, seq);
+        if (!context.coldTierHasMore()) {
+            return recall;
+        }
+        return recall.hasExpired(seq) ? null : recall.withoutExpiry();
+    }
+
     private void keepFinished() {
         for (int i = 0; i < pending.size(); ) {
-            if (pending.get(i).errand.isDone()) {
-                keep(pending.remove(i).errand.result());
+            if (pending.get(i).lookup.isDone()) {
+                keep(pending.remove(i).lookup.result());
             } else {
                 i++;
             }
@@ -86,7 +100,7 @@ final class Recalls {
     private int pendingOnDisk() {
         int count = 0;
         for (int i = 0; i < pending.size(); i++) {
-            count += pending.get(i).errand.isCold() ? 0 : 1;
+            count += pending.get(i).lookup.isCold() ? 0 : 1;
         }
         return count;
     }

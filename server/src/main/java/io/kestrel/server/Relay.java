@@ -1,7 +1,6 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.Shelf;
-import io.kestrel.archive.StreamReader;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
@@ -9,6 +8,8 @@ import io.kestrel.client.Upstream;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counters;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.replay.ArchiveReader;
+import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -47,8 +48,8 @@ public final class Relay implements AutoCloseable {
             resources.add(stream::close);
             this.terms = stream.terms;
             Ledger ledger = new Ledger(cluster.id(), settings.geometry());
-            Librarian librarian = new Librarian(
-                    host, resources.network(), new StreamReader(terms, Shelf.NONE, settings.geometry()), null);
+            DiskScheduler scheduler = new DiskScheduler(clock, settings, terms::commit, counters);
+            ArchiveReader archive = new ArchiveReader(host, terms, Shelf.NONE, settings.geometry(), scheduler, null);
             Feed.Station station = new Feed.Station(
                     key,
                     new Switchboard(host, settings, List.of(listenAddress)),
@@ -56,7 +57,7 @@ public final class Relay implements AutoCloseable {
                     Shelf.NONE,
                     ledger,
                     () -> false);
-            Feed feed = new Feed(host, settings, feedNetwork, socket, station, librarian, counters);
+            Feed feed = new Feed(host, settings, feedNetwork, socket, station, archive, counters);
             List<Long> feeds = new ArrayList<>(upstreams);
             List<Long> ofTheNodes = cluster.feeds(0, host.random());
             ofTheNodes.stream().filter(node -> !upstreams.contains(node)).forEach(feeds::add);
@@ -64,8 +65,10 @@ public final class Relay implements AutoCloseable {
             // Or a relay that started before its parent would stay on a node, and the tree would flatten.
             boolean wantsRelay = !ofTheNodes.containsAll(upstreams);
             Upstream upstream = new Upstream(host, network, settings, key, feeds, wantsRelay);
-            this.workers =
-                    List.of(librarian, feed, new Mirror(clock, settings, network, upstream, terms, ledger, feed));
+            this.workers = List.of(
+                    archive.addThread(resources.network()),
+                    feed,
+                    new Mirror(clock, settings, network, upstream, terms, ledger, feed));
         } catch (RuntimeException e) {
             resources.close();
             throw e;

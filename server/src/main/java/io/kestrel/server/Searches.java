@@ -2,6 +2,8 @@ package io.kestrel.server;
 
 import io.kestrel.log.From;
 import io.kestrel.log.Place;
+import io.kestrel.server.replay.ArchiveReader;
+import io.kestrel.server.replay.ReadRequest;
 import io.kestrel.transport.wire.FoundEncoder;
 import io.kestrel.transport.wire.SeekDecoder;
 import java.util.ArrayList;
@@ -11,15 +13,15 @@ import java.util.List;
 final class Searches {
     private static final int MAX_PENDING = 16;
 
-    private record Search(Outlet outlet, int request, From from, Errand<Place> errand) {}
+    private record Search(Outlet outlet, int request, From from, ReadRequest<Place> lookup) {}
 
     private final Feed feed;
-    private final Librarian librarian;
+    private final ArchiveReader archive;
     private final List<Search> pending = new ArrayList<>();
 
-    Searches(Feed feed, Librarian librarian) {
+    Searches(Feed feed, ArchiveReader archive) {
         this.feed = feed;
-        this.librarian = librarian;
+        this.archive = archive;
     }
 
     /** Takes the open datagram. Returns false if it is malformed. */
@@ -31,10 +33,10 @@ final class Searches {
         }
         if (hasRoomFor(outlet) && seek.history() == feed.terms.historyId()) {
             From from = new From(kinds[seek.kind()], seek.value());
-            Errand<Place> errand = from.kind() == From.Kind.LIVE
-                    ? Errand.done(Place.at(feed.terms.commit()))
-                    : librarian.find(from, feed.network());
-            Search search = new Search(outlet, seek.request(), from, errand);
+            ReadRequest<Place> lookup = from.kind() == From.Kind.LIVE
+                    ? ReadRequest.done(Place.at(feed.terms.commit()))
+                    : archive.find(from, feed.network());
+            Search search = new Search(outlet, seek.request(), from, lookup);
             if (!answer(search, nowNs)) {
                 pending.add(search);
             }
@@ -54,15 +56,15 @@ final class Searches {
 
     private boolean hasRoomFor(Outlet outlet) {
         return pending.stream().noneMatch(search -> search.outlet == outlet)
-                && pending.stream().filter(search -> !search.errand.isCold()).count() < MAX_PENDING;
+                && pending.stream().filter(search -> !search.lookup.isCold()).count() < MAX_PENDING;
     }
 
     /** Only a current source knows where the stream ends, and only a node where it starts. */
     private boolean answer(Search search, long nowNs) {
-        if (!search.errand.isDone()) {
+        if (!search.lookup.isDone()) {
             return false;
         }
-        Place place = search.errand.result();
+        Place place = search.lookup.result();
         From.Kind kind = search.from.kind();
         boolean aboutEnd = kind == From.Kind.LIVE || place.result() == Place.Result.AHEAD;
         boolean aboutStart = (kind == From.Kind.START && place.batch() > 0) || place.result() == Place.Result.EXPIRED;

@@ -63,7 +63,7 @@ final class Steward {
         this.segments = parts.storage().segments;
         this.cold = new ColdReader(store, node.geometry(), memory);
         this.catalog = new Catalog(disk, memory, node.geometry());
-        this.reader = new StreamReader(parts.storage().terms, segments, node.geometry());
+        this.reader = parts.storage().reclaimReader(network);
         this.hasher = new Hasher(network::giveWay);
         this.stride = memory.allocate(node.geometry().strideBytes());
         this.segmentBytes = node.geometry().segmentBytes();

@@ -4,6 +4,7 @@ import io.kestrel.archive.Disk;
 import io.kestrel.archive.Recovery;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Slots;
+import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdImport;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
@@ -20,6 +21,9 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.storage.DiskScheduler;
+import io.kestrel.server.storage.ReadClass;
+import io.kestrel.transport.Network;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +38,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     final Segments segments;
     final Witness witness;
     final TermBuffers terms;
+    final DiskScheduler scheduler;
     final Chain chain;
     final Ledger ledger;
     /** Null without a cold tier. */
@@ -61,6 +66,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         this.store = coldStore == null ? null : new HistoryStore(coldStore, node.geometry(), memory, this::history);
         this.stream = new SharedStream(memory, node.settings(), node.cluster().feedAddress(node.id()));
         this.terms = stream.terms;
+        this.scheduler = new DiskScheduler(node.host().clock(), node.settings(), terms::commit, node.counters());
         segments.checkEpochsWith(new EpochIndex(ledger.epochs(), segments, terms, memory));
         try {
             open(mode);
@@ -97,6 +103,11 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     /** For any thread: the history that is on disk. */
     History history() {
         return history;
+    }
+
+    /** For a thread whose work frees room, and which may sleep until the disk is its to read. */
+    StreamReader reclaimReader(Network network) {
+        return new StreamReader(terms, segments, node.geometry(), scheduler.blockingGate(ReadClass.RECLAIM, network));
     }
 
     void setHistory(History saved) {

@@ -96,8 +96,6 @@ final class Stragglers {
 
     private final Allowance allowance;
     private final Deque<Ticket> queue = new ArrayDeque<>();
-    /** Those that wait for the replay budget keep their places, or the same one would always be first when it refills. */
-    private final Deque<Ticket> passedOver = new ArrayDeque<>();
 
     Stragglers(Allowance allowance) {
         this.allowance = allowance;
@@ -116,18 +114,9 @@ final class Stragglers {
                 keepStrides(nowNs);
                 break;
             }
-            Ticket first = queue.remove();
-            if (first.outlet.lacksReplayBudget(nowNs)) {
-                first.outlet.keepStride(nowNs);
-                passedOver.push(first);
-            } else {
-                int bytes = first.takeTurn(commit, maxBytes, nowNs);
-                total += bytes;
-                turns += bytes > 0 ? 1 : 0;
-            }
-        }
-        while (!passedOver.isEmpty()) {
-            queue.addFirst(passedOver.pop());
+            int bytes = queue.remove().takeTurn(commit, maxBytes, nowNs);
+            total += bytes;
+            turns += bytes > 0 ? 1 : 0;
         }
         return total;
     }

@@ -2,12 +2,10 @@ package io.kestrel.server;
 
 import io.kestrel.client.Settings;
 import io.kestrel.transport.Address;
-import io.kestrel.transport.Budget;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Secret;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * What the feeds of one node or relay share. The first has the well-known port and deals new readers out, as one
@@ -16,24 +14,15 @@ import java.util.concurrent.TimeUnit;
 final class Switchboard {
     private static final int CROWD = 64;
     private static final int PLACES_FOR_PEERS = 64;
-    private static final int REPLAY_BURST_BYTES = 1 << 20;
-
-    /** While a peer catches up from the leader, what others replay there counts this many times. */
-    private static final int YIELD_FACTOR = 32;
-
-    private static final long YIELD_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     final Secret cookies;
     final Allowance allowance;
 
     private final List<Long> addresses;
     private final int maxSessions;
-    private final Budget replays;
-    private final Budget catchUps;
     private int sessions;
     private int busyFeeds;
     private long dealt;
-    private long yieldUntilNs = Long.MIN_VALUE;
 
     Switchboard(Host host, Settings settings, List<Long> addresses) {
         this.cookies = Secret.random(host.random());
@@ -41,8 +30,6 @@ final class Switchboard {
         this.maxSessions = settings.maxSessions();
         long nowNs = host.clock().nanoTime();
         this.allowance = new Allowance(nowNs);
-        this.replays = new Budget(settings.replayBytesPerSecond(), REPLAY_BURST_BYTES, nowNs);
-        this.catchUps = new Budget(settings.replayBytesPerSecond(), REPLAY_BURST_BYTES, nowNs);
     }
 
     /**
@@ -72,20 +59,6 @@ final class Switchboard {
 
     synchronized void leavePlace() {
         sessions--;
-    }
-
-    synchronized boolean mayReplay(Grant grant, long nowNs) {
-        return (grant.role() == Grant.Role.NODE ? catchUps : replays).available(nowNs) > 0;
-    }
-
-    /** A peer comes to the leader only if no follower can serve it, and then the publishers may be waiting for it. */
-    synchronized void onReplayed(Grant grant, int bytes, boolean leads, long nowNs) {
-        if (grant.role() == Grant.Role.NODE) {
-            catchUps.spend(bytes);
-            yieldUntilNs = leads ? nowNs + YIELD_NS : yieldUntilNs;
-        } else {
-            replays.spend(nowNs < yieldUntilNs ? (long) bytes * YIELD_FACTOR : bytes);
-        }
     }
 
     private int nextFeed() {

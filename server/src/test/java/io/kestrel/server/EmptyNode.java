@@ -32,8 +32,15 @@ final class EmptyNode implements AutoCloseable {
         this.context = new Context(host, cluster, null, 0, counters);
         this.disk = new FolderDisk(folder.resolve("data"));
         this.storage = new Storage(context, disk, null, StartMode.NORMAL);
-        DiskWriter writer =
-                new DiskWriter(storage.segments, storage.terms.ring(), 0, memory, host.clock(), counters, () -> {});
+        DiskWriter writer = new DiskWriter(
+                storage.segments,
+                storage.terms.ring(),
+                0,
+                memory,
+                host.clock(),
+                counters,
+                DiskWriter.Listener.NONE,
+                () -> {});
         this.replica = new Replica(() -> 0, storage, writer, counters, () -> {}, () -> onPublished.run());
     }
 

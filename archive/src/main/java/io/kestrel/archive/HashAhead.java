@@ -9,7 +9,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * While the {@link Sealer} is behind, hashes later segments before they leave memory. So what the sealer must read from
  * the disk is a fixed amount, and it catches up however slowly it reads. One thread drives it, and never waits for a disk.
  */
-public final class Forerunner {
+public final class HashAhead {
     private final Sealer sealer;
     private final TermBuffers terms;
     private final Geometry geometry;
@@ -18,7 +18,7 @@ public final class Forerunner {
     private final Hasher hasher;
     private long hashedEnd;
 
-    public Forerunner(Sealer sealer, TermBuffers terms, Geometry geometry, Memory memory, Runnable giveWay) {
+    public HashAhead(Sealer sealer, TermBuffers terms, Geometry geometry, Memory memory, Runnable giveWay) {
         this.sealer = sealer;
         this.terms = terms;
         this.geometry = geometry;

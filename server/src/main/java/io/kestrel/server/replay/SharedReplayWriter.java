@@ -1,4 +1,4 @@
-package io.kestrel.server;
+package io.kestrel.server.replay;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.log.Geometry;
@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A feed's {@link Loans}. They are made when a reader on this host first replays, as on most hosts none ever does. */
-final class Lender implements StrideCache.Space, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Lender.class);
+final class SharedReplayWriter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SharedReplayWriter.class);
 
     private final Memory memory;
     private final Geometry geometry;
@@ -23,7 +23,7 @@ final class Lender implements StrideCache.Space, AutoCloseable {
     private boolean failed;
     private long lastStamp;
 
-    Lender(Host host, Geometry geometry, long feedAddress) {
+    SharedReplayWriter(Host host, Geometry geometry, long feedAddress) {
         this.memory = host.memory();
         this.geometry = geometry;
         this.name = Cluster.loansName(feedAddress);
@@ -49,10 +49,13 @@ final class Lender implements StrideCache.Space, AutoCloseable {
         return loans.stamp(slot);
     }
 
-    @Override
-    public UnsafeBuffer prepare(int slot, UnsafeBuffer earlier) {
-        loans.restamp(slot, ++lastStamp);
+    UnsafeBuffer slot(int slot) {
         return loans.slot(slot);
+    }
+
+    /** Before the slot is refilled. */
+    void restamp(int slot) {
+        loans.restamp(slot, ++lastStamp);
     }
 
     @Override

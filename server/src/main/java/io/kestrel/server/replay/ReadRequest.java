@@ -1,11 +1,11 @@
-package io.kestrel.server;
+package io.kestrel.server.replay;
 
 import io.kestrel.transport.Network;
 import java.util.function.Function;
 
-/** Something that a librarian has been asked for, and its result in time. */
-final class Errand<T> {
-    private final Function<Librarian, T> job;
+/** Something that the {@link ArchiveReader} has been asked for, and in time its result. */
+public final class ReadRequest<T> {
+    private final Function<ReadContext, T> job;
     private final T refusal;
     private final Network asker;
 
@@ -17,28 +17,28 @@ final class Errand<T> {
      * @param refusal the result if the cold tier has too much to do
      * @param asker is woken by the result, unless null
      */
-    Errand(Function<Librarian, T> job, T refusal, Network asker) {
+    ReadRequest(Function<ReadContext, T> job, T refusal, Network asker) {
         this.job = job;
         this.refusal = refusal;
         this.asker = asker;
     }
 
-    static <T> Errand<T> done(T result) {
-        Errand<T> errand = new Errand<>(_ -> result, result, null);
-        errand.finish(result);
-        return errand;
+    public static <T> ReadRequest<T> done(T result) {
+        ReadRequest<T> request = new ReadRequest<>(_ -> result, result, null);
+        request.finish(result);
+        return request;
     }
 
-    boolean isDone() {
+    public boolean isDone() {
         return result != null;
     }
 
-    T result() {
+    public T result() {
         return result;
     }
 
-    /** It waits for the cold tier, so it must not count against what a caller allows itself of the local disk. */
-    boolean isCold() {
+    /** A request that waits for the cold tier must not count against what a caller allows itself of the local disk. */
+    public boolean isCold() {
         return cold;
     }
 
@@ -47,8 +47,8 @@ final class Errand<T> {
     }
 
     /** Returns whether that finished it. */
-    boolean runBy(Librarian librarian) {
-        T found = job.apply(librarian);
+    boolean run(ReadContext context) {
+        T found = job.apply(context);
         if (found != null) {
             finish(found);
         }

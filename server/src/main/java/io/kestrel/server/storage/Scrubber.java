@@ -1,31 +1,35 @@
-package io.kestrel.server;
+package io.kestrel.server.storage;
 
 import io.kestrel.archive.Inspector;
-import io.kestrel.archive.ReadSize;
+import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.client.Upstream;
 import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
-import io.kestrel.transport.Network;
+import io.kestrel.transport.Host;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds rot by re-reading the archive at a steady pace, and replaces damaged strides with a peer's. */
-final class Mender {
-    private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+/** Finds rot by re-reading the archive as fast as the operator and the {@link DiskScheduler} allow, and replaces damaged strides with a peer's. */
+public final class Scrubber {
+    private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(10);
     /** A small archive is not worth reading over and over. */
     private static final int MIN_ROUND_STRIDES = 1024;
     /** One stride of memory is checked this often at the most, and never more often than one of the disk. */
     private static final long MEMORY_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private final Context node;
-    private final Network network;
+    private final Counters counters;
+    private final ReadGate gate;
+    private final Supplier<Upstream> peers;
     private final Segments segments;
     private final Runnable rewriteTail;
     private final TermBuffers terms;
@@ -36,6 +40,7 @@ final class Mender {
     private final UnsafeBuffer scrubbed;
     private final long scrubGapNs;
 
+    private int pieceBytes;
     private long scrubAt;
     private long memoryAt;
     private long memoryDueNs = Long.MIN_VALUE;
@@ -47,37 +52,40 @@ final class Mender {
     private int resets;
     private long deadlineNs;
 
-    Mender(
-            Context node,
-            Network network,
+    public Scrubber(
+            Host host,
+            long bytesPerSecond,
+            Counters counters,
+            ReadGate gate,
+            Supplier<Upstream> peers,
             Segments segments,
             TermBuffers terms,
             Inspector inspector,
             Runnable rewriteTail) {
-        this.node = node;
-        this.network = network;
+        this.counters = counters;
+        this.gate = gate;
+        this.peers = peers;
         this.segments = segments;
         this.rewriteTail = rewriteTail;
         this.terms = terms;
         this.inspector = inspector;
-        this.geometry = node.geometry();
+        this.geometry = segments.geometry();
         this.reader = new StreamReader(terms, segments, geometry);
-        this.ring = new Ring(node.host().memory().allocate(geometry.strideBytes()));
-        this.scrubbed = node.host().memory().allocate(geometry.strideBytes());
-        long rate = node.settings().scrubBytesPerSecond();
-        this.scrubGapNs = rate == 0 ? 0 : (long) (1e9 * geometry.strideBytes() / rate);
-        this.roundStartedNs = node.nowNs();
-        this.scrubDueNs = rate == 0 ? Long.MAX_VALUE : roundStartedNs;
+        this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
+        this.scrubbed = host.memory().allocate(geometry.strideBytes());
+        this.scrubGapNs = bytesPerSecond == 0 ? 0 : (long) (1e9 * geometry.strideBytes() / bytesPerSecond);
+        this.roundStartedNs = host.clock().nanoTime();
+        this.scrubDueNs = bytesPerSecond == 0 ? Long.MAX_VALUE : roundStartedNs;
     }
 
     /** Returns when to come back at the latest. */
-    long poll(long durable, long nowNs) {
+    public long poll(long durable, long nowNs) {
         if (nowNs >= scrubDueNs) {
             scrub(durable, nowNs);
             scrubMemory(nowNs);
         }
         if (upstream == null && !segments.damaged().isEmpty()) {
-            upstream = node.peerUpstream(network);
+            upstream = peers.get();
             fetchNext(nowNs);
         }
         if (upstream != null) {
@@ -93,7 +101,7 @@ final class Mender {
         int resetsBefore = segments.resets();
         long end = Math.min(durable, terms.commit());
         if (scrubAt + geometry.strideBytes() > end) {
-            if (end > 0 && nowNs - roundStartedNs >= MIN_ROUND_STRIDES * scrubGapNs) {
+            if (end > 0 && nowNs - roundStartedNs >= MIN_ROUND_STRIDES * scrubGapNs && enter(nowNs)) {
                 scrubTail(end);
                 scrubAt = 0;
                 roundStartedNs = nowNs;
@@ -104,9 +112,10 @@ final class Mender {
             segments.settle(geometry.segmentStart(scrubAt));
             settledEnd = geometry.segmentStart(scrubAt) + geometry.segmentBytes();
         }
-        boolean intact = isIntact(scrubAt, scrubbed.capacity());
-        node.counters().add(Counter.SCRUBBED_BYTES, scrubbed.capacity());
-        if (intact) {
+        if (!enter(nowNs)) {
+            return;
+        }
+        if (isIntact(scrubAt, scrubbed.capacity())) {
             inspector.onIntact(scrubAt, scrubbed, resetsBefore);
         } else if (scrubAt >= segments.oldest() && resetsBefore == segments.resets()) {
             segments.onDamage(scrubAt);
@@ -133,15 +142,24 @@ final class Mender {
     private void scrubTail(long end) {
         long start = geometry.strideStart(end);
         int bytes = (int) (end - start);
-        if (bytes > 0 && !isIntact(start, bytes)) {
+        if (!isIntact(start, bytes)) {
             LOG.warn("The archive is damaged at or after position {}; it will be written again", start);
-            node.counters().increment(Counter.DAMAGED_STRIDES);
+            counters.increment(Counter.DAMAGED_STRIDES);
             rewriteTail.run();
         }
     }
 
+    /** If this returns true, {@link #isIntact} must follow. */
+    private boolean enter(long nowNs) {
+        pieceBytes = gate.enter();
+        scrubDueNs = pieceBytes > 0 ? scrubDueNs : Math.min(scrubDueNs, nowNs + RETRY_NS);
+        return pieceBytes > 0;
+    }
+
     private boolean isIntact(long start, int bytes) {
-        return segments.read(start, scrubbed, ReadSize.GENTLE_BYTES) && reader.verifies(start, scrubbed, bytes);
+        boolean isWhole = bytes == 0 || segments.read(start, scrubbed, pieceBytes);
+        gate.leave();
+        return isWhole && reader.verifies(start, scrubbed, bytes);
     }
 
     private void mend(long nowNs) {

@@ -1,0 +1,59 @@
+package io.kestrel.server.replay;
+
+import io.kestrel.archive.Seeker;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.log.From;
+import io.kestrel.log.Memory;
+import io.kestrel.log.Place;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** What one reading thread carries out requests with. Its buffers are made at the first search, as most never search. */
+public final class ReadContext {
+    static final Place UNAVAILABLE = Place.failure(Place.Result.UNAVAILABLE, 0);
+
+    private final StreamReader reader;
+    private final Memory memory;
+    private final ColdReaderPool colder;
+    private final boolean isCold;
+
+    private Seeker seeker;
+    private UnsafeBuffer stride;
+
+    /** @param colder takes the requests for what this reader does not have; null if nothing does */
+    ReadContext(StreamReader reader, Memory memory, ColdReaderPool colder, boolean isCold) {
+        this.reader = reader;
+        this.memory = memory;
+        this.colder = colder;
+        this.isCold = isCold;
+    }
+
+    public StreamReader reader() {
+        return reader;
+    }
+
+    public UnsafeBuffer stride() {
+        stride = stride != null ? stride : memory.allocate(reader.geometry().strideBytes());
+        return stride;
+    }
+
+    /** Whether a request that returns null is run again with more of the stream's past. */
+    public boolean coldTierHasMore() {
+        return colder != null && colder.oldest() < reader.oldest();
+    }
+
+    /** Where the cold tier starts is known only as of a while ago, or not at all, until it has been read. */
+    Place find(From from) {
+        seeker = seeker != null ? seeker : new Seeker(reader, memory);
+        Place place = seeker.find(from);
+        boolean wantsStart = from.kind() == From.Kind.START;
+        if (isCold) {
+            return wantsStart && reader.read(place.batch(), stride()) < 0 ? UNAVAILABLE : place;
+        }
+        return (wantsStart || place.result() == Place.Result.EXPIRED) && coldTierHasMore() ? null : place;
+    }
+
+    Integer read(long start, UnsafeBuffer into) {
+        int bytes = reader.read(start, into);
+        return bytes == StreamReader.EXPIRED && coldTierHasMore() ? null : bytes;
+    }
+}

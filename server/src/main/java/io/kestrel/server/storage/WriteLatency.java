@@ -1,0 +1,38 @@
+package io.kestrel.server.storage;
+
+/**
+ * How long the log's writes take with their syncs, and how long they would take if nothing were being read. The log's
+ * writer records, and never waits for the threads that look.
+ *
+ * <p>The baseline is the mean of writes that overlapped no read. A minimum over recent time, as in LEDBAT, would creep
+ * upward during a long replay. This one cannot, and yet it follows a disk that has become slower by itself, because reads
+ * then back off until some writes are alone again.
+ */
+final class WriteLatency {
+    private static final int BASELINE_WRITES = 16;
+    private static final int MEAN_WRITES = 64;
+    /** One stall of the host must not raise the baseline much. */
+    private static final int OUTLIER_FACTOR = 8;
+
+    volatile long writes;
+    volatile long totalNs;
+    /** How many writes left more behind than they could take. */
+    volatile long overruns;
+
+    volatile long baselineNs;
+    volatile long meanNs;
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // there is one writer
+    void record(long latencyNs, boolean wasAlone, boolean overran) {
+        long mean = writes == 0 ? latencyNs : meanNs + (latencyNs - meanNs) / MEAN_WRITES;
+        long baseline = baselineNs == 0 ? latencyNs : baselineNs;
+        if (wasAlone) {
+            baseline += (Math.min(latencyNs, OUTLIER_FACTOR * baseline) - baseline) / BASELINE_WRITES;
+        }
+        meanNs = mean;
+        baselineNs = Math.min(baseline, mean);
+        totalNs += latencyNs;
+        overruns += overran ? 1 : 0;
+        writes++;
+    }
+}
