@@ -19,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class DiskWriter implements AutoCloseable {
     /** For what is not yet committed. It bounds the rate on a disk whose syncs are slow: at peak, to 30 ms for each. */
-    private static final int MAX_STRIDES_PER_WRITE = 8;
+    public static final int MAX_STRIDES_PER_WRITE = 8;
 
     private static final long NOTHING = -1;
 
@@ -27,13 +27,13 @@ public final class DiskWriter implements AutoCloseable {
     public interface Listener {
         Listener NONE = new Listener() {};
 
-        /** Returns how many strides that are not yet committed the write may take, up to {@code maxStrides}. */
-        default int onWrite(int maxStrides, long nowNs) {
-            return maxStrides;
+        /** Returns how many strides that are not yet committed the write may take. */
+        default int onWrite(long nowNs) {
+            return MAX_STRIDES_PER_WRITE;
         }
 
-        /** @param overran whether more is waiting now than the largest write of uncommitted bytes takes */
-        default void onSync(long latencyNs, boolean overran) {}
+        /** @param backlogStrides how many whole strides have come meanwhile, or were left over; with any, the disk is the limit */
+        default void onSync(long latencyNs, long backlogStrides, long nowNs) {}
     }
 
     private final Segments segments;
@@ -168,7 +168,7 @@ public final class DiskWriter implements AutoCloseable {
         startedNs = clock.nanoTime();
         long start = from & -blockBytes;
         long end = Math.min(available, segment + geometry.segmentBytes());
-        long maxBytes = (long) listener.onWrite(MAX_STRIDES_PER_WRITE, startedNs) * geometry.strideBytes();
+        long maxBytes = (long) listener.onWrite(startedNs) * geometry.strideBytes();
         long to = Math.min(end, geometry.strideStart(from) + maxBytes);
         long backlogEnd = geometry.strideStart(Math.min(end, committed.get()));
         if (backlogEnd >= to) {
@@ -190,16 +190,16 @@ public final class DiskWriter implements AutoCloseable {
 
     private void sync() {
         file.sync();
-        long backlogBytes = target.get() - written;
+        long backlogStrides = (target.get() - written) / geometry.strideBytes();
         durable.set(written);
         written = NOTHING;
         onProgress.run();
         counters.increment(Counter.SYNCS);
         long latencyNs = clock.nanoTime() - startedNs;
         counters.add(Counter.SYNC_NS, latencyNs);
-        if (backlogBytes >= geometry.strideBytes()) {
+        if (backlogStrides > 0) {
             counters.add(Counter.DISK_LIMITED_NS, latencyNs);
         }
-        listener.onSync(latencyNs, backlogBytes > staging.capacity());
+        listener.onSync(latencyNs, backlogStrides, startedNs + latencyNs);
     }
 }

@@ -3,6 +3,7 @@ package io.kestrel.archive;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
+import java.util.function.LongSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -12,15 +13,19 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class HashAhead {
     private final Sealer sealer;
     private final TermBuffers terms;
+    private final LongSupplier commit;
     private final Geometry geometry;
     private final StreamReader reader;
     private final UnsafeBuffer stride;
     private final Hasher hasher;
     private long hashedEnd;
 
-    public HashAhead(Sealer sealer, TermBuffers terms, Geometry geometry, Memory memory, Runnable giveWay) {
+    /** @param commit how far the term buffers are committed, which a node that is recovering knows but does not publish */
+    public HashAhead(
+            Sealer sealer, TermBuffers terms, LongSupplier commit, Geometry geometry, Memory memory, Runnable giveWay) {
         this.sealer = sealer;
         this.terms = terms;
+        this.commit = commit;
         this.geometry = geometry;
         this.reader = new StreamReader(terms, Shelf.NONE, geometry);
         this.stride = memory.allocate(geometry.strideBytes());
@@ -35,10 +40,12 @@ public final class HashAhead {
             hashedEnd = first;
             hasher.reset();
         }
-        boolean isBehind = afterSealer + geometry.segmentBytes() <= terms.commit();
+        long end = commit.getAsLong();
+        boolean isBehind = afterSealer + geometry.segmentBytes() <= end;
         if (!isBehind
-                || hashedEnd + stride.capacity() > terms.commit()
-                || reader.read(hashedEnd, stride) != stride.capacity()) {
+                || hashedEnd + stride.capacity() > end
+                || !terms.copy(hashedEnd, stride, 0, stride.capacity())
+                || !reader.verifies(hashedEnd, stride, stride.capacity())) {
             return false;
         }
         hasher.add(stride, stride.capacity());

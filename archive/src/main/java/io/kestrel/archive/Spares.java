@@ -3,6 +3,7 @@ package io.kestrel.archive;
 import io.kestrel.log.Memory;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,7 @@ public final class Spares implements AutoCloseable {
     private final Disk disk;
     private final int segmentBytes;
     private final Retention.Policy policy;
+    private final BooleanSupplier diskHasTime;
     private final UnsafeBuffer zeros;
 
     private Disk.File filling;
@@ -35,11 +37,19 @@ public final class Spares implements AutoCloseable {
     private long sampledDurable;
     private long bytesPerSecond;
 
-    public Spares(Segments segments, Retention.Policy policy, Memory memory, long durable, long nowNs) {
+    /** @param diskHasTime whether the disk can spare the time to fill a file */
+    public Spares(
+            Segments segments,
+            Retention.Policy policy,
+            BooleanSupplier diskHasTime,
+            Memory memory,
+            long durable,
+            long nowNs) {
         this.segments = segments;
         this.disk = segments.disk();
         this.segmentBytes = segments.geometry().segmentBytes();
         this.policy = policy;
+        this.diskHasTime = diskHasTime;
         this.zeros = memory.allocate(Math.min(CHUNK_BYTES, segmentBytes));
         this.sampledDurable = durable;
         this.sampledNs = nowNs;
@@ -101,7 +111,7 @@ public final class Spares implements AutoCloseable {
         boolean affordable = isAffordable();
         if (urgent && affordable) {
             segments.openOrCreate(wanted).close();
-        } else if (affordable && bytesPerSecond < BUSY_BYTES_PER_SECOND) {
+        } else if (affordable && bytesPerSecond < BUSY_BYTES_PER_SECOND && diskHasTime.getAsBoolean()) {
             fill(wanted);
             // Half as fast again as the log, in small pieces, so that few of its writes queue behind one.
             return bytesPerSecond <= 0

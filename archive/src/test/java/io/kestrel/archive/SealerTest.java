@@ -28,7 +28,8 @@ class SealerTest {
     void open() {
         archive = new Archive(folder);
         sealer = new Sealer(archive.segments, archive.reader, archive.memory, archive.counters, () -> {});
-        hashAhead = new HashAhead(sealer, archive.terms, Archive.GEOMETRY, archive.memory, () -> {});
+        hashAhead =
+                new HashAhead(sealer, archive.terms, archive.terms::commit, Archive.GEOMETRY, archive.memory, () -> {});
     }
 
     @AfterEach

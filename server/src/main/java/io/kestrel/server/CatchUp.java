@@ -48,7 +48,7 @@ final class CatchUp {
         if (replica.absorb(upstream.received()) == Chain.Link.BROKEN) {
             upstream.distrust(replica.end(), nowNs);
         }
-        replica.commitTo(replica.end());
+        replica.commitCopy();
         if (sampledBehindBytes == 0 || nowNs - sampledNs >= SAMPLE_NS) {
             long gained = sampledBehindBytes - behindBytes;
             timeLeftNs = gained > 0 ? (long) ((double) behindBytes / gained * (nowNs - sampledNs)) : 0;

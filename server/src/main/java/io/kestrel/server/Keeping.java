@@ -63,7 +63,9 @@ final class Keeping implements Retention.Custody {
         Memory memory = node.host().memory();
         workers.add(chore(
                 "hash-ahead",
-                network -> new HashAhead(sealer, storage.terms, node.geometry(), memory, network::giveWay)::advance));
+                network -> new HashAhead(
+                                sealer, storage.terms, storage::knownCommit, node.geometry(), memory, network::giveWay)
+                        ::advance));
         if (store != null) {
             workers.add(chore("disk-cold-check", _ -> coldTierCheck::advance));
             workers.add(chore(

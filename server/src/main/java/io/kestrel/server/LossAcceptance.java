@@ -219,7 +219,8 @@ final class LossAcceptance {
 
     private void review(Survivors survivors, long nowNs) {
         boolean canGoOn = survivors.canGoOn();
-        if (canGoOn && accepts) {
+        // A heartbeat alone shows no leader: it may have been on its way since before the loss.
+        if (canGoOn && accepts && survivors.present().size() > 1) {
             LOG.warn(
                     "The cluster can go on as it is, so --accept-loss changes nothing; leave it out of the next start");
             setAccepts(false);

@@ -195,7 +195,13 @@ public final class Node implements AutoCloseable {
         Retention retention = new Retention(
                 storage.segments, policy, keeping, reader, host.memory(), roster::majorityTimeNs, counters);
         retention.review(writer.durable(), node.nowNs());
-        Spares spares = new Spares(storage.segments, policy, host.memory(), writer.durable(), node.nowNs());
+        Spares spares = new Spares(
+                storage.segments,
+                policy,
+                storage.scheduler::hasTimeToSpare,
+                host.memory(),
+                writer.durable(),
+                node.nowNs());
         resources.add(spares::close);
         if (storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0) {
             spares.prepareFirst();

@@ -236,6 +236,12 @@ final class Replica {
         }
     }
 
+    /** The whole log has come from a peer's feed, or matched the leader's, so all of it is committed. */
+    void commitCopy() {
+        commitTo(end());
+        storage.setCopiedEnd(commit());
+    }
+
     void truncateTo(long position) {
         if (position < commit() || position < terms.floor()) {
             throw new IllegalStateException("The leader's log leaves this node's at position " + position
@@ -266,6 +272,7 @@ final class Replica {
     void restartAt(long segment) {
         LOG.info("Copying the log afresh from position {}", segment);
         counters.increment(Counter.RESETS);
+        storage.setCopiedEnd(0);
         terms.restartAt(segment);
         published = 0;
         chain.startAt(segment);

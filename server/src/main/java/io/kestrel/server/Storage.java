@@ -51,6 +51,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     private boolean witnessed;
     private boolean vouchedFor;
     private long knownEnd;
+    private volatile long copiedEnd;
     private volatile History history = History.ORIGINAL;
 
     /** The store, which may be null, is touched only to accept a loss. */
@@ -103,6 +104,15 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     /** For any thread: the history that is on disk. */
     History history() {
         return history;
+    }
+
+    /** For any thread: the published commit position, or the end of what a catch-up has copied if that is further. */
+    long knownCommit() {
+        return Math.max(terms.commit(), copiedEnd);
+    }
+
+    void setCopiedEnd(long end) {
+        copiedEnd = end;
     }
 
     /** For a thread whose work frees room, and which may sleep until the disk is its to read. */

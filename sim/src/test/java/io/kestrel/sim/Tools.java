@@ -35,6 +35,10 @@ final class Tools {
 
     /** The scrub of a large archive: it does not get to the place within the run. */
     static Plan withoutScrub(Plan p) {
+        return withoutScrub(p, p.settings().catchUpPriority());
+    }
+
+    static Plan withoutScrub(Plan p, boolean catchUpPriority) {
         Settings s = p.settings();
         Settings t = new Settings(
                 s.segmentBytes(),
@@ -55,7 +59,7 @@ final class Tools {
                 s.sharedMemory(),
                 s.impairment(),
                 Settings.DEFAULT_BEHIND_AFTER_NS,
-                s.catchUpPriority());
+                catchUpPriority);
         return new Plan(
                 p.nodes(), p.relays(), p.retention(), t, p.networkLatencyNs(), p.diskLatencyNs(), p.interleaving());
     }

@@ -30,12 +30,13 @@ public final class DiskScheduler implements DiskWriter.Listener {
     public static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** A class that has waited for this long reads one stride, whatever the window. */
-    static final long FLOOR_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    static final long FLOOR_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long UPDATE_NS = TimeUnit.MILLISECONDS.toNanos(10);
     /** A gate that has not asked again for this long no longer holds up lower classes. */
     private static final long LAPSE_NS = TimeUnit.MILLISECONDS.toNanos(30);
 
+    private static final long CALM_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_RETRIES = 500;
     /** A disk serves requests in turn, so a copy gets twice the log's bytes only if it has over twice as many outstanding. */
     private static final int YIELDING_WRITE_STRIDES = 3;
@@ -101,6 +102,7 @@ public final class DiskScheduler implements DiskWriter.Listener {
     private volatile long acquired;
     private volatile long released;
     private volatile long writerYieldsUntilNs = Long.MIN_VALUE;
+    private long refusedNs = Long.MIN_VALUE;
     private long idleNs;
     private long lastReadNs;
     private long updatedNs;
@@ -140,15 +142,20 @@ public final class DiskScheduler implements DiskWriter.Listener {
         return new Gate(ticket(readClass, network::wake), network, true);
     }
 
-    @Override
-    public int onWrite(int maxStrides, long nowNs) {
-        releasedBeforeWrite = released;
-        return nowNs < writerYieldsUntilNs ? YIELDING_WRITE_STRIDES : maxStrides;
+    /** Whether neither the log nor a reader has been short of the disk lately, so that optional writes do no harm. */
+    public synchronized boolean hasTimeToSpare() {
+        return Math.max(refusedNs, latency.limitedNs) < clock.nanoTime() - CALM_NS;
     }
 
     @Override
-    public void onSync(long latencyNs, boolean overran) {
-        latency.record(latencyNs, acquired == releasedBeforeWrite, overran);
+    public int onWrite(long nowNs) {
+        releasedBeforeWrite = released;
+        return nowNs < writerYieldsUntilNs ? YIELDING_WRITE_STRIDES : DiskWriter.MAX_STRIDES_PER_WRITE;
+    }
+
+    @Override
+    public void onSync(long latencyNs, long backlogStrides, long nowNs) {
+        latency.record(latencyNs, acquired == releasedBeforeWrite, backlogStrides, nowNs);
     }
 
     private synchronized boolean admit(Ticket ticket, boolean isForced) {
@@ -180,6 +187,7 @@ public final class DiskScheduler implements DiskWriter.Listener {
         boolean hasRoom = reads == 0
                 ? nowNs - idleNs >= lastReadNs * (window.minPieceBytes / bytes - 1)
                 : (reads + 1) * window.usualPieceBytes <= bytes;
+        refusedNs = hasRoom || readClass == ReadClass.SCRUB ? refusedNs : nowNs;
         wasFull |= !hasRoom || reads + 1 >= MAX_READS;
         return hasRoom && first(ReadClass.CATCH_UP, nowNs) == ticket;
     }

@@ -11,11 +11,17 @@ import java.util.concurrent.TimeUnit;
 final class ReadWindow {
     /** The tail grows faster than the mean, and the publishers' p99 should stay within twice its usual value. */
     private static final double TOLERATED_SLOWDOWN = 1.5;
+    /** Once the disk limits the stream, slower writes cost throughput too, of which reads may take a tenth. */
+    private static final double TOLERATED_SLOWDOWN_AT_LIMIT = 1.1;
     /** The operating system's scheduling alone varies by this much. */
     private static final long NOISE_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
     private static final double INCREASE = 1.25;
-    private static final double DECREASE = 0.7;
+    private static final double INCREASE_AT_LIMIT = 1.05;
+    /** The window shrinks in proportion to the excess delay, within these bounds. */
+    private static final double MIN_DECREASE = 0.75;
+
+    private static final double MAX_DECREASE = 0.3;
     private static final int INITIAL_READS = 3;
     private static final int MIN_PIECE_BYTES = 16 << 10;
     /** At the smallest window, reads have the disk for one part in this many. */
@@ -36,7 +42,6 @@ final class ReadWindow {
     private long sampledNs;
     private long writes;
     private long totalNs;
-    private long overruns;
 
     ReadWindow(WriteLatency latency, int strideBytes, long nowNs) {
         this.latency = latency;
@@ -59,18 +64,20 @@ final class ReadWindow {
             return;
         }
         long newTotalNs = latency.totalNs - totalNs;
-        long newOverruns = latency.overruns - overruns;
-        if (newOverruns > 0 || newTotalNs > newWrites * (TOLERATED_SLOWDOWN * latency.baselineNs + NOISE_NS)) {
-            bytes = Math.max(bytes * DECREASE, (double) minPieceBytes / MIN_DUTY);
-        } else if (wasFull || bytes < INITIAL_READS * usualPieceBytes) {
-            bytes = Math.min(bytes * INCREASE, maxBytes);
-        } else if (newWrites > 0) {
+        boolean isAtLimit = latency.limitedNs > sampledNs;
+        double slowdown = isAtLimit ? TOLERATED_SLOWDOWN_AT_LIMIT : TOLERATED_SLOWDOWN;
+        double targetNs = latency.overrunNs > sampledNs ? 0 : newWrites * (slowdown * latency.baselineNs + NOISE_NS);
+        if (newTotalNs > targetNs) {
+            double factor = Math.clamp(targetNs / newTotalNs, MAX_DECREASE, MIN_DECREASE);
+            bytes = Math.max(bytes * factor, (double) minPieceBytes / MIN_DUTY);
+        } else if (wasFull || (bytes < INITIAL_READS * usualPieceBytes && !isAtLimit)) {
+            bytes = Math.min(bytes * (isAtLimit ? INCREASE_AT_LIMIT : INCREASE), maxBytes);
+        } else if (newWrites > 0 && bytes > INITIAL_READS * usualPieceBytes) {
             // A window that is not used says nothing of what the disk can bear.
             bytes = Math.max(bytes / INCREASE, INITIAL_READS * usualPieceBytes);
         }
         sampledNs = newWrites > 0 ? nowNs : sampledNs;
         writes += newWrites;
         totalNs += newTotalNs;
-        overruns += newOverruns;
     }
 }

@@ -1,5 +1,7 @@
 package io.kestrel.server.storage;
 
+import io.kestrel.archive.DiskWriter;
+
 /**
  * How long the log's writes take with their syncs, and how long they would take if nothing were being read. The log's
  * writer records, and never waits for the threads that look.
@@ -16,14 +18,16 @@ final class WriteLatency {
 
     volatile long writes;
     volatile long totalNs;
-    /** How many writes left more behind than they could take. */
-    volatile long overruns;
+    /** When a write last ended with a backlog, and when with more than the next could take. */
+    volatile long limitedNs = Long.MIN_VALUE;
+
+    volatile long overrunNs = Long.MIN_VALUE;
 
     volatile long baselineNs;
     volatile long meanNs;
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // there is one writer
-    void record(long latencyNs, boolean wasAlone, boolean overran) {
+    void record(long latencyNs, boolean wasAlone, long backlogStrides, long nowNs) {
         long mean = writes == 0 ? latencyNs : meanNs + (latencyNs - meanNs) / MEAN_WRITES;
         long baseline = baselineNs == 0 ? latencyNs : baselineNs;
         if (wasAlone) {
@@ -32,7 +36,8 @@ final class WriteLatency {
         meanNs = mean;
         baselineNs = Math.min(baseline, mean);
         totalNs += latencyNs;
-        overruns += overran ? 1 : 0;
+        limitedNs = backlogStrides > 0 ? nowNs : limitedNs;
+        overrunNs = backlogStrides >= DiskWriter.MAX_STRIDES_PER_WRITE ? nowNs : overrunNs;
         writes++;
     }
 }
