@@ -32,7 +32,7 @@ public final class DiskWriter implements AutoCloseable {
             return MAX_STRIDES_PER_WRITE;
         }
 
-        /** @param backlogStrides how many whole strides have come meanwhile, or were left over; with any, the disk is the limit */
+        /** @param backlogStrides how many whole strides waited before the write, or wait after it; with any, the disk is the limit */
         default void onSync(long latencyNs, long backlogStrides, long nowNs) {}
     }
 
@@ -190,7 +190,7 @@ public final class DiskWriter implements AutoCloseable {
 
     private void sync() {
         file.sync();
-        long backlogStrides = (target.get() - written) / geometry.strideBytes();
+        long backlogStrides = Math.max(written - durable.getPlain(), target.get() - written) / geometry.strideBytes();
         durable.set(written);
         written = NOTHING;
         onProgress.run();

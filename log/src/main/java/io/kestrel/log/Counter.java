@@ -60,7 +60,7 @@ public enum Counter {
     BATCHES_REJECTED,
     /** On a leader: how far its wall clock is from the majority's. */
     CLOCK_SKEW_MILLISECONDS,
-    /** Time that the log's writer spent on writes at whose end a stride or more was waiting: the disk was the limit. */
+    /** Time that the log's writer spent on writes before or after which a stride or more was waiting: the disk was the limit. */
     DISK_LIMITED_NS,
     /** How many bytes of reads may now be outstanding at the disk. */
     DISK_READ_WINDOW_BYTES,

@@ -51,7 +51,7 @@ class BusyDiskScenarioTest {
         Copy copy = copy(behind, 20 * SECOND);
 
         assertThat(isLevel(behind)).isTrue();
-        assertThat(copy.copiedBytes).isGreaterThanOrEqualTo(3 * copy.committedBytes / 2);
+        assertThat(copy.copiedBytes).isGreaterThanOrEqualTo(2 * copy.committedBytes);
         assertThat(copy.perSecond(copy.committedBytes)).isGreaterThan(TIGHT / 5);
         assertThat(copy.perSecond(copy.committedBytes + copy.copiedBytes)).isGreaterThan(TIGHT * 8 / 10);
         assertThat(stage.venue.count(Counter.DISK_LIMITED_NS)).isGreaterThan(copy.durationNs / 2);

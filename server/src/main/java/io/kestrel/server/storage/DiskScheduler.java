@@ -52,7 +52,7 @@ public final class DiskScheduler implements DiskWriter.Listener {
         private int waiting;
         private long waitingSinceNs;
         private long lapsesNs = NEVER;
-        private long servedNs = Long.MIN_VALUE;
+        private long lastTurn = -1;
 
         private Ticket(ReadClass readClass, Runnable wake) {
             this.readClass = readClass;
@@ -82,7 +82,7 @@ public final class DiskScheduler implements DiskWriter.Listener {
         }
 
         private boolean precedes(Ticket other) {
-            return readClass == other.readClass ? servedNs < other.servedNs : readClass.compareTo(other.readClass) < 0;
+            return readClass == other.readClass ? lastTurn < other.lastTurn : readClass.compareTo(other.readClass) < 0;
         }
     }
 
@@ -167,7 +167,7 @@ public final class DiskScheduler implements DiskWriter.Listener {
             return false;
         }
         ticket.waiting--;
-        ticket.servedNs = nowNs;
+        ticket.lastTurn = acquired;
         classServedNs[ticket.readClass.ordinal()] = nowNs;
         copiedBytes += ticket.readClass == ReadClass.CATCH_UP ? strideBytes : 0;
         if (caps.containsKey(ticket.readClass)) {

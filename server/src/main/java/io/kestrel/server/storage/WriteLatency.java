@@ -18,7 +18,7 @@ final class WriteLatency {
 
     volatile long writes;
     volatile long totalNs;
-    /** When a write last ended with a backlog, and when with more than the next could take. */
+    /** When the writer last had a backlog, and when one that fills its largest write. */
     volatile long limitedNs = Long.MIN_VALUE;
 
     volatile long overrunNs = Long.MIN_VALUE;
