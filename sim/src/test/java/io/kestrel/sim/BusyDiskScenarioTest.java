@@ -114,13 +114,11 @@ class BusyDiskScenarioTest {
 
         stage.world.runFor(2 * SECOND);
 
-        long p99 = publisher.takeP99Ns();
         List<Long> gains = readers.stream()
                 .map(reader -> reader.position() - starts.get(readers.indexOf(reader)))
                 .sorted()
                 .toList();
-        System.out.println("OUT replay " + gains + " " + usualP99Ns + " " + p99);
-        assertThat(p99).isLessThan(2 * usualP99Ns);
+        assertThat(publisher.takeP99Ns()).isLessThan(2 * usualP99Ns);
         assertThat(gains.getFirst()).isGreaterThan(gains.getLast() * 3 / 4);
         assertThat(gains.stream().mapToLong(it -> it).sum() / 2).isGreaterThan((AMPLE / 2 - STREAM) / 4);
         finish();
@@ -140,8 +138,6 @@ class BusyDiskScenarioTest {
 
         long bytes = stage.committedDuring(3 * SECOND) / 3;
 
-        System.out.println("OUT overload " + unreadBytes + " " + bytes + " "
-                + readers.stream().map(Reader::position).toList());
         assertThat(bytes).isGreaterThan(unreadBytes * 9 / 10);
         assertThat(unreadBytes).isGreaterThan(bandwidth * 9 / 10);
         assertThat(readers).allMatch(reader -> reader.position() > 0);
@@ -158,7 +154,6 @@ class BusyDiskScenarioTest {
         long end = wiped.state().durable();
         stage.await("it has sealed its copy", () -> wiped.state().counters().get(Counter.SEALED_END) >= end);
 
-        System.out.println("OUT seals " + wiped.count(Counter.RECLAIM_BYTES_READ));
         assertThat(wiped.count(Counter.RECLAIM_BYTES_READ)).isLessThan(copy.copiedBytes / 2);
         finish();
     }
@@ -200,14 +195,11 @@ class BusyDiskScenarioTest {
         long durable = behind.state().durable();
         long commit = stage.venue.chronicle.end();
         stage.world.runUntil(() -> isLevel(behind), limitNs);
-        Copy c = new Copy(
+        return new Copy(
                 behind.state().durable() - durable,
                 stage.venue.chronicle.end() - commit,
                 stage.world.nowNs() - startNs,
                 publisher.takeP99Ns());
-        System.out.println("OUT " + c + " usual " + usualP99Ns + " copy/s " + c.perSecond(c.copiedBytes) + " commit/s "
-                + c.perSecond(c.committedBytes));
-        return c;
     }
 
     /** What it lacks is in its peers' memory. */

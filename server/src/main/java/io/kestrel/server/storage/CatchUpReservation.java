@@ -25,6 +25,9 @@ final class CatchUpReservation {
     /** A stream whose writes are merely slow has not stalled. */
     private static final int STALL_WRITES = 4;
 
+    /** Every copy waits for a moment as it starts, which is no news to an operator. */
+    private static final long REPORT_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final long REPORT_GAP_NS = TimeUnit.SECONDS.toNanos(10);
 
     private final ReadWindow window;
@@ -37,6 +40,7 @@ final class CatchUpReservation {
     private double committedBytes;
     private long commit;
     private long committedNs;
+    private long unhinderedNs;
     private long reportDueNs = Long.MIN_VALUE;
 
     CatchUpReservation(ReadWindow window, WriteLatency latency, boolean hasPriority, Counters counters) {
@@ -55,6 +59,7 @@ final class CatchUpReservation {
         copiedBytes = waited ? MEMORY * copiedBytes + newCopiedBytes : 0;
         committedBytes = waited ? MEMORY * committedBytes + (newCommit - commit) : 0;
         committedNs = newCommit != commit ? nowNs : committedNs;
+        unhinderedNs = waited ? unhinderedNs : nowNs;
         commit = newCommit;
         boolean isStalled = nowNs - committedNs >= Math.max(MIN_STALL_NS, STALL_WRITES * latency.meanNs);
         boolean isShort = hasPriority && copiedBytes < LEAD * committedBytes;
@@ -64,7 +69,7 @@ final class CatchUpReservation {
         } else {
             bytes *= DECREASE;
         }
-        if (isShort && nowNs >= reportDueNs) {
+        if (isShort && nowNs - unhinderedNs >= REPORT_AFTER_NS && nowNs >= reportDueNs) {
             reportDueNs = nowNs + REPORT_GAP_NS;
             counters.increment(Counter.CATCH_UPS_HURRIED);
             LOG.info(

@@ -222,8 +222,11 @@ public final class DiskScheduler implements DiskWriter.Listener {
     }
 
     private synchronized int pieceBytes(ReadClass readClass) {
-        int share = (int) (windowBytes(readClass) / Math.max(1, acquired - released));
-        return Math.clamp(Integer.highestOneBit(share), window.minPieceBytes, strideBytes);
+        long share = (long) (windowBytes(readClass) / Math.max(1, acquired - released));
+        // Each piece queues behind a whole write. Beside large writes, small pieces would hold their thread for
+        // seconds.
+        long bytes = Math.max(share, latency.lastBacklogStrides * window.usualPieceBytes);
+        return Math.clamp(Long.highestOneBit(bytes), window.minPieceBytes, strideBytes);
     }
 
     private double windowBytes(ReadClass readClass) {

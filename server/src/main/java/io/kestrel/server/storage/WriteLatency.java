@@ -23,6 +23,7 @@ final class WriteLatency {
 
     volatile long overrunNs = Long.MIN_VALUE;
 
+    volatile long lastBacklogStrides;
     volatile long baselineNs;
     volatile long meanNs;
 
@@ -35,6 +36,7 @@ final class WriteLatency {
         }
         meanNs = mean;
         baselineNs = Math.min(baseline, mean);
+        lastBacklogStrides = backlogStrides;
         totalNs += latencyNs;
         limitedNs = backlogStrides > 0 ? nowNs : limitedNs;
         overrunNs = backlogStrides >= DiskWriter.MAX_STRIDES_PER_WRITE ? nowNs : overrunNs;
