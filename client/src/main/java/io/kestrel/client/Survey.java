@@ -60,6 +60,9 @@ public final class Survey implements AutoCloseable {
                     .role(grant.role().ordinal())
                     .firstClient(grant.firstClient())
                     .lastClient(grant.lastClient());
+            int answerBytes = StateDecoder.BLOCK_LENGTH + Counter.values().length * Long.BYTES;
+            int padding = Math.clamp(answerBytes - InquiryEncoder.BLOCK_LENGTH, 0, wire.room());
+            wire.out().setMemory(wire.extend(padding), padding, (byte) 0);
             cluster.nodes().forEach(node -> wire.send(socket, node, seal));
             socket.flush();
         }

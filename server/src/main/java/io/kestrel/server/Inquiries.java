@@ -21,7 +21,7 @@ final class Inquiries {
     /** Checking a key costs the core some microseconds, and anyone can make it do so. */
     private static final int CHECKS_PER_SECOND = 4000;
 
-    private record Waiting(long from, long nonce, Seal seal, long sinceNs) {}
+    private record Waiting(long from, long nonce, Seal seal, long sinceNs, int bodyBytes) {}
 
     private final Context node;
     private final Peers peers;
@@ -63,7 +63,8 @@ final class Inquiries {
             return false;
         }
         if (waiting.size() < MAX_WAITING) {
-            waiting.add(new Waiting(from, inquiry.nonce(), seal, nowNs));
+            waiting.add(new Waiting(
+                    from, inquiry.nonce(), seal, nowNs, InquiryDecoder.BLOCK_LENGTH + peers.wire.restBytes()));
         }
         return true;
     }
@@ -98,9 +99,10 @@ final class Inquiries {
                 .disk((byte) state.disk().ordinal())
                 .members(state.members())
                 .history(state.history());
-        // The smallest MTU has no room for the last counters.
+        // An answer is never longer than its inquiry, so the smallest MTU leaves out the last counters.
+        int roomBytes = Math.min(wire.room(), asker.bodyBytes - StateEncoder.BLOCK_LENGTH);
         state.counters().values().stream()
-                .limit(wire.room() / Long.BYTES)
+                .limit(roomBytes / Long.BYTES)
                 .forEach(value -> wire.out().putLong(wire.extend(Long.BYTES), value));
         wire.send(peers.socket, asker.from, asker.seal);
     }
