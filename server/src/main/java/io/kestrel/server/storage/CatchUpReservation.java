@@ -25,8 +25,8 @@ final class CatchUpReservation {
     /** A stream whose writes are merely slow has not stalled. */
     private static final int STALL_WRITES = 4;
 
-    /** Every copy waits for a moment as it starts, which is no news to an operator. */
-    private static final long REPORT_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** Most copies are hurried for a moment as they start, which is counted but is no news to an operator. */
+    private static final long REPORT_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long REPORT_GAP_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -41,6 +41,7 @@ final class CatchUpReservation {
     private long commit;
     private long committedNs;
     private long unhinderedNs;
+    private long countDueNs = Long.MIN_VALUE;
     private long reportDueNs = Long.MIN_VALUE;
 
     CatchUpReservation(ReadWindow window, WriteLatency latency, boolean hasPriority, Counters counters) {
@@ -69,9 +70,12 @@ final class CatchUpReservation {
         } else {
             bytes *= DECREASE;
         }
+        if (isShort && nowNs >= countDueNs) {
+            countDueNs = nowNs + REPORT_GAP_NS;
+            counters.increment(Counter.CATCH_UPS_HURRIED);
+        }
         if (isShort && nowNs - unhinderedNs >= REPORT_AFTER_NS && nowNs >= reportDueNs) {
             reportDueNs = nowNs + REPORT_GAP_NS;
-            counters.increment(Counter.CATCH_UPS_HURRIED);
             LOG.info(
                     "This disk is too busy for a peer to catch up, so its copy goes first; publishing may slow until then");
         }
