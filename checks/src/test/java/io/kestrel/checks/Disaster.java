@@ -325,6 +325,7 @@ final class Disaster {
                 "",
                 Impairment.NONE,
                 Settings.DEFAULT_BEHIND_AFTER_NS,
+                true,
                 Map.of());
     }
 }

@@ -93,6 +93,7 @@ class ExpiringAuditTest {
                 "",
                 Impairment.NONE,
                 Settings.DEFAULT_BEHIND_AFTER_NS,
+                true,
                 Map.of());
     }
 

@@ -61,6 +61,7 @@ class LossyLinkTest {
                 "",
                 Impairment.NONE,
                 Settings.DEFAULT_BEHIND_AFTER_NS,
+                true,
                 Map.of()));
         LongArrayList latencies = new LongArrayList();
         List<Load> gateways = IntStream.range(0, GATEWAYS)

@@ -193,6 +193,7 @@ final class Rig {
                 "",
                 Impairment.NONE,
                 Settings.DEFAULT_BEHIND_AFTER_NS,
+                true,
                 Map.of());
     }
 
@@ -217,6 +218,7 @@ final class Rig {
                 "",
                 Impairment.NONE,
                 Settings.DEFAULT_BEHIND_AFTER_NS,
+                true,
                 keyBytesPerSecond);
     }
 

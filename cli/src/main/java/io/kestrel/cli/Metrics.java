@@ -40,6 +40,7 @@ final class Metrics {
             Counter.COLD_END,
             Counter.LINK_BYTES_PER_SECOND,
             Counter.LINK_QUEUE_MICROSECONDS,
+            Counter.DISK_READ_WINDOW_BYTES,
             Counter.CLOCK_SKEW_MILLISECONDS);
 
     private Metrics() {}

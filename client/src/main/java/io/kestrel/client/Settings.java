@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
  * @param sharedMemory the folder under which shared memory is kept
  * @param impairment trouble that every process injects into its links, for tests
  * @param behindAfterNs how long a live subscriber's next message may wait before it is told that it has fallen behind
+ * @param catchUpPriority whether publishers give way to a voter's catch-up where a disk or link cannot carry both
  * @param keyBytesPerSecond by key ID, the most payload that the leader takes from each key that has a cap
  */
 public record Settings(
@@ -47,6 +48,7 @@ public record Settings(
         String sharedMemory,
         Impairment impairment,
         long behindAfterNs,
+        boolean catchUpPriority,
         Map<Long, Long> keyBytesPerSecond) {
     public static final long DEFAULT_BEHIND_AFTER_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int IP_AND_UDP_HEADER_BYTES = 28;
@@ -87,6 +89,7 @@ public record Settings(
                 "/dev/shm",
                 Impairment.NONE,
                 DEFAULT_BEHIND_AFTER_NS,
+                true,
                 Map.of());
     }
 

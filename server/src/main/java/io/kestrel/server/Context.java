@@ -26,7 +26,7 @@ public record Context(Host host, Cluster cluster, Key key, int id, Counters coun
                 counters,
                 new LinkScheduler(
                         cluster.settings().datagramBytes(),
-                        false,
+                        cluster.settings().catchUpPriority(),
                         Long.getLong("kestrel.linkBytesPerSecond", 0),
                         counters,
                         host.clock().nanoTime()));

@@ -2,10 +2,10 @@ package io.kestrel.server;
 
 import io.kestrel.client.NodeState;
 import io.kestrel.consensus.Ledger;
-import io.kestrel.transport.Budget;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Seal;
+import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.InquiryDecoder;
 import io.kestrel.transport.wire.StateEncoder;
@@ -21,14 +21,14 @@ final class Inquiries {
     /** Checking a key costs the core some microseconds, and anyone can make it do so. */
     private static final int CHECKS_PER_SECOND = 4000;
 
-    private record Waiting(long from, long nonce, Seal seal, long sinceNs) {}
+    private record Waiting(long from, long nonce, Seal seal, long sinceNs, int bodyBytes) {}
 
     private final Context node;
     private final Peers peers;
     private final Vitals vitals;
     private final Ledger ledger;
     private final long patienceNs;
-    private final Budget checks;
+    private final TokenBucket checks;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private final InquiryDecoder inquiry = new InquiryDecoder();
 
@@ -37,7 +37,7 @@ final class Inquiries {
         this.peers = peers;
         this.vitals = vitals;
         this.ledger = ledger;
-        this.checks = new Budget(CHECKS_PER_SECOND, MAX_WAITING, node.nowNs());
+        this.checks = new TokenBucket(CHECKS_PER_SECOND, MAX_WAITING, node.nowNs());
         this.patienceNs = 8 * node.settings().electionTimeoutNs();
     }
 
@@ -63,7 +63,8 @@ final class Inquiries {
             return false;
         }
         if (waiting.size() < MAX_WAITING) {
-            waiting.add(new Waiting(from, inquiry.nonce(), seal, nowNs));
+            waiting.add(new Waiting(
+                    from, inquiry.nonce(), seal, nowNs, InquiryDecoder.BLOCK_LENGTH + peers.wire.restBytes()));
         }
         return true;
     }
@@ -98,7 +99,11 @@ final class Inquiries {
                 .disk((byte) state.disk().ordinal())
                 .members(state.members())
                 .history(state.history());
-        state.counters().values().forEach(value -> wire.out().putLong(wire.extend(Long.BYTES), value));
+        // An answer is never longer than its inquiry, so the smallest MTU leaves out the last counters.
+        int roomBytes = Math.min(wire.room(), asker.bodyBytes - StateEncoder.BLOCK_LENGTH);
+        state.counters().values().stream()
+                .limit(roomBytes / Long.BYTES)
+                .forEach(value -> wire.out().putLong(wire.extend(Long.BYTES), value));
         wire.send(peers.socket, asker.from, asker.seal);
     }
 }

@@ -4,12 +4,13 @@ import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.server.egress.ReaderDelay;
 import io.kestrel.server.egress.TrafficClass;
+import io.kestrel.server.replay.StrideCache;
 import io.kestrel.transport.Address;
-import io.kestrel.transport.Budget;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Outflow;
 import io.kestrel.transport.Session;
+import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.DemandDecoder;
 import java.util.concurrent.TimeUnit;
@@ -36,11 +37,9 @@ final class Outlet implements Outflow.Source {
     private final Feed feed;
     private final Outflow outflow = new Outflow();
     /** Earned by getting on, so that a reader that only ever asks again gets a trickle, but one that lost much does not. */
-    private final Budget repairs;
+    private final TokenBucket repairs;
 
-    private final StrideCache.Ticket warm;
-    private final StrideCache.Ticket cold;
-    private final StrideCache.Ticket lent;
+    private final StrideCache.Ticket strides;
     private final ReaderDelay.Path path = new ReaderDelay.Path();
     private final boolean isPeer;
     private final boolean takesLink;
@@ -69,14 +68,9 @@ final class Outlet implements Outflow.Source {
         this.feed = feed;
         this.heardNs = nowNs;
         this.isPeer = session.grant().role() == Grant.Role.NODE;
-        this.warm = feed.replays
-                .warm(session.grant())
-                .ticket(isPeer ? new Haste(feed.reader.geometry(), feed.counters) : null);
-        this.cold = feed.replays.cold().ticket(null);
-        this.lent = feed.replays.lent().ticket(null);
-
+        this.strides = feed.strides.ticket(session.grant());
         this.takesLink = feed.takesLink(session);
-        this.repairs = new Budget(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
+        this.repairs = new TokenBucket(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
     }
 
     long sent() {
@@ -117,9 +111,7 @@ final class Outlet implements Outflow.Source {
     }
 
     void leaveQueues() {
-        warm.cancel();
-        cold.cancel();
-        lent.cancel();
+        strides.cancel();
         timedPosition = -1;
     }
 
@@ -142,6 +134,7 @@ final class Outlet implements Outflow.Source {
             borrows = demand.borrows() != 0;
             repairs.spend(-Math.max(0, Math.min(demand.received(), outflow.sent()) - outflow.acknowledged()));
             outflow.onStatus(demand.received(), Math.min(demand.window(), feed.outlets.windowBytesFor(this)));
+            strides.onReceived(outflow.acknowledged());
             if (timedPosition >= 0 && demand.received() > timedPosition) {
                 timedPosition = -1;
                 // A reader that is gathered for is slow to answer on purpose.
@@ -191,8 +184,7 @@ final class Outlet implements Outflow.Source {
     }
 
     void keepStride(long atNs) {
-        warm.keep(outflow.sent(), atNs);
-        cold.keep(outflow.sent(), atNs);
+        strides.keep(outflow.sent(), atNs);
     }
 
     @Override
@@ -249,13 +241,13 @@ final class Outlet implements Outflow.Source {
 
     /** Sends as much of one stride as is wanted, in many datagrams or as one loan. */
     private int replay(long position, int wanted) {
-        if (position < feed.oldestFor(session) || !feed.switchboard.mayReplay(session.grant(), nowNs)) {
+        if (position < feed.oldestFor(session)) {
             return 0;
         }
         long stride = feed.reader.geometry().strideStart(position);
         boolean isCold = position < feed.reader.oldest();
-        boolean lends = borrows && !isCold && feed.replays.lender().open();
-        StrideCache.Slot slot = (isCold ? cold : lends ? lent : warm).get(stride, nowNs);
+        boolean lends = borrows && !isCold && feed.strides.canLend();
+        StrideCache.Slot slot = strides.get(stride, isCold, lends, nowNs);
         if (slot == null) {
             return 0;
         }
@@ -271,8 +263,7 @@ final class Outlet implements Outflow.Source {
         } else {
             supply(slot, stride, offset, end);
         }
-        slot.spent |= end == slot.bytes.capacity();
-        feed.onReplayed(this, end - offset);
+        feed.counters.add(Counter.REPLAY_BYTES_SENT, isPeer ? 0 : end - offset);
         return end - offset;
     }
 
@@ -281,7 +272,7 @@ final class Outlet implements Outflow.Source {
                 .begin(feed.loan)
                 .session(session.id())
                 .position(position)
-                .stamp(feed.replays.lender().stamp(slot.index))
+                .stamp(feed.strides.stamp(slot))
                 .flow(flow)
                 .slot(slot.index)
                 .length(bytes)

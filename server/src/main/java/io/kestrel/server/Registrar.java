@@ -12,8 +12,8 @@ import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.tiering.RoomThrottle;
 import io.kestrel.transport.Answer;
-import io.kestrel.transport.Budget;
 import io.kestrel.transport.Request;
+import io.kestrel.transport.TokenBucket;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -51,7 +51,7 @@ final class Registrar {
     private final Long2LongHashMap turnedAwayNs = new Long2LongHashMap(Long.MIN_VALUE);
 
     private final Geometry geometry;
-    private final Budget checks;
+    private final TokenBucket checks;
 
     /** The stride that has been checked for this batch, or -1. */
     private long checkedStride;
@@ -75,7 +75,7 @@ final class Registrar {
         this.terms = appender.buffer();
         this.epoch = epoch;
         this.geometry = node.geometry();
-        this.checks = new Budget(CHECKED_BYTES_PER_SECOND, geometry.segmentBytes() / 16, node.nowNs());
+        this.checks = new TokenBucket(CHECKED_BYTES_PER_SECOND, geometry.segmentBytes() / 16, node.nowNs());
         this.fenceReserveBytes = node.geometry().segmentBytes() / 4;
     }
 

@@ -74,6 +74,7 @@ record Plan(
                 "",
                 Impairment.NONE,
                 BEHIND_AFTER_NS,
+                true,
                 Map.of());
         return new Plan(
                 world.chance(0.65) ? 3 : 5,
@@ -110,6 +111,7 @@ record Plan(
                 "",
                 Impairment.NONE,
                 Settings.DEFAULT_BEHIND_AFTER_NS,
+                true,
                 Map.of());
         return new Plan(nodes, 0, Retention.KEEP_ALL, settings, 50 * US, 100 * US, 0);
     }
@@ -144,6 +146,7 @@ record Plan(
                 "",
                 Impairment.NONE,
                 Settings.DEFAULT_BEHIND_AFTER_NS,
+                true,
                 Map.of());
         return new Plan(nodes, 0, retention, settings, 50 * US, 100 * US, 0);
     }
@@ -183,6 +186,7 @@ record Plan(
                 settings.sharedMemory(),
                 settings.impairment(),
                 settings.behindAfterNs(),
+                settings.catchUpPriority(),
                 Map.of());
     }
 }

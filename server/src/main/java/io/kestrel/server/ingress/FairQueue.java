@@ -1,8 +1,8 @@
 package io.kestrel.server.ingress;
 
 import io.kestrel.log.Ring;
-import io.kestrel.transport.Budget;
 import io.kestrel.transport.Request;
+import io.kestrel.transport.TokenBucket;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -38,7 +38,7 @@ public final class FairQueue {
     static final class KeyQueue {
 
         /** Null unless the operator has capped the key's rate. */
-        private final Budget cap;
+        private final TokenBucket cap;
 
         final int maxCreditBytes;
         private final Queue<SessionQueue> sessions = new PriorityQueue<>(Comparator.comparingLong(it -> it.startTag));
@@ -48,7 +48,7 @@ public final class FairQueue {
         private KeyQueue(long capBytesPerSecond, long nowNs) {
             int burstBytes = burstBytes(capBytesPerSecond / 1e9 * BURST_NS);
 
-            this.cap = capBytesPerSecond == 0 ? null : new Budget(capBytesPerSecond, burstBytes, nowNs);
+            this.cap = capBytesPerSecond == 0 ? null : new TokenBucket(capBytesPerSecond, burstBytes, nowNs);
             this.maxCreditBytes = cap == null ? SessionQueue.UNLIMITED : burstBytes;
         }
     }

@@ -61,7 +61,7 @@ public final class ColdTierJanitor {
         this.segments = parts.segments();
         this.cold = new ColdReader(store, node.geometry(), memory);
         this.catalog = segments.catalog(memory);
-        this.reader = new StreamReader(parts.terms(), segments, node.geometry());
+        this.reader = parts.readers().apply(network);
         this.hasher = new Hasher(network::giveWay);
         this.stride = memory.allocate(node.geometry().strideBytes());
         this.segmentBytes = node.geometry().segmentBytes();

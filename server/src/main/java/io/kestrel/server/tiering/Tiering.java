@@ -3,17 +3,22 @@ package io.kestrel.server.tiering;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Sealer;
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Network;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
  * What a node's uploaders and its janitor share.
  *
+ * @param readers makes, for a thread, a reader whose reads the disk's scheduler counts as freeing room
  * @param agreedEnd this node has all before it, and a majority has sealed that alike
  */
 public record Tiering(
+        Function<Network, StreamReader> readers,
         TermBuffers terms,
         Segments segments,
         Sealer sealer,

@@ -40,11 +40,7 @@ public final class Uploader {
         this.window = window;
         this.tier = parts.tier();
         this.cold = new ColdReader(parts.store(), node.geometry(), memory);
-        StreamReader reader = new StreamReader(
-                parts.terms(),
-                parts.segments(),
-                node.geometry(),
-                node.settings().cold().streams());
+        StreamReader reader = parts.readers().apply(network);
         this.packer = new Packer(parts.store(), reader, memory, node.id(), network::giveWay);
         this.catalog = parts.segments().catalog(memory);
         this.isWanted =

@@ -1,14 +1,14 @@
 package io.kestrel.transport;
 
 /** A token bucket of bytes. It may be overdrawn, so that a caller need not know a size in advance. */
-public final class Budget {
+public final class TokenBucket {
     private final double bytesPerNs;
     private final long burstBytes;
 
     private double bytes;
     private long refilledNs;
 
-    public Budget(long bytesPerSecond, long burstBytes, long nowNs) {
+    public TokenBucket(long bytesPerSecond, long burstBytes, long nowNs) {
         this.bytesPerNs = bytesPerSecond / 1e9;
         this.burstBytes = burstBytes;
         this.bytes = (double) burstBytes;
