@@ -90,7 +90,7 @@ final class Dispatch implements Publisher.Listener {
 
     /** Lets held callers go on before the backlog runs dry, as the gateway would lose its turn while they woke. */
     void releaseCallersIfUnder(int roomBytes) {
-        while (!held.isEmpty() && (held.element().hold.isDone() || waitingBytes.get() <= roomBytes)) {
+        while (!held.isEmpty() && (!held.element().holdsCaller() || waitingBytes.get() <= roomBytes)) {
             held.remove().releaseCaller();
         }
     }

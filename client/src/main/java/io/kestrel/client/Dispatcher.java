@@ -193,7 +193,8 @@ final class Dispatcher implements Worker {
     @Override
     public long patienceNs() {
         long nowNs = clock.nanoTime();
-        long ownNs = overdue.isEmpty() && backlogged.isEmpty() ? Long.MAX_VALUE : Resends.PAUSE_NS;
+        long ownNs =
+                overdue.isEmpty() && backlogged.isEmpty() ? Long.MAX_VALUE : Math.min(Resends.PAUSE_NS, timeoutNs / 16);
         long patienceNs = Math.min(connection.patienceNs(), ownNs);
         return Math.clamp(Math.min(timeLeftNs(prompt, nowNs), timeLeftNs(delayed, nowNs)), 0, patienceNs);
     }
@@ -243,7 +244,7 @@ final class Dispatcher implements Worker {
         if (parcel.isSent) {
             parcel.dispatch.giveUp(parcel, diagnose(Failure.TIMED_OUT.reason()));
         } else {
-            jammed |= parcel.hold != null && sentNs <= parcel.calledNs;
+            jammed |= parcel.holdsCaller() && sentNs <= parcel.calledNs;
             turnAway(parcel, diagnose(NOT_SENT));
         }
     }
@@ -292,11 +293,12 @@ final class Dispatcher implements Worker {
         int count = 0;
         for (Dispatch dispatch : backlogged) {
             for (Parcel parcel; (parcel = dispatch.backlog.peek()) != null && dispatch.isReadyFor(parcel); count++) {
-                long leftNs = nowNs < drainingUntilNs ? parcel.calledNs + timeoutNs - nowNs : timeoutNs;
-                boolean maySkip = dispatch.backlog.size() > 1 && dispatch.maySkip(parcel);
-                // A long outbox that is being answered must not keep everything out, or a slow cluster would see
-                // refusals.
-                boolean overdraws = !maySkip && leftNs < timeoutNs / 2;
+                long leftNs = parcel.calledNs + timeoutNs - nowNs;
+                boolean isDraining = nowNs < drainingUntilNs;
+                boolean maySkip = isDraining && dispatch.backlog.size() > 1 && dispatch.maySkip(parcel);
+                // A cluster that is only slow must not see refusals, nor is a message refused in an outage whose caller
+                // went on.
+                boolean overdraws = leftNs < timeoutNs / 2 && (isDraining ? !maySkip : !parcel.holdsCaller());
                 if (maySkip && leftNs < timeoutNs / 8) {
                     // Otherwise every turn would go to a gateway's oldest message, and none would be answered in time.
                     turnAway(parcel, diagnose(NOT_SENT));

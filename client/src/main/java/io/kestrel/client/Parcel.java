@@ -44,6 +44,10 @@ final class Parcel {
         outcome.complete(result);
     }
 
+    boolean holdsCaller() {
+        return hold != null && !hold.isDone();
+    }
+
     void releaseCaller() {
         if (hold != null) {
             hold.complete(null);

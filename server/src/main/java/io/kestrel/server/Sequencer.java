@@ -148,6 +148,7 @@ final class Sequencer {
             reign.creditCeilingBytes = queue.ceilingBytes();
         }
         if (reign.maxInFlightBytes != window.maxInFlightBytes()) {
+            link.setPublishersHeld(window.isNarrow());
             reign.maxInFlightBytes = window.maxInFlightBytes();
         }
         int envelopes = 0;
@@ -207,6 +208,7 @@ final class Sequencer {
     }
 
     void close() {
+        link.setPublishersHeld(false);
         queue.close();
     }
 

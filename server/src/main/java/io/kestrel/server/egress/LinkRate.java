@@ -10,11 +10,9 @@ import java.util.concurrent.TimeUnit;
  * under the point at which the link last filled, and the rest gets longer each time a probe finds that point again.
  */
 final class LinkRate {
-    /** Less than this is the jitter of a busy host. */
-    static final long TOLERATED_QUEUE_NS = TimeUnit.MICROSECONDS.toNanos(700);
 
-    /** A shorter queue must last for two rounds, as a thread that stalls makes one round look the same. */
-    private static final long LONG_QUEUE_NS = TimeUnit.MILLISECONDS.toNanos(5);
+    /** A queue must last for two rounds, as a thread that stalls makes one look the same, unless it is this much too long. */
+    private static final long LONG_EXCESS_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private static final double MIN_BYTES_PER_NS = (128 << 10) / 1e9;
     private static final double FIRST_BYTES_PER_NS = (2 << 20) / 1e9;
@@ -26,6 +24,8 @@ final class LinkRate {
     private static final double MIN_GROWTH = 1.0 / 256;
     private static final double MAX_GROWTH = 1.0 / 8;
     private static final double UNUSED_DECAY = 31.0 / 32;
+    private static final double BEST_DECAY = 4095.0 / 4096;
+    private static final double NEAR_BEST = 0.7;
     /** Two capacities that differ by less than this factor are the same finding. */
     private static final double SAME_CAPACITY = 1.15;
 
@@ -38,9 +38,11 @@ final class LinkRate {
 
     private static final long REMEMBERED_NS = TimeUnit.SECONDS.toNanos(4);
 
+    private final Jitter jitter;
     private double bytesPerNs = FIRST_BYTES_PER_NS;
     private double firstBytesPerNs = FIRST_BYTES_PER_NS;
     private double capacityBytesPerNs;
+    private double bestBytesPerNs;
     private long restNs;
     private int corrections;
     private long restUntilNs = Long.MIN_VALUE;
@@ -53,6 +55,10 @@ final class LinkRate {
     private long lastLatestQueueNs;
     private long lastRoundNs;
 
+    LinkRate(Jitter jitter) {
+        this.jitter = jitter;
+    }
+
     double bytesPerNs() {
         return bytesPerNs;
     }
@@ -63,6 +69,11 @@ final class LinkRate {
      */
     boolean limitsLive() {
         return limitsLive;
+    }
+
+    /** Near the best rate of late, a delay is likely to be this node's own queue, and must not be learned as jitter. So is one that a cut has yet to drain. */
+    boolean isNearItsBest() {
+        return bytesPerNs > (isQueued ? NEAR_BEST / 4 : NEAR_BEST) * bestBytesPerNs;
     }
 
     void onStreamRate(double streamBytesPerNs) {
@@ -88,14 +99,14 @@ final class LinkRate {
             capacityBytesPerNs = 0;
             bytesPerNs = Math.max(firstBytesPerNs, bytesPerNs - urgent);
         }
-        if (queueNs <= TOLERATED_QUEUE_NS) {
+        if (queueNs <= jitter.toleratedNs()) {
             isQueued = false;
             if (wasLimited) {
-                grow(sent, urgent, latestQueueNs > TOLERATED_QUEUE_NS, nowNs);
+                grow(sent, urgent, latestQueueNs > jitter.toleratedNs(), nowNs);
             } else if (!isNarrow) {
                 bytesPerNs = Math.max(firstBytesPerNs, bytesPerNs * UNUSED_DECAY);
             }
-        } else if (queueNs > LONG_QUEUE_NS || lastQueueNs > TOLERATED_QUEUE_NS) {
+        } else if ((wasLimited || sent > urgent) && (queueNs > longQueueNs() || lastQueueNs > jitter.toleratedNs())) {
             // What one round sent is noisy, so the rate stands for it when the two are close.
             double offered =
                     isNarrow && sent * SAME_CAPACITY > bytesPerNs ? Math.min(bytesPerNs, sent * SAME_CAPACITY) : sent;
@@ -107,13 +118,18 @@ final class LinkRate {
         lastQueueNs = queueNs;
         lastLatestQueueNs = latestQueueNs;
         lastRoundNs = nowNs;
+        bestBytesPerNs = Math.max(capacityBytesPerNs, bestBytesPerNs * BEST_DECAY);
+    }
+
+    private long longQueueNs() {
+        return jitter.toleratedNs() + LONG_EXCESS_NS;
     }
 
     private void backOff(long queueNs, double carried, double urgent, boolean wasLimited, long nowNs) {
         // A cut takes a round to show, and a queue that is already draining needs no further one.
-        hasJustCut = !isQueued || (!hasJustCut && queueNs > lastQueueNs - TOLERATED_QUEUE_NS / 2);
+        hasJustCut = !isQueued || (!hasJustCut && queueNs > lastQueueNs - jitter.toleratedNs() / 2);
         if (hasJustCut) {
-            double cut = queueNs > LONG_QUEUE_NS ? SEVERE_CUT : MILD_CUT;
+            double cut = queueNs > longQueueNs() ? SEVERE_CUT : MILD_CUT;
             bytesPerNs = Math.max(Math.max(MIN_BYTES_PER_NS, Math.min(urgent, carried) / 2), carried * cut);
         }
         if (!isQueued) {
@@ -134,7 +150,7 @@ final class LinkRate {
             capacityBytesPerNs = found;
         }
         isQueued = true;
-        limitsLive |= queueNs > LONG_QUEUE_NS && lastQueueNs > LONG_QUEUE_NS;
+        limitsLive |= queueNs > longQueueNs() && lastQueueNs > longQueueNs();
         isNarrow = true;
         narrowUntilNs = Math.max(nowNs, restUntilNs) + (capacityBytesPerNs > 0 ? REMEMBERED_NS : DOUBTFUL_NS);
     }

@@ -38,11 +38,15 @@ public final class LinkScheduler {
 
     private static final long FULL_NS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A round waits so long for word from the other nodes, before it goes by readers alone. */
+    private static final long PEER_SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final long NONE = Long.MAX_VALUE;
     private static final int CLASSES = TrafficClass.values().length;
 
-    private final LinkRate rate = new LinkRate();
-    private final ReaderDelay readers = new ReaderDelay();
+    private final Jitter jitter = new Jitter();
+    private final LinkRate rate = new LinkRate(jitter);
+    private final ReaderDelay readers = new ReaderDelay(jitter);
     private final AtomicLong sentBytes = new AtomicLong();
     private final Counters counters;
     private final int datagramBytes;
@@ -59,9 +63,11 @@ public final class LinkScheduler {
     private long roundPacedBytes;
     private boolean wasLimited;
     private volatile boolean isNarrow;
+    private volatile boolean arePublishersHeld;
     private int queuedRounds;
     private long peerQueueNs = NONE;
     private long latestPeerQueueNs;
+    private long peersHeardUntilNs = Long.MIN_VALUE;
 
     /** @param favoursCatchUp whether a voter's catch-up may take from publishers on a link that cannot carry both */
     public LinkScheduler(
@@ -118,6 +124,7 @@ public final class LinkScheduler {
     public synchronized void onPeerQueue(long queueNs, long nowNs) {
         peerQueueNs = Math.min(peerQueueNs, queueNs);
         latestPeerQueueNs = queueNs;
+        peersHeardUntilNs = nowNs + PEER_SILENCE_NS;
         refill(nowNs);
     }
 
@@ -134,6 +141,11 @@ public final class LinkScheduler {
     /** How fast the committed stream is growing. A link that carries one copy in is taken to carry one out. */
     public synchronized void onStreamRate(double bytesPerNs) {
         rate.onStreamRate(bytesPerNs);
+    }
+
+    /** While a leader holds publishers back for slow commits, a queue that stands is not to be learned as jitter. */
+    public void setPublishersHeld(boolean areHeld) {
+        arePublishersHeld = areHeld;
     }
 
     /** Whether traffic of any kind has lately filled the link. It takes no lock. */
@@ -172,7 +184,8 @@ public final class LinkScheduler {
             double floorBytesPerNs = Math.max(MIN_FLOOR_BYTES_PER_NS, bytesPerNs() * share);
             floorBytes[i] = Math.min(burstBytes, floorBytes[i] + elapsedNs * floorBytesPerNs);
         }
-        if (nowNs - roundStartNs >= ROUND_NS && (peerQueueNs != NONE || readers.hasSample())) {
+        if (nowNs - roundStartNs >= ROUND_NS
+                && (peerQueueNs != NONE || (readers.hasSample() && nowNs >= peersHeardUntilNs))) {
             endRound(sent, nowNs);
         }
     }
@@ -190,12 +203,13 @@ public final class LinkScheduler {
                 (roundBytes - roundPacedBytes) / roundNs,
                 wasLimited,
                 nowNs);
-        if (queueNs > LinkRate.TOLERATED_QUEUE_NS
-                && 2 * roundPacedBytes < roundBytes
-                && ++queuedRounds >= FULL_ROUNDS) {
+        if (queueNs > jitter.toleratedNs() && 2 * roundPacedBytes < roundBytes && ++queuedRounds >= FULL_ROUNDS) {
             fullUntilNs = nowNs + FULL_NS;
         }
-        queuedRounds = queueNs > LinkRate.TOLERATED_QUEUE_NS ? queuedRounds : 0;
+        queuedRounds = queueNs > jitter.toleratedNs() ? queuedRounds : 0;
+        if (!arePublishersHeld && !(wasLimited && rate.isNearItsBest())) {
+            jitter.onSample(queueNs);
+        }
         isNarrow = configuredBytesPerNs > 0 || rate.isNarrow();
         counters.set(Counter.LINK_BYTES_PER_SECOND, isNarrow ? (long) (bytesPerNs() * 1e9) : 0);
         counters.set(Counter.LINK_QUEUE_MICROSECONDS, TimeUnit.NANOSECONDS.toMicros(queueNs));

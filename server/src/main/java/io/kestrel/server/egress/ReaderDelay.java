@@ -16,7 +16,7 @@ public final class ReaderDelay {
     private static final double FULL_LOSS = 1.0 / 10;
 
     private static final int LOSS_SPAN_BYTES = 256 << 10;
-    private static final long LOSS_AS_QUEUE_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long LOSS_AS_QUEUE_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** One reader's record. */
     public static final class Path {
@@ -28,15 +28,20 @@ public final class ReaderDelay {
         private long losesUntilNs = Long.MIN_VALUE;
     }
 
+    private final Jitter jitter;
     private Path reference = new Path();
     private long leastQueueNs = -1;
     private long latestQueueNs;
     private long spanBytes;
     private long lostBytes;
 
+    ReaderDelay(Jitter jitter) {
+        this.jitter = jitter;
+    }
+
     void onRoundTrip(Path path, long roundTripNs, long heldNs, long nowNs) {
         long queueNs = Math.max(0, path.roundTrips.queueNs(roundTripNs, nowNs) - ACK_DELAY_NS - heldNs);
-        boolean isLow = queueNs <= LinkRate.TOLERATED_QUEUE_NS;
+        boolean isLow = queueNs <= jitter.toleratedNs();
         record(path, !isLow, nowNs);
         if (path == reference || isLow) {
             latestQueueNs = queueNs;

@@ -119,13 +119,17 @@ public final class FairQueue {
 
     /**
      * The session whose oldest envelope is next, or null. The further a key is behind the virtual time, the more of the window's
-     * reserve it may use, so a light one finds room that the busy ones have left.
+     * reserve it may use, so a light one finds room that the busy ones have left. A light session of a busy key may use half.
      */
     public SessionQueue next(double reserveUsed) {
         KeyQueue key = ready.peek();
-        boolean mayGo = key != null
-                && (reserveUsed < 0 || reserveUsed * burstBytes < Math.min(burstBytes, virtualTime - key.startTag));
-        return mayGo ? key.sessions.element() : null;
+        if (key == null) {
+            return null;
+        }
+        SessionQueue session = key.sessions.element();
+        long lagBytes =
+                Math.max(virtualTime - key.startTag, Math.min(burstBytes, key.virtualTime - session.startTag) / 2);
+        return reserveUsed < 0 || reserveUsed * burstBytes < Math.min(burstBytes, lagBytes) ? session : null;
     }
 
     /** The envelope that {@link #next} pointed to has been sequenced. */
