@@ -1,0 +1,140 @@
+package io.kestrel.server.egress;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.Counters;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Three replays take all that they may in turn, over a made-up link with an endless queue. */
+class LinkSchedulerTest {
+    private static final long MS = 1_000_000;
+    private static final long SECOND = 1000 * MS;
+    private static final long LINK_BYTES_PER_SECOND = 100_000_000;
+    private static final int DATAGRAM_BYTES = 1500;
+    private static final int TURN_BYTES = 62_000;
+
+    private record Answer(ReaderDelay.Path path, long sentNs, long dueNs) {}
+
+    private final LinkScheduler link = new LinkScheduler(DATAGRAM_BYTES, true, 0, new Counters(), 0);
+    private final Queue<Answer> answers = new PriorityQueue<>(Comparator.comparingLong(Answer::dueNs));
+    private List<ReaderDelay.Path> paths = newReaders();
+    private long nowNs;
+    private long turns;
+    private long busyUntilNs;
+    private long sentBytes;
+    private long mostQueuedBytes;
+
+    @Test
+    void itUsesMostOfTheLinkAndKeepsItsQueueShort() {
+        run(1, _ -> MS);
+        run(5, _ -> MS);
+
+        assertThat(sentBytes).isGreaterThan(5 * LINK_BYTES_PER_SECOND * 2 / 3);
+        assertThat(mostQueuedBytes).isLessThan(LINK_BYTES_PER_SECOND / 100);
+    }
+
+    @Test
+    void readersThatAnswerLateOrNeverDoNotSlowTheOthers() {
+        run(5, turn -> turn % 3 == 0 ? MS : turn % 3 == 1 ? 7 * MS : 1000 * SECOND);
+
+        assertThat(sentBytes).isGreaterThan(5 * LINK_BYTES_PER_SECOND / 2);
+    }
+
+    @Test
+    void readersThatAreAllOftenLateDoNotSinkIt() {
+        run(5, _ -> nowNs / (15 * MS) % 2 == 0 ? MS : 6 * MS);
+
+        assertThat(sentBytes).isGreaterThan(5 * LINK_BYTES_PER_SECOND / 10);
+    }
+
+    @Test
+    void farReadersGetTheLinkOnceTheNearOnesHaveLeft() {
+        run(1, _ -> MS);
+        paths = newReaders();
+        run(8, _ -> 40 * MS);
+        run(5, _ -> 40 * MS);
+
+        assertThat(sentBytes).isGreaterThan(5 * LINK_BYTES_PER_SECOND / 2);
+    }
+
+    @Test
+    void lossesOfOneMomentCutTheRateOnlyOnce() {
+        run(3, _ -> MS);
+        for (int i = 0; i < 100; i++) {
+            link.onReaderLoss(paths.get(i % 3), 16 << 10, nowNs);
+        }
+        run(1, _ -> MS);
+
+        assertThat(sentBytes).isGreaterThan(LINK_BYTES_PER_SECOND / 3);
+    }
+
+    @Test
+    void aReplayStartsAtTheStreamsRate() {
+        link.onStreamRate(0.05);
+        nowNs = 20 * MS;
+        link.onPeerQueue(0, nowNs);
+
+        assertThat(link.available(TrafficClass.BULK, nowNs + MS)).isGreaterThanOrEqualTo(20_000);
+    }
+
+    @Test
+    void liveReadersAreNotHeldBackByShortQueues() {
+        run(5, _ -> nowNs % SECOND < 20 * MS ? MS : 4 * MS);
+
+        assertThat(link.available(TrafficClass.LIVE, nowNs)).isEqualTo(Integer.MAX_VALUE);
+    }
+
+    @Test
+    void aReplayGivesWayToACatchUpButStillMoves() {
+        LinkScheduler capped = new LinkScheduler(DATAGRAM_BYTES, false, LINK_BYTES_PER_SECOND, new Counters(), 0);
+        long toPeer = 0;
+        long toSubscriber = 0;
+        for (; nowNs < SECOND; nowNs += MS / 10) {
+            capped.onPeerQueue(0, nowNs);
+            toSubscriber += takeAll(capped, TrafficClass.BULK);
+            toPeer += takeAll(capped, TrafficClass.CATCH_UP);
+        }
+
+        assertThat(toPeer).isGreaterThan(LINK_BYTES_PER_SECOND * 8 / 10);
+        assertThat(toSubscriber).isBetween(LINK_BYTES_PER_SECOND / 80, LINK_BYTES_PER_SECOND / 16);
+    }
+
+    private int takeAll(LinkScheduler from, TrafficClass traffic) {
+        int bytes = from.available(traffic, nowNs);
+        from.onSent(Math.ceilDiv(bytes, DATAGRAM_BYTES), bytes);
+        from.onServed(traffic, bytes, true, nowNs);
+        return bytes;
+    }
+
+    private static List<ReaderDelay.Path> newReaders() {
+        return Stream.generate(ReaderDelay.Path::new).limit(3).toList();
+    }
+
+    private void run(int seconds, LongUnaryOperator roundTripNsOfTurn) {
+        sentBytes = 0;
+        mostQueuedBytes = 0;
+        for (long endNs = nowNs + seconds * SECOND; nowNs < endNs; nowNs += MS / 10) {
+            while (!answers.isEmpty() && answers.peek().dueNs <= nowNs) {
+                Answer answer = answers.remove();
+                link.onReaderRoundTrip(answer.path, nowNs - answer.sentNs, 0, nowNs);
+            }
+            int bytes = Math.min(TURN_BYTES, link.available(TrafficClass.BULK, nowNs));
+            link.onSent(Math.ceilDiv(bytes, DATAGRAM_BYTES), bytes);
+            link.onServed(TrafficClass.BULK, bytes, true, nowNs);
+            if (bytes > 0) {
+                long leavesNs = Math.max(busyUntilNs, nowNs);
+                ReaderDelay.Path path = paths.get((int) (turns % 3));
+                answers.add(new Answer(path, nowNs, leavesNs + roundTripNsOfTurn.applyAsLong(turns++)));
+                busyUntilNs = leavesNs + bytes * SECOND / LINK_BYTES_PER_SECOND;
+                sentBytes += bytes;
+                mostQueuedBytes = Math.max(mostQueuedBytes, (leavesNs - nowNs) * LINK_BYTES_PER_SECOND / SECOND);
+            }
+        }
+    }
+}
