@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.Segments;
@@ -267,5 +268,20 @@ class AcceptLossMishapTest extends LossScenario {
                 .as("what a reader gets from before the jump was acknowledged at that position")
                 .containsAll(
                         reader.delivered.headMap(writer.acknowledged.lastKey()).keySet());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void flagThatWasNeedlessDoesNotAcceptALaterLoss(long seed) {
+        begin(seed, false);
+        Site flagged = site((leader().id + 1) % 3);
+        flag(flagged.id);
+        writer.publish(100);
+        cluster.world.runFor(10 * SECOND);
+
+        cluster.sites.stream().filter(site -> site != flagged).forEach(Site::wipe);
+        cluster.sites.stream().filter(site -> site != flagged).forEach(Site::start);
+
+        cluster.requireNoLeaderForAWhile();
     }
 }

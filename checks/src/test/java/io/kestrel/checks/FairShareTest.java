@@ -147,6 +147,26 @@ class FairShareTest {
     }
 
     @Test
+    void theNextTenantOfACappedKeysSlotIsNotHeldToItsCap() {
+        rig.drives.forEach(drive -> drive.slowBy(5 * MS));
+        Key capped = rig.nodeKey.issue(new Grant(CAPPED_KEY, Grant.Role.PUBLISH, 0, 99));
+        List<Flow.Socket> earlier = List.of(socket(capped), socket(capped));
+        IntStream.range(0, earlier.size()).forEach(client -> earlier.get(client).runaway(client, 1_000));
+        rig.world.runFor(300 * MS);
+        earlier.forEach(Flow.Socket::close);
+        rig.world.runFor(10 * MS);
+        Flow.Socket socket = socket(key());
+        rig.world.runFor(3 * SECOND);
+
+        Flow next = socket.steady(9, 1_000, MS / 20);
+        rig.world.runFor(2 * SECOND);
+        next.startMeasuring();
+        rig.world.runFor(SECOND);
+
+        assertThat(next.bytes()).isGreaterThan(19_000_000);
+    }
+
+    @Test
     void oneGatewayAloneIsNotHeldBackBySlowCommits() {
         rig.drives.forEach(drive -> drive.slowBy(5 * MS));
         Flow alone = add(socket(key()).steady(1, 120, 600));

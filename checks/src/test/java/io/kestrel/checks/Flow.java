@@ -38,6 +38,10 @@ final class Flow implements Publisher.Listener {
             program.run(this);
         }
 
+        void close() {
+            connection.close();
+        }
+
         /** It sends as fast as it is allowed to. */
         Flow runaway(int client, int payloadBytes) {
             return steady(client, payloadBytes, 0);

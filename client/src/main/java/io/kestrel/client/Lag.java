@@ -88,7 +88,9 @@ final class Lag {
         }
         long grown = commit - trialCommit;
         boolean gains = received - trialReceived > grown + grown / 8;
-        isStranded = wasLive && !gains && waitedNs > nowNs - LEVEL_NS;
+        // If all that have fled before fled again, a crowd would swap sources for ever and never spread over them.
+        boolean wouldFlee = patienceNs == FIRST_PATIENCE_NS || random.nextBoolean();
+        isStranded = wasLive && !gains && waitedNs > nowNs - LEVEL_NS && wouldFlee;
         return true;
     }
 }

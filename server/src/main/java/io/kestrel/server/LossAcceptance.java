@@ -66,6 +66,9 @@ final class LossAcceptance {
     private long damagedSinceNs = NOT_YET;
     private Founding founding;
     private boolean awaitsStanding;
+    private boolean announcedLeader;
+    /** Whether two announcements in a row had a leader. */
+    private boolean hasKeptLeader;
 
     /** {@code stop} marks the disk as lost, and ends the node with that message. */
     LossAcceptance(
@@ -120,6 +123,8 @@ final class LossAcceptance {
             nonce = hasHadLeader ? node.host().random().nextLong() | 1 : nonce;
             hasHadLeader = false;
             Announcement own = announcement(nowNs);
+            hasKeptLeader = announcedLeader && own.hasLeader();
+            announcedLeader = own.hasLeader();
             announcer.announce(own, nowNs);
             requireUsableCopy(nowNs);
             Survivors survivors =
@@ -219,8 +224,8 @@ final class LossAcceptance {
 
     private void review(Survivors survivors, long nowNs) {
         boolean canGoOn = survivors.canGoOn();
-        // A heartbeat alone shows no leader: it may have been on its way since before the loss.
-        if (canGoOn && accepts && survivors.present().size() > 1) {
+        // One heartbeat alone shows no leader: it may have been on its way since before the loss.
+        if (canGoOn && accepts && (survivors.present().size() > 1 || hasKeptLeader)) {
             LOG.warn(
                     "The cluster can go on as it is, so --accept-loss changes nothing; leave it out of the next start");
             setAccepts(false);

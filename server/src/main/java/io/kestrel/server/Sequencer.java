@@ -245,7 +245,7 @@ final class Sequencer {
             SessionQueue session = handoffs[lane].queue(Envelope.slot(in, envelope));
             boolean mayBypass = !isDeep
                     && appender.position() < creditLimit
-                    && queue.mayBypass(Envelope.keyId(in, envelope), nowNs);
+                    && queue.mayBypass(session, Envelope.keyId(in, envelope), nowNs);
             if (!isCurrent(lane, in, envelope) || (mayBypass && answer(lane, in, envelope))) {
                 session.onTaken(bytes);
             } else {

@@ -10,14 +10,21 @@ final class Jitter {
     private static final long MIN_NS = TimeUnit.MICROSECONDS.toNanos(700);
     private static final long MAX_NS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int DEVIATIONS = 3;
+    /** On a slow link, waiting behind so few is no queue either. */
+    private static final int DATAGRAMS = 3;
     /** Many more than a probe's queue lasts for. */
     private static final int MEMORY_SAMPLES = 128;
 
     private double meanNs;
     private double deviationNs;
+    private long datagramsNs;
 
     long toleratedNs() {
-        return Math.clamp((long) (meanNs + DEVIATIONS * deviationNs), MIN_NS, MAX_NS);
+        return Math.max(datagramsNs, Math.clamp((long) (meanNs + DEVIATIONS * deviationNs), MIN_NS, MAX_NS));
+    }
+
+    void setDatagramNs(double sendingNs) {
+        datagramsNs = (long) (DATAGRAMS * sendingNs);
     }
 
     /** A real queue is far longer than any jitter, and counts for no more than twice what is tolerated. */

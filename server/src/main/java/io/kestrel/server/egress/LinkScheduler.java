@@ -37,6 +37,8 @@ public final class LinkScheduler {
     private static final int FULL_ROUNDS = 4;
 
     private static final long FULL_NS = TimeUnit.SECONDS.toNanos(2);
+    /** Longer than the rate rests between two probes. */
+    private static final long PEERS_WORD_NS = TimeUnit.SECONDS.toNanos(20);
 
     /** A round waits so long for word from the other nodes, before it goes by readers alone. */
     private static final long PEER_SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -65,6 +67,7 @@ public final class LinkScheduler {
     private volatile boolean isNarrow;
     private volatile boolean arePublishersHeld;
     private int queuedRounds;
+    private long peersSawQueueUntilNs = Long.MIN_VALUE;
     private long peerQueueNs = NONE;
     private long latestPeerQueueNs;
     private long peersHeardUntilNs = Long.MIN_VALUE;
@@ -114,7 +117,10 @@ public final class LinkScheduler {
 
     /** For an upload, which leaves by another way than the node's sockets: returns how much of that it may send now. */
     public synchronized int acquireForUpload(int wantedBytes, long nowNs) {
-        int bytes = Math.min(wantedBytes, available(TrafficClass.BULK, nowNs));
+        // Readers that are merely slow can hold the rate down, and room depends on uploads, so these go by the peers'
+        // word.
+        boolean isPaced = nowNs < peersSawQueueUntilNs || configuredBytesPerNs > 0;
+        int bytes = Math.min(wantedBytes, isPaced ? available(TrafficClass.BULK, nowNs) : wantedBytes);
         onServed(TrafficClass.BULK, bytes, bytes < wantedBytes, nowNs);
         onSent(2 * Math.ceilDiv(bytes, datagramBytes), bytes);
         return bytes;
@@ -203,10 +209,10 @@ public final class LinkScheduler {
                 (roundBytes - roundPacedBytes) / roundNs,
                 wasLimited,
                 nowNs);
-        if (queueNs > jitter.toleratedNs() && 2 * roundPacedBytes < roundBytes && ++queuedRounds >= FULL_ROUNDS) {
-            fullUntilNs = nowNs + FULL_NS;
-        }
-        queuedRounds = queueNs > jitter.toleratedNs() ? queuedRounds : 0;
+        queuedRounds = peerQueueNs != NONE && peerQueueNs > jitter.toleratedNs() ? queuedRounds + 1 : 0;
+        peersSawQueueUntilNs = queuedRounds > 1 ? nowNs + PEERS_WORD_NS : peersSawQueueUntilNs;
+        fullUntilNs = queuedRounds >= FULL_ROUNDS && 2 * roundPacedBytes < roundBytes ? nowNs + FULL_NS : fullUntilNs;
+        jitter.setDatagramNs(datagramBytes / Math.max(bytesPerNs(), roundBytes / roundNs));
         if (!arePublishersHeld && !(wasLimited && rate.isNearItsBest())) {
             jitter.onSample(queueNs);
         }

@@ -67,7 +67,9 @@ public final class ReaderDelay {
     long endRound(long sentBytes, long nowNs) {
         spanBytes += sentBytes;
         boolean isLossy = lostBytes > FULL_LOSS * Math.max(LOSS_SPAN_BYTES, spanBytes);
-        long queueNs = Math.max(leastQueueNs, isLossy && nowNs < reference.losesUntilNs ? LOSS_AS_QUEUE_NS : 0);
+        long queueNs = Math.max(
+                leastQueueNs,
+                isLossy && reference.trouble > FULL_LOSS && nowNs < reference.losesUntilNs ? LOSS_AS_QUEUE_NS : 0);
         if (isLossy || spanBytes >= LOSS_SPAN_BYTES) {
             spanBytes = 0;
             lostBytes = 0;

@@ -145,7 +145,9 @@ public final class CommitWindow {
                 return;
             }
             double roundBytesPerNs = (double) (commit - roundCommit) / (nowNs - roundStartNs);
-            bytesPerNs = Math.max(roundBytesPerNs, bytesPerNs * RATE_DECAY_PER_ROUND);
+            // One burst, such as follows the repair of a loss, says little of what a slow cluster will take next.
+            double most = isNarrow && bytesPerNs > 0 ? 2 * bytesPerNs : Double.MAX_VALUE;
+            bytesPerNs = Math.clamp(roundBytesPerNs, bytesPerNs * RATE_DECAY_PER_ROUND, most);
         }
         roundCommit = commit;
         roundStartNs = nowNs;

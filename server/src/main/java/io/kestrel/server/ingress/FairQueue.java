@@ -79,8 +79,10 @@ public final class FairQueue {
     }
 
     /** Whether an envelope of that key may be sequenced without queueing, as it would overtake nobody. */
-    public boolean mayBypass(long keyId, long nowNs) {
+    public boolean mayBypass(SessionQueue session, long keyId, long nowNs) {
+        // A slot that was a capped key's keeps that key's credit until an envelope of its next session has been queued.
         return ready.isEmpty()
+                && (session.key == null || session.key.cap == null)
                 && !isOverloaded(nowNs)
                 && (!hasCaps || !keys.containsKey(keyId) || keys.get(keyId).cap == null);
     }

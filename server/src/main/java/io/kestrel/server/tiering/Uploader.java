@@ -96,7 +96,7 @@ public final class Uploader {
             return false;
         }
         Index index = packer.pack(imprint);
-        // Here the index.objectBytes() of every upload leave the node, and come back once to be checked.
+
         packer.store(index);
         parts.lease().onUpload(true);
         node.counters().increment(Counter.SEGMENTS_OFFLOADED);

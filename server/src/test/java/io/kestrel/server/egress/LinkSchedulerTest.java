@@ -105,6 +105,52 @@ class LinkSchedulerTest {
         assertThat(toSubscriber).isBetween(LINK_BYTES_PER_SECOND / 80, LINK_BYTES_PER_SECOND / 16);
     }
 
+    @Test
+    void aSlowReaderDoesNotThrottleUploads() {
+        ReaderDelay.Path slow = paths.getFirst();
+        long uploadedBytes = 0;
+        for (; nowNs < 10 * SECOND; nowNs += MS / 10) {
+            if (nowNs % (5 * MS) == 0) {
+                link.onPeerQueue(0, nowNs);
+            }
+            if (nowNs % (10 * MS) == 0) {
+                link.onReaderRoundTrip(slow, nowNs % SECOND == 0 ? MS / 10 : 8 * MS, 0, nowNs);
+            }
+            int bytes = link.acquireForUpload(2000, nowNs);
+            uploadedBytes += nowNs < 5 * SECOND ? 0 : bytes;
+        }
+
+        assertThat(uploadedBytes / 5).as("bytes a second, of 20 MB wanted").isGreaterThan(10_000_000);
+    }
+
+    @Test
+    void aSlowReaderDoesNotMarkTheLinkAsFull() {
+        for (; nowNs < SECOND; nowNs += 10 * MS) {
+            link.onSent(10, 10_000);
+            link.onReaderRoundTrip(paths.getFirst(), nowNs == 0 ? MS / 10 : 8 * MS, 0, nowNs);
+            link.onPeerQueue(0, nowNs);
+        }
+
+        assertThat(link.isFull(nowNs)).isFalse();
+    }
+
+    @Test
+    void oneReadersLossesDoNotThrottleOthersThatLoseALittle() {
+        run(3, _ -> MS);
+        ReaderDelay.Path hostile = new ReaderDelay.Path();
+        long total = 0;
+        for (int i = 0; i < 500; i++) {
+            runNs(10 * MS, _ -> MS);
+            total += i < 250 ? 0 : sentBytes;
+            link.onReaderLoss(hostile, (int) (sentBytes / 4), nowNs);
+            if (i % 10 == 0) {
+                link.onReaderLoss(paths.get(i / 10 % 3), DATAGRAM_BYTES, nowNs);
+            }
+        }
+
+        assertThat(total * 2 / 5).isGreaterThan(LINK_BYTES_PER_SECOND / 2);
+    }
+
     private int takeAll(LinkScheduler from, TrafficClass traffic) {
         int bytes = from.available(traffic, nowNs);
         from.onSent(Math.ceilDiv(bytes, DATAGRAM_BYTES), bytes);
@@ -117,9 +163,13 @@ class LinkSchedulerTest {
     }
 
     private void run(int seconds, LongUnaryOperator roundTripNsOfTurn) {
+        runNs(seconds * SECOND, roundTripNsOfTurn);
+    }
+
+    private void runNs(long durationNs, LongUnaryOperator roundTripNsOfTurn) {
         sentBytes = 0;
         mostQueuedBytes = 0;
-        for (long endNs = nowNs + seconds * SECOND; nowNs < endNs; nowNs += MS / 10) {
+        for (long endNs = nowNs + durationNs; nowNs < endNs; nowNs += MS / 10) {
             while (!answers.isEmpty() && answers.peek().dueNs <= nowNs) {
                 Answer answer = answers.remove();
                 link.onReaderRoundTrip(answer.path, nowNs - answer.sentNs, 0, nowNs);

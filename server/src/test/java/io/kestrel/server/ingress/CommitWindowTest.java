@@ -45,6 +45,19 @@ class CommitWindowTest {
     }
 
     @Test
+    void oneBurstDoesNotFillASlowLogAgain() {
+        run(4000, SLOW);
+        for (long burstEnd = commit + CAPACITY / 2; commit < burstEnd; ) {
+            run(1, QUICK);
+        }
+
+        for (int ms = 0; ms < 1000; ms++) {
+            run(1, SLOW);
+            assertThat(end - commit).isLessThan(CAPACITY / 4);
+        }
+    }
+
+    @Test
     void logThatIsQuickAgainSoonHasAllItsWindow() {
         run(4000, SLOW);
         run(100, QUICK);
