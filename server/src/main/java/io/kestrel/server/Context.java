@@ -27,7 +27,6 @@ public record Context(Host host, Cluster cluster, Key key, int id, Counters coun
                 new LinkScheduler(
                         cluster.settings().datagramBytes(),
                         cluster.settings().catchUpPriority(),
-                        Long.getLong("kestrel.linkBytesPerSecond", 0),
                         counters,
                         host.clock().nanoTime()));
     }

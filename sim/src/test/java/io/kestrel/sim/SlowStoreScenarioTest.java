@@ -59,7 +59,9 @@ class SlowStoreScenarioTest {
         Watched watched = watch(80);
 
         assertThat(watched.committedBytes).isGreaterThan(80 * storeBytes * 9 / 10);
-        assertThat(watched.slowestSecondBytes).isGreaterThan(storeBytes * 2 / 3);
+        // A message is committed whole, so one that is large beside a second's bytes may fall into the second before.
+        int messageBytes = stage.venue.plan.settings().geometry().maxPayloadBytes();
+        assertThat(watched.slowestSecondBytes + messageBytes).isGreaterThan(storeBytes * 2 / 3);
         assertThat(watched.longestSilenceNs).isLessThan(SECOND);
         assertThat(stage.venue.count(Counter.ROOM_LIMITED_NS) - limitedNs).isBetween(72 * SECOND, 81 * SECOND);
         finish();

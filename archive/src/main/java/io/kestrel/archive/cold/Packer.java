@@ -44,8 +44,9 @@ public final class Packer {
      *
      * @throws UncheckedIOException if any of that failed; it is safe to pack the segment and try again
      */
-    public void store(Index index) {
+    public void store(Index index, Runnable onWritten) {
         store.put(index.objectName(), object, index.objectBytes());
+        onWritten.run();
         if (!readsBack(index)) {
             throw failure(index.objectName() + " did not read back as the segment that was sealed");
         }

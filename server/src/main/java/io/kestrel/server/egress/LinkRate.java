@@ -23,6 +23,9 @@ final class LinkRate {
 
     private static final double MIN_GROWTH = 1.0 / 256;
     private static final double MAX_GROWTH = 1.0 / 8;
+    /** A queue that seems to grow faster than two rounds of growth can make it is a matter of noisy samples. */
+    private static final double MAX_OVERSHOOT = 2 * MAX_GROWTH;
+
     private static final double UNUSED_DECAY = 31.0 / 32;
     private static final double BEST_DECAY = 4095.0 / 4096;
     private static final double NEAR_BEST = 0.7;
@@ -112,7 +115,8 @@ final class LinkRate {
                     isNarrow && sent * SAME_CAPACITY > bytesPerNs ? Math.min(bytesPerNs, sent * SAME_CAPACITY) : sent;
             // While a queue stands, the link is busy all the time, so the queue's growth shows how much of that it
             // carried.
-            double growth = Math.clamp((double) (latestQueueNs - lastLatestQueueNs) / (nowNs - lastRoundNs), 0, 1);
+            double growth =
+                    Math.clamp((double) (latestQueueNs - lastLatestQueueNs) / (nowNs - lastRoundNs), 0, MAX_OVERSHOOT);
             backOff(queueNs, offered / (1 + growth), urgent, wasLimited, nowNs);
         }
         lastQueueNs = queueNs;

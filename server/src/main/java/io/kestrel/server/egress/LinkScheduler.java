@@ -53,7 +53,7 @@ public final class LinkScheduler {
     private final Counters counters;
     private final int datagramBytes;
     private final boolean favoursCatchUp;
-    private final double configuredBytesPerNs;
+
     private final double[] floorBytes = new double[CLASSES];
     private final long[] waitingUntilNs = new long[CLASSES];
     private volatile long fullUntilNs = Long.MIN_VALUE;
@@ -73,11 +73,10 @@ public final class LinkScheduler {
     private long peersHeardUntilNs = Long.MIN_VALUE;
 
     /** @param favoursCatchUp whether a voter's catch-up may take from publishers on a link that cannot carry both */
-    public LinkScheduler(
-            int datagramBytes, boolean favoursCatchUp, long configuredBytesPerSecond, Counters counters, long nowNs) {
+    public LinkScheduler(int datagramBytes, boolean favoursCatchUp, Counters counters, long nowNs) {
         this.datagramBytes = datagramBytes;
         this.favoursCatchUp = favoursCatchUp;
-        this.configuredBytesPerNs = 0.95 * configuredBytesPerSecond / 1e9;
+
         this.counters = counters;
         Arrays.fill(waitingUntilNs, Long.MIN_VALUE);
         this.refilledNs = nowNs;
@@ -92,7 +91,7 @@ public final class LinkScheduler {
     /** How much that class may send now. The caller says with {@link #onServed} what it made of that. */
     public synchronized int available(TrafficClass traffic, long nowNs) {
         refill(nowNs);
-        if (traffic == TrafficClass.LIVE && !rate.limitsLive() && configuredBytesPerNs == 0) {
+        if (traffic == TrafficClass.LIVE && !rate.limitsLive()) {
             return Integer.MAX_VALUE;
         }
         boolean isOutranked = false;
@@ -119,7 +118,7 @@ public final class LinkScheduler {
     public synchronized int acquireForUpload(int wantedBytes, long nowNs) {
         // Readers that are merely slow can hold the rate down, and room depends on uploads, so these go by the peers'
         // word.
-        boolean isPaced = nowNs < peersSawQueueUntilNs || configuredBytesPerNs > 0;
+        boolean isPaced = nowNs < peersSawQueueUntilNs;
         int bytes = Math.min(wantedBytes, isPaced ? available(TrafficClass.BULK, nowNs) : wantedBytes);
         onServed(TrafficClass.BULK, bytes, bytes < wantedBytes, nowNs);
         onSent(2 * Math.ceilDiv(bytes, datagramBytes), bytes);
@@ -164,22 +163,19 @@ public final class LinkScheduler {
         return nowNs < fullUntilNs;
     }
 
-    private double bytesPerNs() {
-        return configuredBytesPerNs > 0 ? configuredBytesPerNs : rate.bytesPerNs();
-    }
-
     private double burstBytes() {
         return Math.max(
-                (isNarrow ? NARROW_BURST_DATAGRAMS : FIRST_BURST_DATAGRAMS) * datagramBytes, bytesPerNs() * BURST_NS);
+                (isNarrow ? NARROW_BURST_DATAGRAMS : FIRST_BURST_DATAGRAMS) * datagramBytes,
+                rate.bytesPerNs() * BURST_NS);
     }
 
     private void refill(long nowNs) {
         long elapsedNs = Math.max(0, nowNs - refilledNs);
         long sent = sentBytes.get();
         double burstBytes = burstBytes();
-        double leastTokens = -burstBytes - bytesPerNs() * MAX_DEBT_NS;
+        double leastTokens = -burstBytes - rate.bytesPerNs() * MAX_DEBT_NS;
         tokens = Math.clamp(
-                tokens + elapsedNs * bytesPerNs() - (isNarrow ? (double) (sent - paidBytes) : 0),
+                tokens + elapsedNs * rate.bytesPerNs() - (isNarrow ? (double) (sent - paidBytes) : 0),
                 leastTokens,
                 burstBytes);
         paidBytes = sent;
@@ -187,7 +183,7 @@ public final class LinkScheduler {
         for (int i = 0; i < CLASSES; i++) {
             double share =
                     i == TrafficClass.CATCH_UP.ordinal() && favoursCatchUp ? FAVOURED_CATCH_UP_SHARE : FLOOR_SHARE;
-            double floorBytesPerNs = Math.max(MIN_FLOOR_BYTES_PER_NS, bytesPerNs() * share);
+            double floorBytesPerNs = Math.max(MIN_FLOOR_BYTES_PER_NS, rate.bytesPerNs() * share);
             floorBytes[i] = Math.min(burstBytes, floorBytes[i] + elapsedNs * floorBytesPerNs);
         }
         if (nowNs - roundStartNs >= ROUND_NS
@@ -212,12 +208,12 @@ public final class LinkScheduler {
         queuedRounds = peerQueueNs != NONE && peerQueueNs > jitter.toleratedNs() ? queuedRounds + 1 : 0;
         peersSawQueueUntilNs = queuedRounds > 1 ? nowNs + PEERS_WORD_NS : peersSawQueueUntilNs;
         fullUntilNs = queuedRounds >= FULL_ROUNDS && 2 * roundPacedBytes < roundBytes ? nowNs + FULL_NS : fullUntilNs;
-        jitter.setDatagramNs(datagramBytes / Math.max(bytesPerNs(), roundBytes / roundNs));
+        jitter.setDatagramNs(datagramBytes / Math.max(rate.bytesPerNs(), roundBytes / roundNs));
         if (!arePublishersHeld && !(wasLimited && rate.isNearItsBest())) {
             jitter.onSample(queueNs);
         }
-        isNarrow = configuredBytesPerNs > 0 || rate.isNarrow();
-        counters.set(Counter.LINK_BYTES_PER_SECOND, isNarrow ? (long) (bytesPerNs() * 1e9) : 0);
+        isNarrow = rate.isNarrow();
+        counters.set(Counter.LINK_BYTES_PER_SECOND, isNarrow ? (long) (rate.bytesPerNs() * 1e9) : 0);
         counters.set(Counter.LINK_QUEUE_MICROSECONDS, TimeUnit.NANOSECONDS.toMicros(queueNs));
         counters.add(Counter.LINK_BYTES_SENT, roundBytes);
 

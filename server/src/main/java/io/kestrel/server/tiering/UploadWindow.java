@@ -3,7 +3,7 @@ package io.kestrel.server.tiering;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when a node's next upload may start. As in TCP Vegas, the number under way grows while an upload takes little
+ * Decides when a node's next upload may start. An upload counts only while it is written, not while it is read back. As in TCP Vegas, the number under way grows while an upload takes little
  * longer than one that runs alone, and shrinks once they only queue behind each other, which would make them time out.
  *
  * <p>Starts are also staggered. Uploads that start together end together, so room would come in rare bursts, and one
@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class UploadWindow {
     /** Uploads that are about this short are never too many, so a fast store gets every stream however its times vary. */
-    private static final long SHORT_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final long SHORT_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     private static final double GROW_BELOW = 1.5;
     private static final double SHRINK_ABOVE = 2.5;

@@ -31,6 +31,9 @@ public final class Uploader {
     private final LongPredicate isWanted;
 
     private long storedByPeers;
+    private boolean isWriting;
+    private boolean isAlone;
+    private long startedNs;
     private long dueNs = Long.MIN_VALUE;
 
     public Uploader(Context node, Network network, Tiering parts, UploadWindow window) {
@@ -55,27 +58,34 @@ public final class Uploader {
         if (segment < 0) {
             return false;
         }
-        long startedNs = node.nowNs();
-        boolean isNew = segment >= storedByPeers;
-        boolean isAlone = isNew && window.onStarted(startedNs);
+        startedNs = node.nowNs();
+        isWriting = segment >= storedByPeers;
+        isAlone = isWriting && window.onStarted(startedNs);
         boolean stored = false;
-        boolean uploaded = false;
+
         try {
             stored = segment < parts.segments().oldest() || cold.stored(segment) != null;
-            uploaded = !stored && upload(segment);
-            stored |= uploaded;
+            stored = stored || upload(segment);
         } catch (UncheckedIOException e) {
             tier.onFailure(e.getMessage());
             parts.lease().onUpload(false);
         }
         tier.giveBack(segment, stored);
-        if (isNew) {
-            window.onEnded(uploaded, isAlone, node.nowNs() - startedNs);
+        if (isWriting) {
+            window.onEnded(false, isAlone, 0);
         }
         dueNs = stored
                 ? Long.MIN_VALUE
                 : node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
         return stored;
+    }
+
+    /** The window counts only writes, so that the next one goes out while this one is read back. */
+    private void endWrite() {
+        if (isWriting) {
+            isWriting = false;
+            window.onEnded(true, isAlone, node.nowNs() - startedNs);
+        }
     }
 
     /** What is in memory, less the term that is about to be overwritten; but once room runs short, the oldest. */
@@ -97,7 +107,7 @@ public final class Uploader {
         }
         Index index = packer.pack(imprint);
 
-        packer.store(index);
+        packer.store(index, this::endWrite);
         parts.lease().onUpload(true);
         node.counters().increment(Counter.SEGMENTS_OFFLOADED);
         node.counters().add(Counter.COLD_BYTES_WRITTEN, index.objectBytes());

@@ -21,7 +21,7 @@ class LinkSchedulerTest {
 
     private record Answer(ReaderDelay.Path path, long sentNs, long dueNs) {}
 
-    private final LinkScheduler link = new LinkScheduler(DATAGRAM_BYTES, true, 0, new Counters(), 0);
+    private final LinkScheduler link = new LinkScheduler(DATAGRAM_BYTES, true, new Counters(), 0);
     private final Queue<Answer> answers = new PriorityQueue<>(Comparator.comparingLong(Answer::dueNs));
     private List<ReaderDelay.Path> paths = newReaders();
     private long nowNs;
@@ -92,13 +92,16 @@ class LinkSchedulerTest {
 
     @Test
     void aReplayGivesWayToACatchUpButStillMoves() {
-        LinkScheduler capped = new LinkScheduler(DATAGRAM_BYTES, false, LINK_BYTES_PER_SECOND, new Counters(), 0);
+        LinkScheduler capped = new LinkScheduler(DATAGRAM_BYTES, false, new Counters(), 0);
         long toPeer = 0;
         long toSubscriber = 0;
-        for (; nowNs < SECOND; nowNs += MS / 10) {
-            capped.onPeerQueue(0, nowNs);
-            toSubscriber += takeAll(capped, TrafficClass.BULK);
-            toPeer += takeAll(capped, TrafficClass.CATCH_UP);
+        for (; nowNs < 5 * SECOND; nowNs += MS / 10) {
+            capped.onPeerQueue(Math.max(0, busyUntilNs - nowNs), nowNs);
+            int replayed = takeAll(capped, TrafficClass.BULK);
+            int copied = takeAll(capped, TrafficClass.CATCH_UP);
+            busyUntilNs = Math.max(busyUntilNs, nowNs) + (replayed + copied) * SECOND / LINK_BYTES_PER_SECOND;
+            toSubscriber += nowNs < 4 * SECOND ? 0 : replayed;
+            toPeer += nowNs < 4 * SECOND ? 0 : copied;
         }
 
         assertThat(toPeer).isGreaterThan(LINK_BYTES_PER_SECOND * 8 / 10);
