@@ -59,9 +59,10 @@ class SlowStoreScenarioTest {
         Watched watched = watch(80);
 
         assertThat(watched.committedBytes).isGreaterThan(80 * storeBytes * 9 / 10);
-        // A message is committed whole, so one that is large beside a second's bytes may fall into the second before.
-        int messageBytes = stage.venue.plan.settings().geometry().maxPayloadBytes();
-        assertThat(watched.slowestSecondBytes + messageBytes).isGreaterThan(storeBytes * 2 / 3);
+        // A large message is committed whole, with nearly as much padding, and the next second pays for both.
+        // Only on the slowest store is that more than a third of a second's bytes.
+        int debtBytes = 2 * stage.venue.plan.settings().geometry().maxPayloadBytes();
+        assertThat(watched.slowestSecondBytes).isGreaterThan(Math.min(storeBytes * 2 / 3, storeBytes - debtBytes));
         assertThat(watched.longestSilenceNs).isLessThan(SECOND);
         assertThat(stage.venue.count(Counter.ROOM_LIMITED_NS) - limitedNs).isBetween(72 * SECOND, 81 * SECOND);
         finish();
@@ -158,6 +159,33 @@ class SlowStoreScenarioTest {
 
         assertThat(stage.venue.count(Counter.HANDOVERS)).isZero();
         stage.finish();
+    }
+
+    /**
+     * The peer's uploads show that the store is up. One follower is dead, so that the leader cannot hand over. Each case
+     * lasts longer than that trouble takes to count as an outage, and less long than the peer has segments to upload.
+     */
+    @ParameterizedTest
+    @CsvSource({"2, 1, 0, 20", "1, 0, 3600, 50"})
+    void publishersWaitWhenOnlyTheLeaderHasTroubleWithTheStore(
+            double bandwidthSegments, double failures, long slownessSeconds, int seconds) {
+        fillDisks(Sharing.ALL_CALLS, bandwidthSegments);
+        Member leader = stage.leader();
+        Member uploader = busiestUploader();
+        stage.followers().stream().filter(member -> member != uploader).forEach(Member::kill);
+        stage.faults.troubleStore(List.of(leader.machine), failures, slownessSeconds * SECOND, 3600 * SECOND);
+
+        stage.world.runFor((seconds - 5) * SECOND);
+        Watched last = watch(5);
+
+        assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
+        assertThat(stage.leader()).isSameAs(leader);
+        assertThat(last.committedBytes).as("the leader's disk is full").isZero();
+        assertThat(last.uploads).isPositive();
+        stage.venue.bucket.heal();
+        stage.venue.bucket.answerSlowCalls();
+        stage.awaitSegments(1);
+        finish();
     }
 
     /** Its first calls to the store are slow, and it may recycle nothing until they have been answered. */
