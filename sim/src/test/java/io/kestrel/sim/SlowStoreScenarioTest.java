@@ -188,6 +188,18 @@ class SlowStoreScenarioTest {
         finish();
     }
 
+    /** The peer's uploads are further apart than it takes failing calls to count as an outage. */
+    @Test
+    void leaderWhoseCallsAloneFailRefusesNothingBetweenSlowUploads() {
+        fillDisks(Sharing.ALL_CALLS, 0.5);
+        stage.faults.troubleStore(List.of(stage.leader().machine), 1, 0, 3600 * SECOND);
+
+        Watched watched = watch(60);
+
+        assertThat(watched.uploads).isGreaterThan(10);
+        finish();
+    }
+
     /** Its first calls to the store are slow, and it may recycle nothing until they have been answered. */
     @Test
     void restartedFollowerStaysWithinItsBudget() {
