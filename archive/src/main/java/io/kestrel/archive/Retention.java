@@ -65,6 +65,11 @@ public final class Retention {
 
         /** Some node has found all before this in the store; negative if none is known to have looked. */
         long storedEnd();
+
+        /** Another node holds the upload lease, and so has had no trouble with the store. */
+        default boolean isPeerUploading() {
+            return false;
+        }
     }
 
     private final Segments segments;
@@ -215,7 +220,7 @@ public final class Retention {
         }
         failures = counters.get(Counter.COLD_FAILURES);
         boolean isFailing = firstFailureNs != NEVER && lastFailureNs - firstFailureNs >= FAILING_STORE_NS;
-        return !isFailing && nowNs - storeWasUpNs < SILENT_STORE_NS;
+        return (!isFailing || custody.isPeerUploading()) && nowNs - storeWasUpNs < SILENT_STORE_NS;
     }
 
     /** Tells the operator how long the room will last, counting what the cold tier would free. */

@@ -248,6 +248,8 @@ public final class Segments implements Shelf {
             return false;
         }
         disk.rename(file, name(segment));
+        // If the sync fails, the old name is gone all the same. The new one is not counted on, and is made again.
+        files.removeIf(expired -> expired < oldest && name(expired).equals(file));
         disk.syncFolder();
         files.add(segment);
         return true;
@@ -258,7 +260,6 @@ public final class Segments implements Shelf {
         if (files.isEmpty() || files.first() >= oldest || !install(name(files.first()), segment)) {
             return false;
         }
-        files.pollFirst();
         counters.increment(Counter.SEGMENTS_RECYCLED);
         return true;
     }

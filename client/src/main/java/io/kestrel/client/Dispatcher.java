@@ -244,7 +244,7 @@ final class Dispatcher implements Worker {
         if (parcel.isSent) {
             parcel.dispatch.giveUp(parcel, diagnose(Failure.TIMED_OUT.reason()));
         } else {
-            jammed |= parcel.holdsCaller() && sentNs <= parcel.calledNs;
+            jammed |= parcel.hold != null && sentNs <= parcel.calledNs;
             turnAway(parcel, diagnose(NOT_SENT));
         }
     }

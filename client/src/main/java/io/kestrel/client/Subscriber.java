@@ -301,7 +301,11 @@ public final class Subscriber implements AutoCloseable {
         long commit = terms.commit();
         long endAskedNs = cursor.isLive() || terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE;
         if (commit <= start) {
-            if (!local.isTended(nowNs) && nowNs - busyNs >= standstillNs) {
+            if (start < terms.floor()) {
+                // A relay that starts again further on has nothing to publish until the stream moves.
+                leaveMemory(nowNs);
+                cursor.fallBehind(handler);
+            } else if (!local.isTended(nowNs) && nowNs - busyNs >= standstillNs) {
                 leaveMemory(nowNs);
             } else {
                 cursor.noteProgress(handler, commit, endAskedNs);

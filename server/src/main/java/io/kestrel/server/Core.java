@@ -175,6 +175,8 @@ final class Core implements Worker, Election.Member {
                 "Another host has been node {} since this disk was written, so it must catch up before it counts",
                 node.id());
         node.counters().increment(Counter.SUPERSEDED);
+        // A vote that was cast earlier in this cycle must not leave after the witness has gone.
+        peers.socket.flush();
         replica.loseStanding();
     }
 

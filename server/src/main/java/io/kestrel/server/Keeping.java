@@ -128,4 +128,9 @@ final class Keeping implements Retention.Custody {
     public long storedEnd() {
         return tier == null ? -1 : Math.max(tier.storedEnd(), peers.storedEnd());
     }
+
+    @Override
+    public boolean isPeerUploading() {
+        return peers.anyHoldsLease();
+    }
 }

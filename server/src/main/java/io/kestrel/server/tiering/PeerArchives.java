@@ -31,6 +31,10 @@ public final class PeerArchives {
         return furthest(Account::storedEnd);
     }
 
+    public boolean anyHoldsLease() {
+        return furthest(Account::uploadLease) > 0;
+    }
+
     /** What this node's own clock and setting would keep. */
     public long keepsFromNs() {
         return node.host().wallClock().nanoTime() - node.settings().retentionNs();

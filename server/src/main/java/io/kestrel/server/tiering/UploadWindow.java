@@ -59,4 +59,9 @@ public final class UploadWindow {
         size = Math.clamp(size + (slowdown < GROW_BELOW ? 1 : slowdown > SHRINK_ABOVE ? -1 : 0), 1, streams);
         gapNs = (long) (SHARE_OF_EVEN_GAP * durationNs / size);
     }
+
+    /** Any call to the store has failed, the read-back included. */
+    synchronized void onFailed() {
+        size = 1;
+    }
 }

@@ -69,6 +69,7 @@ public final class Uploader {
         } catch (UncheckedIOException e) {
             tier.onFailure(e.getMessage());
             parts.lease().onUpload(false);
+            window.onFailed();
         }
         tier.giveBack(segment, stored);
         if (isWriting) {
