@@ -1,5 +1,7 @@
 # Readers of a crowded follower
 
+The mechanisms described here have since been [replaced](link-scheduler.md).
+
 **Problem.** Under a runaway gateway, a live reader of a follower that also fed a relay and uploaded fell 14 s behind, got
 6 MB/s, and stayed there though other followers had room. [An independent check](audit.md#the-check-of-8dfa85b) found it on separate machines.
 

@@ -44,6 +44,8 @@ soon after. The process tests and the benchmark found none of them.
 | A rolled-back host that was given a stale backup of its replacement was in good standing, without what it had acknowledged | [simulator](simulator-faults.md). No test had mixed one host's witness with another's disk | `Storage.bearsOut`; `StaleWitnessTest` |
 | After a change of source, or through a relay, a subscriber got stale messages without being told | [simulator](simulator-faults.md), 3 seeds in 50,000. Commit times had been assumed to arrive in order, and only 1,200 seeds had been run | `CommitTimes.generation`; `BacklogTest`, `CommitTimeCacheTest` |
 | A relay that read from the archive took a whole stride for as new as its last byte, with the same result | [simulator](simulator-faults.md). The tests of age never left memory | `Outlet.supply`; `TrailingRelayTest` |
+| One stale heartbeat cancelled `--accept-loss`; and the first fix left a needless flag armed, so that it accepted a later loss unasked | `AcceptLossTest`; an independent check | The flag lapses once a peer is present, or a leader has lasted for two announcements |
+| A vote that was cast just before a node heard that it had been replaced left after its witness had gone | seed 14280 at 154007c | The socket is flushed first |
 
 ## Could have stopped or starved something
 
@@ -119,6 +121,17 @@ soon after. The process tests and the benchmark found none of them.
 
 Seeds drift as the code changes, so 709 and 5991 are held by `followerThatIsCutOffFromTheLeaderAloneDoesNotKeepTheOtherFromUploading`
 and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with its fix taken out.
+| Runaways of one `Kestrel` got uneven bytes, and a `Connection`'s messages timed out on a slow store | the audit | [credit-and-fair-queueing.md](credit-and-fair-queueing.md) |
+| Live readers, and replays 2 s behind, slowed publishers on full links | the audit | [link-scheduler.md](link-scheduler.md) |
+| A slow store was half idle, uploads moved with the lead, the lead changed four times after a hung store, and a restarted node passed its `disk_budget` | the audit | [room-and-uploader.md](room-and-uploader.md) |
+| At 0.4 MB/s almost nothing was stored, apparently as four uploads at once outlasted the S3 client's timeout | `bench/slow-store` | the same |
+| A leader whose own calls to the store failed refused publishers while a peer was uploading slowly | an independent check | A peer that holds the lease shows that the store is up |
+| A returning node copied too slowly or held publishers back, and feed threads raced for the replay budget | the audit; reading | [disk-scheduler.md](disk-scheduler.md) |
+| A wiped node stopped once its copy passed 2 GiB | a benchmark | An `int` overflowed |
+| A capped key's credit passed to its slot's next session, and one slow or lossy reader throttled uploads or other readers | an independent check | `FairShareTest`, `LinkSchedulerTest` |
+| After a failed sync of the folder, a node went on to rename a file that it had already renamed, and stopped | seed 6718 at 154007c | The old name is forgotten before the sync |
+| A reader of a relay's memory waited for ever if the relay started again at the very end of an idle stream | seed 34926 at 154007c | It now looks at the floor too |
+| A leader that was deposed as it woke did not log that it had been held up | reading | It logs that as it resigns |
 
 ## In the simulator and the harness
 
@@ -144,25 +157,17 @@ None that is known loses data or gives a wrong answer.
 
 | bug | to repeat | what is known |
 |---|---|---|
-| On a slow cluster, a runaway gateway with large messages gets 57 to 86 times the bytes of one with small ones | `verification/audit/run`, [finding 1](audit-kit.md#findings) | A held caller has only one message waiting, so turns go by messages. It is probably the same fault as the next |
-| On a slow cluster, one runaway gateway of a `Kestrel` got 2.17 times another's bytes in 40 s, where the check allows 2, and ten times for 7 s | [the check of a87bf1b](audit.md#the-check-of-a87bf1b), finding 1 | Not traced. `Admission.isSlow` keeps a held caller's turn only while the depth is under 256 KiB, and that stream's 390 KB/s gives just about that. It should go by how long the outbox takes to drain |
-| With nobody publishing, the replays of one follower sometimes get 3 to 11 MB/s each for most of a minute, on separate machines | the same, finding 4 | Not traced. Letting them queue 1 MiB did not cure it: [a-crowded-follower.md](a-crowded-follower.md) |
-| One run at peak with failures had a p99 of 17 s, on a disk that was saturated from a catch-up onward | the same, finding 2 | Not traced: the host, or the nodes' own copying |
-| Where a majority's links are full, readers that are live or nearly so slow the publishers, which falls short of promise 4 | [a-crowded-follower.md](a-crowded-follower.md) | Live readers are not paced, and those just behind now have the share of one |
-| A replay that starts 2 s behind gets the share as it nears the end, and overflows a link that publishers wait for | `CrowdedFollowerTest.norDoesOneThatIsFarBehind` with 2000 for its 3000 | That test failed as first written, and its author moved it to 3 s with no independent check. Mend the share, and put the 2 s back |
-| With a store far slower than the load, many messages time out as unknown, the store may be half idle, and a change of uploader costs a silence of up to 16 s | the last three [checks](audit.md) | Uploads move in step: [slow-store.md](slow-store.md). And a `Connection`'s outbox is not [bounded in time](queues-bounded-in-time.md), as a `Kestrel`'s is |
+| On separate machines with jitter and full links, readers double the publishers' p99, and use only part of what is left | [link-scheduler.md](link-scheduler.md) | Four versions of the tolerance were tried. It falls short of promise 4 |
+| A light gateway on a runaway's socket waits for about five commits | `FairShareTest` | Requests are answered in order: [credit-and-fair-queueing.md](credit-and-fair-queueing.md) |
+| With nobody publishing, the replays of one follower sometimes got 3 to 11 MB/s each, on separate machines | [the check of a87bf1b](audit.md#the-check-of-a87bf1b), finding 4 | Both suspects, the allowance and reads of a fixed size, are gone. It has not been tried again |
+| One run at peak with failures had a p99 of 17 s, on a disk that was saturated from a catch-up onward | the same, finding 2 | `catch_up_priority` now decides who waits. Some runs at peak on disks of limited bandwidth still stall, on the old code too, and that is not traced: [disk-scheduler.md](disk-scheduler.md) |
+| A leader that passes the upload lease on may have one segment uploaded twice | `SlowStoreScenarioTest` | It does not wait for its read-back. Only the work is lost |
 | On an overloaded host, 155 of a `Gateway`'s outcomes came up to 0.32 s late, and rubbish datagrams once coincided with an election | the check of e3c8d47 | Not traced, and not fixed. Both rules held in the next check, but that host was quieter |
-| When a hung store came back, the lead changed hands four times in 0.25 s | the check of e3c8d47 | Not traced |
-| At peak with all nodes on one disk, a restarted node copies at less than twice the live rate, so a majority that needs it waits longer than it should | [the check of 021a7e0](audit.md#the-check-of-021a7e0), finding 1 | It is level in 6 to 9 s. The limit is the disk, and then the copier's core thread: [returning-at-peak.md](returning-at-peak.md) |
-| A wiped node's copy at peak holds publishers back, may begin twice, and leaves its seals gigabytes behind | the same, finding 2 | A long copy is not hurried, and may not end on a saturated disk until the load eases |
-| A node that has just been restarted under load can pass its `disk_budget`: 91 segments against 80 | the same, "also seen" | Only a leader refuses for lack of room, and a node recycles nothing until it has sealed it and checked the store |
 | On an overloaded host a live leader is sometimes voted out | 18 busy loops on 8 cores: 1 run of 48; perhaps [the check of 2d894bc](audit.md#the-check-of-2d894bc), finding 2 | It follows a stall of the leader that outlasts the timeout: [election-timeout.md](election-timeout.md) |
-| A node's feed threads race for its replay budget, so their readers' shares may be uneven | not seen; found by reading | Turns are kept within one feed only: [slow-store.md](slow-store.md) |
-| A leader that is deposed as it wakes does not log that it was held up | pause it for longer than a timeout | The warning is the `Leader`'s, which is gone by then |
 
 ## Left as limits
 
-docs/promises.md and docs/security.md state these: both twins may be told "duplicate"; after a forward jump of a majority's clocks, timestamps stand still until real time catches up; keys have no quotas; a local publisher can stop a
+docs/promises.md and docs/security.md state these: both twins may be told "duplicate"; after a forward jump of a majority's clocks, timestamps stand still until real time catches up;  a local publisher can stop a
 node by truncating its shared memory.
 
 **What to learn from it.** Reading found more wrong answers than running did, and most were in the client and at the

@@ -1,5 +1,7 @@
 # A crowd that trails must weigh less than one flow
 
+The mechanisms described here have since been [replaced](link-scheduler.md).
+
 **Problem.** Each reader had a window of its own, which shrinks only on loss. So 300 replays took 300 shares of a node's
 link against replication's one, and kept its queue full. [It first showed](leaving-a-relay.md) as acknowledgments 13 s late.
 

@@ -1,5 +1,7 @@
 # Queues bounded in time
 
+The mechanisms described here have since been [replaced](credit-and-fair-queueing.md).
+
 **Problem.** [A full connection](a-full-connection.md) gave each gateway its turn, but at the end of a queue of 1 MiB. An independent check slowed the store to 1 MB/s under three `Kestrel`s with timeouts of 0.5, 2 and 5 s. Each had
 ten gateways, a twin and a runaway thread. Its rule is that every ID is acknowledged at least every 20 s, and 18 of 31 were not: their messages got in, but always late. A size that is 10 ms of a healthy cluster is 10 s of a slow one.
 

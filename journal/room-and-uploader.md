@@ -62,6 +62,10 @@ Messages of 1,000 bytes a second, with the longest run of silent seconds in brac
 The first phase is above the store's speed because the room is still settling. At 1 MB/s the old code had no silent second either, so this benchmark does not reproduce the checks' 14 s, which was on a `Connection`.
 In the simulator no change of leader or uploader now causes a silence over 140 ms; the old code's longest was 230 ms. An uploader that dies takes its unfinished uploads with it, so for the next minute the stream gets 75 to 90%.
 
+Once ingress stopped favouring small messages, the store with a limit on each direction fell to 88%, and no spacing of starts from 0.6 to 1.05 of an even spread gave more than 91%: four uploads bunch
+up in one direction. The window now counts an upload only while it is written, so the next goes out during its read-back. That gave 97% at half a segment a second, and 93% at two.
+The figures with processes above are from before that change.
+
 ## The lead after a hung store
 
 A leader that had given up on the store handed over at once to any majority with room, and after an outage the nodes find room one after another. With a cold tier, the others must now have had their room for

@@ -1,5 +1,7 @@
 # How much a gateway may have unanswered
 
+The mechanisms described here have since been [replaced](credit-and-fair-queueing.md).
+
 **Problem.** A follower caught up at peak on a disk that all three nodes shared. The median acknowledgment took 4 to 8 ms, but the p99
 was 1 to 4 *seconds*, with no gap. So somebody had a backlog that the rest had not. The busiest of 400 Zipf gateways sends
 44 MB/s, and a connection could have 256 KiB unanswered. That is a rate limit in disguise: once a commit takes over 6 ms, that

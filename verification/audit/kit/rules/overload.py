@@ -122,7 +122,6 @@ def slow_store_starves_nobody(record):
     "with a cold store of 1 MB/s, four runaways of one `Kestrel` get payload within a factor of 2 over 40 s",
     "uneven-turns",
     forged("slow store", "seconds", changed(4, bytes=200_000)),
-    known_limit=True,
 )
 def turns_go_by_bytes(record):
     shares = [
@@ -147,7 +146,6 @@ LATER = forged("crowded links", "", beside_readers(lambda second: {"p99_ms": 100
     "crowded-links",
     SLOWER,
     LATER,
-    known_limit=True,
 )
 def readers_slow_nobody(record):
     """A phase with readers is compared with the worse of the two quiet phases beside it.
