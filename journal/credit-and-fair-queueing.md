@@ -41,6 +41,8 @@ What we had wrong:
 
 - **Credit followed the commit time, which followed the credit.** Both grew until messages timed out. The commit time that sets credit is now capped at the target.
 - **The commit window does not bound a follower that trails.** That one kept the link's queue full, so every probe measured a long base time.
+  Our first cure held every follower to 4 KiB in flight during a probe, which made a fast link crawl while its backlog drained. Exempting the foremost follower then left the other behind for good.
+  Both now get the window, and 4 KiB only at the end of the drain.
 - **The first credit was 1 MiB.** Ten sessions then put 5 s of work into a slow cluster before it could object. It is now 256 KiB, and `Kestrel`
   keeps three times that in its own waiting room, where a message delays nobody else.
 - **We cut the credit of any session that waited.** One with small messages waits behind large ones, and got under a third of its share. A session that is behind in virtual time is now exempt.
@@ -57,6 +59,11 @@ What we had wrong:
 | the same on separate machines | 10,671; 97 ms | 10,577; 77 ms, with commits of 15 ms. An earlier build had 39 and 48 ms |
 | runaway on disks of 10 MiB/s, on separate machines | 13,536; 92 ms | 13,008; 93 ms, with commits of 33 ms |
 
-These are single runs. **Not met:** a light gateway that shares a socket with a runaway waits for about five commits, and so did light
+At 2M msg/s on 32 cores, four alternating runs had a p99 of 2.0, 2.5, 2.6 and 4.2 ms, against 1.9, 2.2, 2.8 and 3.3 at 8b953cb. The leader takes 60 MB more.
+
+The table's figures are single runs. **Not met:** a light gateway that shares a socket with a runaway waits for about five commits, and so did light
 gateways of the runaway's key in the last run on separate machines. The cure for the first is answers out of order, which is a change of protocol.
 We could not overload the processor with one runaway, whose own thread was the limit, so that case is unmeasured.
+
+**The code grew,** against an aim of less. The core modules had 27,100 lines before the five controllers, and have 29,100. The review had reckoned on a configured link rate, and on
+none of the probing, the caps, the pacing of uploads or the metric of the present limit. About 1,200 of the new lines are for ingress and the link, 600 for the disk, and 200 for room and the store.

@@ -16,8 +16,9 @@ Strict priority needs to know the link's rate. We built both ways of knowing it;
 | configured, a fifth too high | 1.7 ms | **21 s**, at half the rate | **54 s**, at a quarter |
 | **learned** | 1.7 ms | 2.0 ms; 99%, 88% | 5.9 ms; 98%, 82% |
 
-The last column is over 1.5 times for both designs. We suppose that the shared disk is why, and did not show it; the audit's `crowded-links`, on a quiet
-machine, has replays at 1.4 ms against 2.1.
+The last column is over 1.5 times for both designs, and the four clusters' one disk is probably why. With two clusters at a time, the final code took the p99 from 1.1 ms
+to 2.1 (live readers and replays) and 1.6 (replays). With the data in memory and uploads to a stand-in for S3 over the same links (`--store`), it went from 0.7 ms to 1.2 (live) and 0.9 (both).
+The links were 89 to 98% full. So two of those four runs miss 1.5 times, by a fraction of a millisecond.
 
 A right setting is a little better. But a wrong one is far worse than none, cloud links change their speed, and most operators would leave
 it unset. So we kept the learned rate. The configured one was a dozen lines, and the learned one is some 350.

@@ -120,6 +120,17 @@ class FairShareTest {
     }
 
     @Test
+    void aFastLinkStaysFullWhileTheLeaderFindsItsLimit() {
+        long bytesPerSecond = 10 * LINK_BYTES_PER_SECOND;
+        rig.hosts.forEach(host -> rig.fabric.throttle(host, bytesPerSecond, 256 << 10));
+        IntStream.range(0, 8).forEach(client -> add(socket(key()).runaway(client, 1_000)));
+
+        rig.world.runFor(SECOND);
+
+        assertThat(flows.stream().mapToLong(Flow::bytes).sum()).isGreaterThan(bytesPerSecond / 2 * 8 / 10);
+    }
+
+    @Test
     void aChangeOfLeaderTimesNothingOut() {
         IntStream.range(0, 10).forEach(client -> add(socket(key()).runaway(client, 1_000)));
         overload();

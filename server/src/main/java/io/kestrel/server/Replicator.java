@@ -26,6 +26,9 @@ final class Replicator implements Worker, Outflow.Source {
     /** Data that is still unacknowledged after this may have been the last of a burst, and lost. */
     private static final long TAIL_NOTICE_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    /** Once nothing has been committed for so long, the majority may be waiting for a follower that trails. */
+    private static final long STALL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Context node;
@@ -53,6 +56,7 @@ final class Replicator implements Worker, Outflow.Source {
 
     private long nowNs;
     private long commit;
+    private long movingUntilNs = Long.MIN_VALUE;
     private long toldCommit;
     private long sentNs;
     private long heardNs;
@@ -130,7 +134,9 @@ final class Replicator implements Worker, Outflow.Source {
     }
 
     private int transmit() {
-        commit = reign.commit();
+        long latest = reign.commit();
+        movingUntilNs = latest > commit ? nowNs + STALL_NS : movingUntilNs;
+        commit = latest;
         int bytes = 0;
         if (outflow.needsRepair()) {
             bytes = outflow.repair(burstBytes, this);
@@ -138,7 +144,9 @@ final class Replicator implements Worker, Outflow.Source {
         }
         // A follower that trails is not held by the commit window, and would keep the queue of a full link long for
         // all.
-        long end = Math.min(reign.end(), outflow.acknowledged() + reign.maxInFlightBytes);
+        long end = nowNs < movingUntilNs
+                ? Math.min(reign.end(), outflow.acknowledged() + reign.maxInFlightBytes)
+                : reign.end();
         bytes += outflow.advance(end, burstBytes, this);
         if (nowNs >= noticeDueNs()) {
             send(outflow.sent(), 0);

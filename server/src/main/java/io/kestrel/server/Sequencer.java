@@ -147,9 +147,10 @@ final class Sequencer {
         if (reign.creditCeilingBytes != queue.ceilingBytes()) {
             reign.creditCeilingBytes = queue.ceilingBytes();
         }
-        if (reign.maxInFlightBytes != window.maxInFlightBytes()) {
+        long inFlightBytes = window.maxInFlightBytes(before - replica.commit());
+        if (reign.maxInFlightBytes != inFlightBytes) {
             link.setPublishersHeld(window.isNarrow());
-            reign.maxInFlightBytes = window.maxInFlightBytes();
+            reign.maxInFlightBytes = inFlightBytes;
         }
         int envelopes = 0;
         firstLane = firstLane + 1 == handoffs.length ? 0 : firstLane + 1;

@@ -134,7 +134,7 @@ final class LinkRate {
         hasJustCut = !isQueued || (!hasJustCut && queueNs > lastQueueNs - jitter.toleratedNs() / 2);
         if (hasJustCut) {
             double cut = queueNs > longQueueNs() ? SEVERE_CUT : MILD_CUT;
-            bytesPerNs = Math.max(Math.max(MIN_BYTES_PER_NS, Math.min(urgent, carried) / 2), carried * cut);
+            bytesPerNs = Math.max(Math.max(MIN_BYTES_PER_NS, urgent / 2), carried * cut);
         }
         if (!isQueued) {
             // A queue that formed while nothing was waiting may be a host's stall, so it says nothing of the capacity.

@@ -73,9 +73,9 @@ public final class CommitWindow {
         return commitNs;
     }
 
-    /** How much may be on its way to one follower. */
-    public long maxInFlightBytes() {
-        return isProbing ? PROBE_BYTES : isNarrow ? windowBytes : Integer.MAX_VALUE;
+    /** How much may be on its way to one follower. A probe empties the link as well, once the log is nearly all committed. */
+    public long maxInFlightBytes(long uncommittedBytes) {
+        return isProbing && uncommittedBytes <= windowBytes ? PROBE_BYTES : isNarrow ? windowBytes : Integer.MAX_VALUE;
     }
 
     /** Whether commits have been slow, and the window is what holds gateways back. */
