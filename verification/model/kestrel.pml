@@ -31,6 +31,15 @@
 #ifndef COPIED_DISK
 #define COPIED_DISK 0 /* 1: the new host gets a copy of the old one's disk, not an empty one */
 #endif
+#ifndef TRUST_DISK
+#define TRUST_DISK 0 /* 1: the new host may also get a copy for which the operator vouches */
+#endif
+#ifndef BACKUPS
+#define BACKUPS 0    /* 1: a loss may also be an old copy on a host that has not rebooted since it had standing */
+#endif
+#ifndef CUTS
+#define CUTS 0       /* 1: a loss may also be damage that ends the log before a later checkpoint or seal */
+#endif
 #ifndef DELAYS
 #define DELAYS 0     /* messages that the network holds back, one at a time, to deliver at any later moment */
 #endif
@@ -84,6 +93,18 @@
 #ifndef LOST_MARK
 #define LOST_MARK 1      /* A unanimous election needs a majority of disks that are not marked lost. */
 #endif
+#ifndef CUT_MARK
+#define CUT_MARK 1       /* A cut that no torn write explains marks the disk lost. */
+#endif
+#ifndef KEPT_WITNESS
+#define KEPT_WITNESS 1   /* A witness that has contradicted a disk is held against later ones too. */
+#endif
+#ifndef VOLATILE_WITNESS
+#define VOLATILE_WITNESS 1 /* A witness counts only if it is in memory, so it is never restored with a disk. */
+#endif
+#ifndef RENUMBERING
+#define RENUMBERING 1    /* A node that the operator has vouched for is given a new admission number. */
+#endif
 
 /* ---- State ---- */
 
@@ -99,6 +120,10 @@
 /* An admission number is a pair (epoch, counter) in one byte, so that pairs compare lexicographically. */
 #define NUMBER(epoch, counter) (16 * (epoch) + (counter))
 
+/* How far a node that was vouched for has got with its new number. It is 0 once a majority without it has saved that. */
+#define UNNUMBERED 1
+#define UNCONFIRMED 2
+
 /* What one node keeps about another, or about itself. */
 typedef Peer {
     /* On disk, in the ballot. */
@@ -113,6 +138,7 @@ typedef Peer {
 
     /* In a leader's quorum. */
     bit standing;
+    bit vouched;              /* that life waits only for a majority to save its number */
     unsigned life : 3;        /* the life that has reported */
     unsigned durable : 3;
     unsigned rejoinAt : 3;    /* the end of the marker at which that life is to be admitted */
@@ -131,6 +157,7 @@ typedef Node {
 
     /* In the witness. */
     bit standing;
+    unsigned vouched : 2;
 
     /* In memory. */
     unsigned unsynced : 3;    /* that many entries at the end of the log are not on disk yet */
@@ -143,6 +170,9 @@ typedef Node {
 
     /* Known only to the checker: the disk may have forgotten something, and the node has not been admitted since. */
     bit faulty;
+
+    /* With BACKUPS: the host has rebooted since the node last had standing, so nothing on it contradicts an old copy. */
+    bit hostForgot;
 
     Peer peer[N]
 }
@@ -162,7 +192,7 @@ typedef Message {
     byte standing, lost;      /* in votes; a report has standing too */
     byte number;              /* a report's sender's own number, or the one under which a heartbeat admits */
     byte position;            /* how far a report's sender has synced, or where a heartbeat admits */
-    byte saved                /* in reports */
+    byte saved, vouched       /* in reports; a heartbeat has `vouched` if its receiver's number is for the life named */
 }
 
 Node node[N];
@@ -240,7 +270,7 @@ inline checkLeaderIsComplete(i) {
     fi
 }
 
-#define IS_SOUND(unused, j) (node[j].standing && !node[j].faulty)
+#define IS_SOUND(unused, j) (node[j].standing && !node[j].faulty && !node[j].vouched)
 
 inline checkNotYetRecovered() {
     ok = losses + restarts + powerCuts + moves > 0 || SUM(IS_SOUND, 0) < N || committed[LOG - 1] == 0;
@@ -251,7 +281,7 @@ inline checkNotYetRecovered() {
 /* ---- What every role does ---- */
 
 inline forgetReports(x) {
-    x.life = 0; x.standing = 0; x.durable = 0; x.rejoinAt = 0; x.number = 0; x.saved = 0
+    x.life = 0; x.standing = 0; x.vouched = 0; x.durable = 0; x.rejoinAt = 0; x.number = 0; x.saved = 0
 }
 
 inline becomeFollower(i) {
@@ -309,7 +339,10 @@ inline newLife(i) {
 
 /* A vote carries its voter's own number, so it is outdated exactly when the candidate learns of a higher one. */
 inline mergeAdmissions(i) {
-    superseded = SUPERSEDING && node[i].standing && m.admissions[i] > node[i].peer[i].admission;
+    ok = m.kind == HEARTBEAT && m.vouched && m.toLife == PRESENT && node[i].vouched;  /* the number is for this life */
+    superseded = SUPERSEDING && node[i].standing && m.admissions[i] > node[i].peer[i].admission &&
+            node[i].vouched != UNNUMBERED && !ok;
+    WHEN(ok, node[i].vouched = UNCONFIRMED);
     EACH_NODE(k) {
         if
         :: m.admissions[k] > node[i].peer[k].admission ->
@@ -320,7 +353,7 @@ inline mergeAdmissions(i) {
     }
     WHEN(superseded,
         printf("  node %d is superseded\n", name[i]);
-        newLife(i); m.toLife = 0; node[i].standing = 0;
+        newLife(i); m.toLife = 0; node[i].standing = 0; node[i].vouched = 0;
         /* A number that a later leader did not know of was never completed, and says nothing against this disk. */
         node[i].lost = (m.admissions[i] >= NUMBER(LAST_EPOCH(node[i]), 0)))
 }
@@ -330,14 +363,17 @@ inline gainStandingIfAdmitted(i) {
     :: !node[i].standing && m.position > 0 && m.toLife == PRESENT &&
             DURABLE_IN_EPOCH(node[i]) >= m.position && node[i].peer[i].admission == m.number ->
         printf("  node %d gains standing\n", name[i]);
-        node[i].lost = 0; node[i].standing = 1; node[i].faulty = 0
+        node[i].lost = 0; node[i].standing = 1; node[i].faulty = 0; node[i].hostForgot = 0
+    :: node[i].vouched && m.position > 0 && m.toLife == PRESENT && node[i].peer[i].admission == m.number ->
+        printf("  node %d hears that a majority has saved its number\n", name[i]);
+        node[i].vouched = 0
     :: else
     fi
 }
 
 inline clearMessage(x) {
     x.kind = 0; x.from = 0; x.to = 0; x.epoch = 0; x.fromLife = 0; x.toLife = 0; x.length = 0;
-    x.secondRound = 0; x.standing = 0; x.lost = 0; x.number = 0; x.position = 0; x.saved = 0;
+    x.secondRound = 0; x.standing = 0; x.lost = 0; x.number = 0; x.position = 0; x.saved = 0; x.vouched = 0;
     EACH_NODE(k) { x.admissions[k] = 0 }
     EACH_ENTRY(k) { x.log[k] = 0 }
 }
@@ -433,6 +469,15 @@ inline giveNumber(i, j) {
     node[i].peer[j].admission = node[i].peer[j].number
 }
 
+/* The node keeps its standing. It also keeps a number that it was given since it was vouched for, if leader i knows it. */
+inline numberVouched(i, j, progress, ownNumber) {
+    if
+    :: progress == UNNUMBERED || ownNumber > node[i].peer[j].admission -> giveNumber(i, j)
+    :: else -> node[i].peer[j].number = ownNumber
+    fi;
+    node[i].peer[j].vouched = 1
+}
+
 inline appendMarker(i) {
     appendEntry(i, node[i].epoch);
     EACH_NODE(k) {
@@ -449,6 +494,7 @@ inline lead(i) {
         WHEN(!node[i].unanimous, node[i].peer[k].voteLife = 0)
     }
     WHEN(!node[i].standing, giveNumber(i, i));
+    WHEN(node[i].vouched, numberVouched(i, i, node[i].vouched, node[i].peer[i].admission); node[i].vouched = UNCONFIRMED);
     appendMarker(i);
     node[i].markerEnd = node[i].length
 }
@@ -466,7 +512,7 @@ inline commitNext(i) {
 
 /* Puts into m where, and under which number, leader i admits node j, if it does. Node j may be the leader itself. */
 inline attachAdmission(i, j) {
-    count = node[i].standing;     /* the nodes in good standing that have saved the number */
+    count = i != j && node[i].standing;     /* the other nodes in good standing that have saved the number */
     ok = VOTED_UNANIMOUSLY(i, j);
     EACH_NODE(k) {
         count = count + (k != j && node[i].peer[k].standing && node[i].peer[k].saved >= node[i].peer[j].number);
@@ -474,7 +520,10 @@ inline attachAdmission(i, j) {
     }
     WHEN(ok || (node[i].commit >= node[i].peer[j].rejoinAt && (!SAVED_NUMBER || count >= MAJORITY)),
         m.position = node[i].peer[j].rejoinAt);
-    WHEN(m.position != 0, m.number = node[i].peer[j].number; m.toLife = (i == j -> PRESENT : node[i].peer[j].life))
+    m.vouched = node[i].peer[j].vouched;
+    WHEN(m.vouched && count >= MAJORITY, m.position = 1);
+    WHEN(m.position != 0 || m.vouched,
+        m.number = node[i].peer[j].number; m.toLife = (i == j -> PRESENT : node[i].peer[j].life))
 }
 
 inline writeHeartbeat(i, j) {
@@ -494,6 +543,7 @@ inline onReport(i, j) {
         WHEN(m.fromLife != node[i].peer[j].life, forgetReports(node[i].peer[j]); node[i].peer[j].life = m.fromLife);
         WHEN(m.standing && (!SUPERSEDING || m.number >= node[i].peer[j].admission), node[i].peer[j].standing = 1);
         WHEN(!node[i].peer[j].standing && node[i].peer[j].number == 0, giveNumber(i, j));
+        WHEN(m.vouched && node[i].peer[j].number == 0, numberVouched(i, j, m.vouched, m.number));
         WHEN(m.position > node[i].peer[j].durable, node[i].peer[j].durable = m.position);
         WHEN(m.saved > node[i].peer[j].saved, node[i].peer[j].saved = m.saved);
         WHEN(m.fromLife == node[i].peer[j].voteLife && m.saved > node[i].peer[j].savedByVoter,
@@ -556,7 +606,7 @@ inline writeReport(j, i) {
     voidVoteIfRecovering(j);
     beginMessage(REPORT, j, i);
     m.fromLife = PRESENT;
-    m.standing = node[j].standing;
+    m.standing = node[j].standing; m.vouched = node[j].vouched;
     m.number = (node[j].standing -> node[j].peer[j].admission : 0);
     m.position = DURABLE_IN_EPOCH(node[j]);
     EACH_NODE(k) { WHEN(node[j].peer[k].admission > m.saved, m.saved = node[j].peer[k].admission) }
@@ -568,20 +618,36 @@ inline forgetAdmissionsFrom(i, firstEpoch) {
     EACH_NODE(k) { WHEN(node[i].peer[k].admission >= NUMBER(firstEpoch, 0), node[i].peer[k].admission = 0) }
 }
 
+/* A witness bears out a disk that was vouched for only once that has its own number. */
 inline crash(i) {
     newLife(i);
+    WHEN(node[i].vouched == UNNUMBERED, node[i].standing = 0; node[i].vouched = 0);
     count = DURABLE(node[i]);
     cutLog(i, count)
 }
 
 inline reboot(i) {
     crash(i);
-    node[i].standing = 0
+    node[i].standing = 0; node[i].vouched = 0; node[i].hostForgot = BACKUPS
 }
 
 inline wipe(i) {
     resetVote(i, 0); cutLog(i, 0); forgetAdmissionsFrom(i, 0);
-    node[i].epoch = 0; node[i].standing = 0; node[i].lost = 1; node[i].faulty = 1
+    node[i].epoch = 0; node[i].standing = 0; node[i].vouched = 0; node[i].lost = 1; node[i].faulty = 1
+}
+
+/* The copy lacks the last entry, or all. The first such start finds the witness; later ones only if it is kept. */
+inline putBackOldCopy(i, newLength) {
+    crash(i);
+    node[i].lost = node[i].standing || KEPT_WITNESS;
+    cutLog(i, newLength); resetVote(i, 0); forgetAdmissionsFrom(i, 0);
+    node[i].epoch = LAST_EPOCH(node[i]); node[i].standing = 0; node[i].vouched = 0; node[i].faulty = 1
+}
+
+inline cutAtDamage(i, newLength) {
+    reboot(i);
+    cutLog(i, newLength);
+    node[i].lost = node[i].lost || CUT_MARK; node[i].faulty = 1
 }
 
 /* The faults that the protocol must bear: a minority of faulty nodes, or any number whose disks are all marked lost. */
@@ -598,7 +664,7 @@ inline swap(x, y) {
 inline swapHosts(i) {
     swap(node[i].length, oldHost[i].length); swap(node[i].epoch, oldHost[i].epoch);
     swap(node[i].voted, oldHost[i].voted); swap(node[i].lost, oldHost[i].lost);
-    swap(node[i].standing, oldHost[i].standing);
+    swap(node[i].standing, oldHost[i].standing); swap(node[i].vouched, oldHost[i].vouched);
     EACH_ENTRY(k) { swap(node[i].log[k], oldHost[i].log[k]) }
     EACH_NODE(k) {
         swap(node[i].peer[k].admission, oldHost[i].peer[k].admission);
@@ -608,7 +674,7 @@ inline swapHosts(i) {
 
 inline copyToOldHost(i) {
     oldHost[i].length = node[i].length; oldHost[i].epoch = node[i].epoch; oldHost[i].voted = node[i].voted;
-    oldHost[i].lost = node[i].lost; oldHost[i].standing = node[i].standing;
+    oldHost[i].lost = node[i].lost; oldHost[i].standing = node[i].standing; oldHost[i].vouched = node[i].vouched;
     EACH_ENTRY(k) { oldHost[i].log[k] = node[i].log[k] }
     EACH_NODE(k) {
         oldHost[i].peer[k].admission = node[i].peer[k].admission;
@@ -620,6 +686,7 @@ inline copyToOldHost(i) {
 inline discardOldHosts() {
     EACH_NODE(k) {
         oldHost[k].length = 0; oldHost[k].epoch = 0; oldHost[k].voted = 0; oldHost[k].lost = 0; oldHost[k].standing = 0;
+        oldHost[k].vouched = 0;
         EACH_ENTRY(p) { oldHost[k].log[p] = 0 }
         EACH_NODE(p) { oldHost[k].peer[p].admission = 0; oldHost[k].peer[p].votedFor = 0 }
     }
@@ -634,7 +701,7 @@ inline discardOldHosts() {
 inline copyMessage(x, y) {
     x.kind = y.kind; x.from = y.from; x.to = y.to; x.epoch = y.epoch; x.fromLife = y.fromLife; x.toLife = y.toLife;
     x.length = y.length; x.secondRound = y.secondRound; x.standing = y.standing; x.lost = y.lost;
-    x.number = y.number; x.position = y.position; x.saved = y.saved;
+    x.number = y.number; x.position = y.position; x.saved = y.saved; x.vouched = y.vouched;
     EACH_NODE(k) { x.admissions[k] = y.admissions[k] }
     EACH_ENTRY(k) { x.log[k] = y.log[k] }
 }
@@ -670,8 +737,9 @@ inline pruneQuorum(i) {
     EACH_NODE(k) {
         WHEN(DELAYS == 0 && node[i].peer[k].voteLife != PRESENT, node[i].peer[k].voteLife = 0);
         WHEN(DELAYS == 0 && node[i].peer[k].life != PRESENT, node[i].peer[k].life = 0);
-        WHEN(node[i].peer[k].standing || (k == i && node[i].standing) || (k != i && node[i].peer[k].life == 0),
-            node[i].peer[k].number = 0; node[i].peer[k].rejoinAt = 0)
+        WHEN(((node[i].peer[k].standing || (k == i && node[i].standing)) && !node[i].peer[k].vouched) ||
+                (k != i && node[i].peer[k].life == 0),
+            node[i].peer[k].number = 0; node[i].peer[k].rejoinAt = 0; node[i].peer[k].vouched = 0)
     }
     EACH_NODE(k) {
         WHEN(!node[i].peer[k].standing, node[i].peer[k].saved = 0);
@@ -742,7 +810,7 @@ end:
     :: STEP(node[I].role == CANDIDATE && HAS_WON(I) && node[I].length < LOG &&
             !(SEEK_LOSS && (epochsLed & (1 << node[I].epoch))), "node %d wins", lead(I))
     :: STEP(node[I].role == LEADER && node[I].length < LOG, "node %d appends", appendMarker(I))
-    :: STEP(node[I].role == LEADER && !node[I].standing, "node %d sees whether it may admit itself",
+    :: STEP(node[I].role == LEADER && (!node[I].standing || node[I].vouched), "node %d sees whether it may admit itself",
             writeHeartbeat(I, I); gainStandingIfAdmitted(I))
     :: STEP(node[I].unsynced > 0, "node %d syncs an entry", node[I].unsynced--)
     :: STEP(!NARROW && CAN_CATCH_UP(I), "node %d copies a committed entry from a feed", catchUp(I))
@@ -775,12 +843,33 @@ end:
                 endStep()
             }
         }
+#if BACKUPS
+#define MAY_GET_OLD_COPY (losses > 0 && !node[I].hostForgot && MAY_BE_WIPED(I))
+    :: STEP(MAY_GET_OLD_COPY, "node %d is given a blank old copy, with no reboot", losses--; putBackOldCopy(I, 0))
+    :: STEP(MAY_GET_OLD_COPY && DURABLE(node[I]) > 1, "node %d is given a recent old copy, with no reboot",
+            losses--; shared = DURABLE(node[I]) - 1; putBackOldCopy(I, shared))
+#endif
+#if CUTS
+#define MAY_BE_CUT (losses > 0 && MAY_BE_WIPED(I))
+    :: STEP(MAY_BE_CUT && DURABLE(node[I]) > 0, "node %d reboots, and damage takes its log", losses--; cutAtDamage(I, 0))
+    :: STEP(MAY_BE_CUT && DURABLE(node[I]) > 1, "node %d reboots, and damage takes its last entry",
+            losses--; shared = DURABLE(node[I]) - 1; cutAtDamage(I, shared))
+#endif
+#if !VOLATILE_WITNESS
+    :: STEP(losses > 0 && MAY_FAIL_UNMARKED(I) && DURABLE(node[I]) > 0, "node %d is restored together with its witness",
+            losses--; crash(I); count = node[I].length - 1; cutLog(I, count); node[I].faulty = 1)
+#endif
 #if MOVES > 0
     :: STEP(!COPIED_DISK && moves > 1 && node[I].standing && MAY_BE_WIPED(I), "node %d moves to an empty host",
             moves--; crash(I); swapHosts(I); wipe(I))
     :: STEP(COPIED_DISK && moves > 1 && node[I].standing, "node %d moves to a new host with a copy of its disk",
-            moves--; crash(I); copyToOldHost(I); node[I].standing = 0)
-    :: STEP(moves > 0 && oldHost[I].standing && MAY_FAIL_UNMARKED(I), "node %d returns to its old host",
+            moves--; crash(I); copyToOldHost(I); node[I].standing = 0; node[I].vouched = 0)
+    :: STEP(TRUST_DISK && moves > 1 && node[I].standing && !node[I].faulty,
+            "node %d moves to a new host with a copy of its disk, for which the operator vouches",
+            moves--; crash(I); copyToOldHost(I); node[I].standing = 1; node[I].vouched = (RENUMBERING -> UNNUMBERED : 0))
+    /* While `status` warns of a node that was vouched for, the operator keeps its old host down. */
+    :: STEP(moves > 0 && oldHost[I].standing && MAY_FAIL_UNMARKED(I) && (!TRUST_DISK || (node[I].standing && !node[I].vouched)),
+            "node %d returns to its old host",
             moves--; crash(I); swapHosts(I); node[I].faulty = 1; WHEN(moves == 0, discardOldHosts()))
 #endif
     od

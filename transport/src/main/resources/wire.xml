@@ -141,6 +141,7 @@
     <field name="wallTimeNs" id="10" type="int64"/>
         <field name="timeNs" id="11" type="int64"/>
         <field name="heartbeatQueueNs" id="12" type="int64" description="The queueing delay of the last heartbeat; negative if it has been told"/>
+    <field name="vouching" id="13" type="int8" description="Of a node that was vouched for: 1 if it wants a new admission number, 2 until a majority without it has saved that"/>
     </sbe:message>
     <sbe:message name="Want" id="38" description="To a replicator: what has arrived. Followed by the gaps">
     <field name="sender" id="1" type="int32"/>
@@ -211,6 +212,8 @@
     <field name="wallTimeNs" id="15" type="int64"/>
     <field name="commit" id="16" type="int64"/>
     <field name="commitEpoch" id="17" type="int32"/>
+    <field name="cutAt" id="18" type="int64" description="Where the sender's log breaks off, if it has a statedCommit"/>
+    <field name="statedCommit" id="19" type="int64" description="How far sound batches beyond that break say the stream was committed; or 0"/>
   </sbe:message>
 
   <!-- With a node's first port, without a session. The Inquiry is padded to the size of its answer. -->

@@ -11,7 +11,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * One thread's view of a node's imprints. Each has a fixed place in a file, so none is kept in memory or read at the
  * start. They outlive their segments, so that an old head can still be followed to the present one. Only the {@link
- * Sealer} writes; a read that meets a write may find nothing, and is tried again like any other that does.
+ * Sealer} adds to it; a read that meets a write may find nothing, and is tried again like any other that does.
  */
 public final class Catalog {
     private static final String SUFFIX = ".imprints";
@@ -42,8 +42,8 @@ public final class Catalog {
     /** The first segment whose record is neither intact nor blank. */
     public OptionalLong firstDamaged() {
         for (String name : disk.list()) {
-            if (name.matches("[0-7]\\p{XDigit}{15}\\" + SUFFIX)) {
-                long first = HexFormat.fromHexDigitsToLong(name, 0, 16);
+            long first = firstSegmentOf(name);
+            if (first >= 0) {
                 try (Disk.File file = disk.open(name)) {
                     for (long segment = first; segment < first + span(); segment += segmentBytes) {
                         int at = offset(segment) % block.capacity();
@@ -77,6 +77,35 @@ public final class Catalog {
             disk.syncFolder();
             syncedName = name;
         }
+    }
+
+    /** Durably erases the imprints of that segment and all later ones, whose positions are about to hold other bytes. */
+    public void eraseFrom(long segment) {
+        for (String name : disk.list()) {
+            long first = firstSegmentOf(name);
+            if (first >= segment) {
+                disk.delete(name);
+            } else if (first >= 0 && segment < first + span()) {
+                eraseInFile(segment);
+            }
+        }
+        disk.syncFolder();
+    }
+
+    private void eraseInFile(long segment) {
+        try (Disk.File file = disk.open(name(segment))) {
+            int kept = load(file, segment);
+            for (int at = offset(segment) - kept; at < fileBytes; at += block.capacity(), kept = 0) {
+                block.setMemory(kept, block.capacity() - kept, (byte) 0);
+                file.write(at, block, 0, block.capacity());
+            }
+            file.sync();
+        }
+    }
+
+    /** Negative if that is not the name of a file of imprints. */
+    private static long firstSegmentOf(String name) {
+        return name.matches("[0-7]\\p{XDigit}{15}\\" + SUFFIX) ? HexFormat.fromHexDigitsToLong(name, 0, 16) : -1;
     }
 
     /** Reads the block that holds the segment's record, and returns its place there. */

@@ -1,5 +1,8 @@
 package io.kestrel.archive;
 
+import io.kestrel.log.Frame;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Checkpoint;
@@ -14,7 +17,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * Finds the end of the log after a start, and loads its tail into the term buffers. The newest checkpoint says how far
  * the log was committed, so only the segments from there on are read. The log ends at the first batch that does not
- * verify; whether that was a torn write or damage to something acknowledged is for the witness to tell.
+ * verify. No segment that follows is deleted, as it may be the only copy; the writer overwrites it as the log grows again.
  */
 public final class Recovery {
     /** The files are intact, but not this cluster's. */
@@ -34,57 +37,86 @@ public final class Recovery {
         void onBatch(Batch batch);
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
     /** Each read may wait long on a busy disk, and the node falls behind meanwhile. */
     private static final int STRIDES_PER_READ = 16;
 
     private final Segments segments;
     private final Geometry geometry;
     private final long clusterId;
+    private final Memory memory;
     private final UnsafeBuffer strides;
+
+    private long end;
 
     public Recovery(Segments segments, Memory memory, long clusterId) {
         this.segments = segments;
         this.geometry = segments.geometry();
         this.clusterId = clusterId;
+        this.memory = memory;
         this.strides = memory.allocate(Math.min(geometry.segmentBytes(), STRIDES_PER_READ * geometry.strideBytes()));
     }
 
-    /** Leaves the chain at the end of the log, all of which is durable. */
+    /** Leaves the chain at the end of the log, all of which is durable. It changes no file; {@link #finish} must follow. */
     public void run(TermBuffers terms, Chain chain, Listener listener) {
-        boolean isConfirmed;
-        do {
-            isConfirmed = attempt(terms, chain, listener);
-        } while (!isConfirmed);
+        long newest = newestIntact(Long.MAX_VALUE);
+        while (!attempt(newest, terms, chain, listener)) {
+            newest = newestIntact(chain.position() - 1);
+        }
+        end = chain.position();
+    }
+
+    /**
+     * Looks beyond the log's end. The writer syncs a segment before it starts the next, a seal is made only of what is
+     * synced, and no truncation goes below a commit position. So a seal of the segment that breaks off, or a later segment
+     * that states a commit beyond the break, shows damage. One that is stated in the same segment may have been part of
+     * the write that was torn, but it is true all the same.
+     */
+    public Cut findCut() {
+        long from = Math.max(end, segments.oldest());
+        long broken = geometry.segmentStart(from);
+        long statedCommit = 0;
+        boolean isDamage = segments.catalog(memory).get(broken) != null;
+        Long segment = segments.atOrBefore(Long.MAX_VALUE);
+        while (segment != null && segment >= broken) {
+            long stated = statedCommit(segment, Math.max(from, segment));
+            Long earlier = segments.atOrBefore(segment - 1);
+            statedCommit = stated > end ? Math.max(statedCommit, stated) : statedCommit;
+            isDamage |= stated > end && segment > broken && earlier != null;
+            segment = earlier;
+        }
+        return statedCommit > 0 || isDamage ? new Cut(from, statedCommit, isDamage) : Cut.NONE;
+    }
+
+    /** Once whatever counts against the disk has been saved: makes the record of the log's start agree with the log. */
+    public void finish(Cut cut) {
+        boolean lacksItsStart = end == 0 && segments.oldest() > 0;
+        if (lacksItsStart && cut.statedCommit() == 0 && newestIntact(Long.MAX_VALUE) < 0) {
+            segments.reset(0);
+        }
+        if (!segments.startWasRecorded() || segments.oldest() > end) {
+            segments.recordStart();
+        }
     }
 
     /**
      * Returns false if the log broke off before the checkpoint that chose its first segment. That segment may then be an
      * older copy, from a tail that was truncated, so what is left of the log must choose again.
      */
-    private boolean attempt(TermBuffers terms, Chain chain, Listener listener) {
-        long newest = newestIntact(Long.MAX_VALUE);
+    private boolean attempt(long newest, TermBuffers terms, Chain chain, Listener listener) {
         long commit = newest < 0 ? -1 : checkpoint(newest).commit();
         // Without its record, the oldest file is not known to be committed.
         boolean usable = newest >= 0 && (segments.startWasRecorded() || commit >= segments.oldest());
         long first = usable ? newestIntact(Math.max(commit, segments.oldest())) : -1;
-        if (first < 0) {
-            if (newest >= 0 || segments.oldest() > 0) {
-                segments.reset(0);
-            }
-            first = 0;
-        }
-        if (!segments.startWasRecorded()) {
-            segments.recordStart();
-        }
-        terms.restartAt(first);
-        chain.startAt(first);
-        listener.onStart(first);
-        long segment = first;
-        while (load(segment, terms, chain, listener)) {
+        long segment = Math.max(first, 0);
+        terms.restartAt(segment);
+        chain.startAt(segment);
+        listener.onStart(segment);
+        while (first >= 0 && load(segment, terms, chain, listener)) {
             segment += geometry.segmentBytes();
         }
-        dropBeyond(chain.position(), newest);
-        return first == 0 || chain.position() > newest;
+        return first <= 0 || chain.position() > newest;
     }
 
     /** Returns whether the log goes on past this segment. */
@@ -121,13 +153,54 @@ public final class Recovery {
         }
     }
 
-    /** Segments that lie past a break would otherwise be taken for the tail at the next start. */
-    private void dropBeyond(long end, long newest) {
-        List<Long> stale = new ArrayList<>();
-        for (Long at = segments.atOrBefore(newest); at != null && at >= end; at = segments.atOrBefore(at - 1)) {
-            stale.add(at);
+    /** The furthest commit position that a sound batch of that segment states, from that position to the first blank stride. */
+    private long statedCommit(long segment, long from) {
+        long commit = 0;
+        try (Disk.File file = segments.disk().open(Segments.name(segment))) {
+            long stated = 0;
+            for (long at = from;
+                    file != null && stated >= 0 && at < segment + geometry.segmentBytes();
+                    at = geometry.strideEnd(at)) {
+                int bytes = file.read(geometry.strideStart(at) - segment, strides, 0, geometry.strideBytes());
+                stated = Math.max(statedInStride(at, bytes), at == from ? 0 : -1);
+                commit = Math.max(commit, stated);
+            }
+        } catch (UncheckedIOException e) {
+            LOG.warn("Cannot read {} beyond the log's end: {}", Segments.name(segment), e.getMessage());
         }
-        segments.deleteAll(stale);
+        return commit;
+    }
+
+    /** Steps over a batch that fails if its header is in place. Negative if there is no sound batch. */
+    private long statedInStride(long from, int bytes) {
+        long stride = geometry.strideStart(from);
+        Chain probe = new Chain(geometry);
+        Batch batch = new Batch();
+        long commit = -1;
+        for (long at = from; at + Batch.HEADER_BYTES <= stride + bytes; at += batch.length()) {
+            int offset = (int) (at - stride);
+            batch.wrap(strides, offset);
+            if (batch.position() != at || batch.length() < Batch.HEADER_BYTES || batch.length() % Long.BYTES != 0) {
+                break;
+            }
+            probe.startAt(at);
+            if (probe.extend(strides, offset, bytes - offset) == Chain.Link.JOINED) {
+                commit = Math.max(commit, Math.min(statedBy(batch), at));
+            }
+        }
+        return commit;
+    }
+
+    private static long statedBy(Batch batch) {
+        long commit = 0;
+        while (batch.nextFrame()) {
+            commit = switch (batch.type()) {
+                case Frame.MARKER -> Math.max(commit, batch.seq());
+                case Frame.CHECKPOINT -> Math.max(commit, Checkpoint.commit(batch.buffer(), batch.payloadOffset()));
+                default -> commit;
+            };
+        }
+        return commit;
     }
 
     private long newestIntact(long atOrBefore) {

@@ -124,6 +124,16 @@ public final class Sealer {
         }
     }
 
+    /** A new history has other bytes from that segment on, so the chain goes on from the imprint before it. */
+    public void forgetFrom(long changed) {
+        catalog.eraseFrom(changed);
+        offered.clear();
+        doubts.clear();
+        sealedEnd = Math.min(sealedEnd, changed);
+        counters.set(Counter.SEALED_END, sealedEnd);
+        moveTo(-1, null);
+    }
+
     /** The catalog may be ahead of a log that was cut short, and what it says is never computed anew. */
     private void resume(long durable) {
         long oldest = segments.oldest();

@@ -38,6 +38,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
     final Chain chain;
     final DiskWriter writer;
     final StreamReader reader;
+    final Cut cut;
     /** Where each message of this life is. */
     final List<Long> positions = new ArrayList<>();
 
@@ -66,7 +67,10 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
         this.disk = new FolderDisk(folder);
         this.segments = new Segments(disk, memory, geometry, counters);
         try {
-            new Recovery(segments, memory, clusterId).run(terms, chain, this);
+            Recovery recovery = new Recovery(segments, memory, clusterId);
+            recovery.run(terms, chain, this);
+            this.cut = recovery.findCut();
+            recovery.finish(cut);
         } catch (RuntimeException e) {
             disk.close();
             throw e;

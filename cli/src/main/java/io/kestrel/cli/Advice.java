@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.log.Counter;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.DiskState;
@@ -34,6 +35,19 @@ record Advice(Cluster cluster, Operator.Answers answers) {
                                 + " at first, and restart those whose file changes.");
     }
 
+    /** What the operator should know although there is a leader. */
+    Optional<String> withLeader() {
+        return onMembers().or(this::onVouching);
+    }
+
+    private Optional<String> onVouching() {
+        List<Integer> vouched = those(state -> count(state, Counter.VOUCHED_UNCONFIRMED) > 0);
+        return vouched.isEmpty()
+                ? Optional.empty()
+                : Optional.of("The disk of " + names(vouched) + " was vouched for, and a majority of the other nodes has"
+                        + " yet to record that. If it is a copy, keep the host with the original down until this warning has gone.");
+    }
+
     /** Service needs a majority in good standing; or every node, and a majority of disks that are not known to be lost. */
     String withoutLeader() {
         return onMembers().or(this::onLoss).orElseGet(this::onWaiting);
@@ -59,6 +73,13 @@ record Advice(Cluster cluster, Operator.Answers answers) {
                                     ? " If this is a new cluster, stop the nodes and `kestrel format` a new folder for each."
                                     : "")
                             + " Otherwise " + ACCEPT_LOSS);
+        }
+        long longest = states().mapToLong(NodeState::durable).max().orElse(0);
+        List<Integer> cutOff = those(state -> state.durable() + count(state, Counter.CUT_OFF_BYTES) > longest);
+        if (!cutOff.isEmpty()) {
+            return Optional.of("The log of " + names(cutOff) + " is damaged near its end, and no node that answers has the"
+                    + " acknowledged messages beyond that. Restart what is down, on its own data folder, or put back a sound"
+                    + " copy of the file that the node's log names. Otherwise " + ACCEPT_LOSS);
         }
         if (!restored.isEmpty() || historyIsGone) {
             return Optional.of(
@@ -102,6 +123,10 @@ record Advice(Cluster cluster, Operator.Answers answers) {
     private List<Integer> lost() {
         boolean hasStream = states().anyMatch(state -> state.durable() > 0);
         return those(state -> !state.disk().isCredible(hasStream));
+    }
+
+    private static long count(NodeState state, Counter counter) {
+        return state.counters().getOrDefault(counter, 0L);
     }
 
     private int majority() {

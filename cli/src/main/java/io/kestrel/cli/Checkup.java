@@ -33,7 +33,7 @@ record Checkup(Settings settings, Path folder) {
     Diagnosis sync() {
         String check = "sync time";
         try {
-            if (isInMemory(Files.getFileStore(folder))) {
+            if (HostMemory.isInMemory(Files.getFileStore(folder))) {
                 return Diagnosis.warn(
                         check,
                         folder + " is in memory, so a sync keeps nothing through a power loss",
@@ -102,11 +102,11 @@ record Checkup(Settings settings, Path folder) {
                         seen,
                         "enlarge it (mount -o remount,size=..., or a container's --shm-size), or lower terms");
             }
-            return isInMemory(store)
+            return HostMemory.isInMemory(store)
                     ? Diagnosis.ok(check, seen)
                     : Diagnosis.warn(
                             check,
-                            settings.sharedMemory() + " is on a disk, where a witness could outlive a reboot",
+                            settings.sharedMemory() + " is on a disk, where no witness counts, so each restart is like a reboot",
                             "set shared_memory to a tmpfs, such as /dev/shm");
         } catch (IOException e) {
             return Diagnosis.fail(
@@ -153,10 +153,6 @@ record Checkup(Settings settings, Path folder) {
         } finally {
             IoUtil.delete(scratch.toFile(), true);
         }
-    }
-
-    private static boolean isInMemory(FileStore store) {
-        return Set.of("tmpfs", "ramfs").contains(store.type());
     }
 
     private static long sysctl(String name) throws IOException {

@@ -35,6 +35,8 @@ final class Metrics {
             Counter.ARCHIVE_ROOM_BYTES,
             Counter.ARCHIVE_ROOM_SECONDS,
             Counter.UPLOAD_LEASE_HELD,
+            Counter.VOUCHED_UNCONFIRMED,
+            Counter.CUT_OFF_BYTES,
             Counter.SEALED_END,
             Counter.COLD_START,
             Counter.COLD_END,

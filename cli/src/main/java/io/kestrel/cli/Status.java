@@ -45,7 +45,7 @@ record Status(Cluster cluster, Operator.Answers answers) {
             advice().awaited().forEach(json.putArray("waiting_for")::add);
             json.put("advice", advice().withoutLeader());
         } else {
-            advice().onMembers().ifPresent(advice -> json.put("advice", advice));
+            advice().withLeader().ifPresent(advice -> json.put("advice", advice));
         }
         return json;
     }
@@ -54,7 +54,7 @@ record Status(Cluster cluster, Operator.Answers answers) {
         return answers.leader()
                 .map(it -> "Node %d leads in epoch %d, and has committed up to position %d."
                                 .formatted(it.node(), it.epoch(), it.commit())
-                        + advice().onMembers().map(" "::concat).orElse(""))
+                        + advice().withLeader().map(" "::concat).orElse(""))
                 .orElseGet(() -> "There is no leader. " + advice().withoutLeader());
     }
 

@@ -18,6 +18,9 @@ public final class Election {
 
         boolean hasCommitted();
 
+        /** A position beyond the log's end that is known to be committed, so that no shorter log may lead; or 0. */
+        long missingCommit();
+
         /** Starts to make the state durable; {@link #onSaved} follows when it, and no later one, is outstanding. */
         void save(HardState state);
 
@@ -58,7 +61,7 @@ public final class Election {
     private HardState state;
     private boolean saved = true;
     private boolean standing;
-    private boolean vouchedFor;
+    private Vouching vouching;
     private boolean abstains;
     private boolean retired;
     private Phase phase = Phase.FOLLOWER;
@@ -67,12 +70,8 @@ public final class Election {
     private long canvassDueNs;
     private Canvass voteOwed;
 
-    /**
-     * What a node knows when it starts.
-     *
-     * @param vouchedFor its standing rests on the operator's word, so it takes any admission of its node for its own
-     */
-    public record Start(int id, int size, long incarnation, HardState state, boolean standing, boolean vouchedFor) {}
+    /** What a node knows when it starts. */
+    public record Start(int id, int size, long incarnation, HardState state, boolean standing, Vouching vouching) {}
 
     public Election(Start start, long timeoutNs, RandomGenerator random, Member member, Counters counters, long nowNs) {
         this.id = start.id;
@@ -81,7 +80,7 @@ public final class Election {
         this.state = start.state;
         this.random = random;
         this.standing = start.standing;
-        this.vouchedFor = start.vouchedFor;
+        this.vouching = start.vouching;
         this.timeoutNs = timeoutNs;
         this.timer = new ElectionTimer(id, size, timeoutNs, random);
         this.member = member;
@@ -147,7 +146,7 @@ public final class Election {
     public void startOver(HardState next, long nowNs) {
         incarnation = random.nextLong() | 1;
         standing = false;
-        vouchedFor = false;
+        vouching = Vouching.NONE;
         voteOwed = null;
         resign(nowNs);
         save(next);
@@ -227,7 +226,25 @@ public final class Election {
             markDisk(state.disk() == DiskState.FORMATTED && commit == 0 ? DiskState.INTACT : DiskState.LOST);
         }
         learn(admissions, nowNs);
-        vouchedFor = false;
+    }
+
+    public Vouching vouching() {
+        return vouching;
+    }
+
+    /**
+     * Before {@link #onHeartbeat}: the leader has heard from this incarnation, so if the node was vouched for, the number
+     * that the leader has for it is its own.
+     *
+     * @param isSavedByMajority without this node
+     */
+    public void onOwnNumber(Admissions admissions, boolean isSavedByMajority) {
+        if (vouching != Vouching.NONE) {
+            if (admissions.of(id) > state.admissions().of(id)) {
+                save(state.with(state.admissions().merge(admissions)));
+            }
+            vouching = isSavedByMajority ? Vouching.NONE : Vouching.UNCONFIRMED;
+        }
     }
 
     /** By the leader's own clock, that much time lay between its last two heartbeats to arrive. */
@@ -238,7 +255,8 @@ public final class Election {
     }
 
     public void onCanvass(Canvass canvass, long nowNs) {
-        boolean upToDate = takesPart() && !canvass.log().isBehind(member.logEnd());
+        boolean upToDate = takesPart() && !canvass.log().isBehind(member.logEnd())
+                && canvass.log().position() >= member.missingCommit();
         if (canvass.round() == Canvass.Round.TRIAL) {
             onTrial(canvass, upToDate, nowNs);
             return;
@@ -333,7 +351,7 @@ public final class Election {
             return;
         }
         HardState merged = state.with(state.admissions().merge(heard));
-        if (standing && !vouchedFor && heard.of(id) > state.admissions().of(id)) {
+        if (standing && vouching != Vouching.UNNUMBERED && heard.of(id) > state.admissions().of(id)) {
             member.onSuperseded();
             // A number that a later leader did not know of was never completed, and says nothing against this disk.
             boolean mayBeCompleted = heard.epochOf(id) >= member.logEnd().epoch();
@@ -358,6 +376,7 @@ public final class Election {
         LogEnd log = member.logEnd();
         return !retired
                 && takesPart()
+                && member.missingCommit() == 0
                 && (state.disk() != DiskState.LOST || !log.equals(LogEnd.EMPTY))
                 && !log.isBehind(LogEnd.founding(state.history()));
     }
@@ -412,7 +431,6 @@ public final class Election {
             timer.onLeader(id);
             counters.increment(Counter.ELECTIONS_WON);
             counters.add(Counter.UNANIMOUS_ELECTIONS, byMajority ? 0 : 1);
-            vouchedFor = false;
             markDisk(state.disk() == DiskState.FORMATTED ? DiskState.INTACT : state.disk());
             member.onElected(unanimous ? tally.incarnations() : null);
         }

@@ -12,6 +12,8 @@ package io.kestrel.consensus;
  * <p>After a unanimous election there may be no majority to commit anything. A voter is then admitted at the epoch's
  * first marker, once every node, in the life that voted, has reported that it saved the number. Each was then still in
  * this epoch after the last vote was cast, which a winner that also had a majority has not yet confirmed.
+ *
+ * <p>A node that the operator has vouched for counts at once. It needs no marker, but its number is saved like any other.
  */
 public final class Quorum {
     /** No position yet. */
@@ -35,6 +37,8 @@ public final class Quorum {
         long firstHeardNs;
         /** The number of the admission that it waits for; 0 if it has none. */
         long number;
+        /** It has its standing already, and waits only for the number to be saved. */
+        boolean isVouchedFor;
         /** It has saved this leader's admission numbers up to this one. */
         long saved;
         /** The same, as reported by the life that voted in a unanimous election. */
@@ -72,6 +76,7 @@ public final class Quorum {
             peer.durable = 0;
             peer.rejoinAt = UNSET;
             peer.number = 0;
+            peer.isVouchedFor = false;
             peer.saved = 0;
         }
         if (echoNs > peer.echoNs || durable > peer.durable) {
@@ -99,6 +104,14 @@ public final class Quorum {
 
     public void onNumbered(int node, long number) {
         peers[node].number = number;
+    }
+
+    /** Returns whether that is the first that this leader hears of it, in that life of the node. The leader's own life is 0. */
+    public boolean onVouchedFor(int node, long incarnation) {
+        Peer peer = peers[node];
+        boolean isNews = incarnation == peer.incarnation && !peer.isVouchedFor;
+        peer.isVouchedFor |= isNews;
+        return isNews;
     }
 
     public void onOwnProgress(boolean standing, long durable) {
@@ -145,6 +158,9 @@ public final class Quorum {
         for (int other = 0; other < peers.length; other++) {
             savedInStanding += other != node && peers[other].standing && peers[other].saved >= peer.number ? 1 : 0;
             confirmed &= peers[other].savedAsVoter >= peer.number;
+        }
+        if (peer.isVouchedFor && peer.standing) {
+            return confirmed || savedInStanding > peers.length / 2 ? 0 : UNSET;
         }
         long marker = votedUnanimously(node) ? markerEnd : peer.rejoinAt;
         return confirmed || (commit >= marker && savedInStanding > peers.length / 2) ? marker : UNSET;

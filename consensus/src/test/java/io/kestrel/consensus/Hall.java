@@ -35,7 +35,7 @@ final class Hall {
 
     Seat seat(boolean standing, LogEnd log, HardState state) {
         int id = seats.size();
-        seats.add(new Seat(new Election.Start(id, size, 100 + id, state, standing, false), log));
+        seats.add(new Seat(new Election.Start(id, size, 100 + id, state, standing, Vouching.NONE), log));
         return seats.getLast();
     }
 
@@ -73,6 +73,11 @@ final class Hall {
         @Override
         public LogEnd logEnd() {
             return log;
+        }
+
+        @Override
+        public long missingCommit() {
+            return 0;
         }
 
         @Override

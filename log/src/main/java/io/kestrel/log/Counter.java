@@ -78,5 +78,9 @@ public enum Counter {
     /** This, the next two and {@link #SCRUBBED_BYTES} say what the archive was read for. */
     CATCH_UP_BYTES_READ,
     RECLAIM_BYTES_READ,
-    REPLAY_BYTES_READ
+    REPLAY_BYTES_READ,
+    /** 1 on a node that was vouched for, until a majority without it has saved its new admission number. */
+    VOUCHED_UNCONFIRMED,
+    /** How much of the stream is known to be committed beyond the place at which this node's log was found broken. */
+    CUT_OFF_BYTES
 }

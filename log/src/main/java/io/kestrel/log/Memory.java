@@ -19,6 +19,16 @@ public interface Memory {
         }
     }
 
+    /** Whether shared regions are kept in memory, as they should be, and not on a disk that could be restored. */
+    default boolean isVolatile() {
+        return true;
+    }
+
+    /** Names the host's present boot; 0 if that is not known. */
+    default long bootId() {
+        return 0;
+    }
+
     /** Frees the name, if it is in use. Existing mappings stay valid. */
     void remove(String name);
 

@@ -37,6 +37,13 @@ final class Agreement {
         return agreedEnd;
     }
 
+    /** What was agreed beyond that position was of a history that has been given up. */
+    void forgetFrom(long changed) {
+        Arrays.setAll(agreedEnds, peer -> Math.min(agreedEnds[peer], changed));
+        agreedEnd = Math.min(agreedEnd, changed);
+        disputes.clear();
+    }
+
     void onAccount(Account account) {
         Imprint theirs = account.imprint();
         if (theirs == null) {

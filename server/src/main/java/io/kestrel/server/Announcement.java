@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Cut;
 import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.DiskState;
@@ -12,6 +13,7 @@ import java.util.List;
  *
  * @param nonce drawn when the node starts, and again whenever it has had a leader
  * @param knownEnd how far it has evidence that the stream once reached
+ * @param cut where its log breaks off, if its disk says that more was committed
  * @param acceptsLoss it was started with {@code --accept-loss}, and that is not settled yet
  * @param founding how its history began, if it was there
  */
@@ -21,6 +23,7 @@ record Announcement(
         LogEnd log,
         LogEnd commit,
         long knownEnd,
+        Cut cut,
         long wallTimeNs,
         DiskState disk,
         boolean standing,

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Cut;
 import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.DiskState;
@@ -75,6 +76,8 @@ final class Announcer {
                 .commit(own.commit().position())
                 .commitEpoch(own.commit().epoch())
                 .knownEnd(own.knownEnd())
+                .cutAt(own.cut().position())
+                .statedCommit(own.cut().statedCommit())
                 .wallTimeNs(own.wallTimeNs())
                 .disk((byte) own.disk().ordinal())
                 .standing(Wire.flag(own.standing()))
@@ -165,6 +168,7 @@ final class Announcer {
                 new LogEnd(in.lastEpoch(), in.logEnd()),
                 new LogEnd(in.commitEpoch(), in.commit()),
                 in.knownEnd(),
+                new Cut(in.cutAt(), in.statedCommit(), false),
                 in.wallTimeNs(),
                 DiskState.of(in.disk()),
                 in.standing() != 0,

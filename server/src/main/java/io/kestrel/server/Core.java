@@ -94,7 +94,7 @@ final class Core implements Worker, Election.Member {
                 random.nextLong() | 1,
                 storage.state(),
                 storage.hasStanding(),
-                storage.isVouchedFor());
+                storage.vouching());
         this.election =
                 new Election(start, timeoutNs, new SplittableRandom(random.nextLong()), this, node.counters(), nowNs);
         this.clock =
@@ -127,6 +127,9 @@ final class Core implements Worker, Election.Member {
         int datagrams = peers.socket.receive(receiver);
         if (replica.poll()) {
             election.onSaved(nowNs);
+        }
+        if (election.isSaved()) {
+            replica.setVouching(election.vouching());
         }
         if (leader != null) {
             requireLogReachesColdTier();
@@ -165,6 +168,11 @@ final class Core implements Worker, Election.Member {
     }
 
     @Override
+    public long missingCommit() {
+        return replica.cut().statedCommit();
+    }
+
+    @Override
     public void save(HardState state) {
         replica.save(state);
     }
@@ -175,7 +183,7 @@ final class Core implements Worker, Election.Member {
                 "Another host has been node {} since this disk was written, so it must catch up before it counts",
                 node.id());
         node.counters().increment(Counter.SUPERSEDED);
-        // A vote that was cast earlier in this cycle must not leave after the witness has gone.
+        // A vote that was cast earlier in this cycle must not leave after the witness is withdrawn.
         peers.socket.flush();
         replica.loseStanding();
     }

@@ -119,6 +119,9 @@ final class Follower {
         matching.onHeartbeat();
         mayAskAgain = true;
         Admissions admissions = Admissions.from(heartbeat::admissions);
+        if (heartbeat.incarnation() == election.incarnation()) {
+            election.onOwnNumber(admissions, heartbeat.admitAt() != Quorum.UNSET);
+        }
         election.onHeartbeat(admissions, heartbeat.commit(), nowNs);
         latestAdmission = admissions.latest();
         if (heartbeat.incarnation() == election.incarnation() && heartbeat.admitAt() != Quorum.UNSET) {
@@ -304,7 +307,8 @@ final class Follower {
                 .admissionsSaved(latestAdmission)
                 .wallTimeNs(node.host().wallClock().nanoTime())
                 .timeNs(node.nowNs())
-                .heartbeatQueueNs(heartbeatQueueNs);
+                .heartbeatQueueNs(heartbeatQueueNs)
+                .vouching((byte) election.vouching().ordinal());
         heartbeatQueueNs = -1;
         peers.send(leader);
     }

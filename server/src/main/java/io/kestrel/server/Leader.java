@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.consensus.Vouching;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.consensus.Admissions;
@@ -124,6 +125,7 @@ final class Leader {
                 && report.admission() >= election.state().admissions().of(sender);
         quorum.onReport(sender, report.incarnation(), standing, report.durable(), report.echoNs(), nowNs);
         quorum.onSaved(sender, report.incarnation(), report.admissionsSaved());
+        numberVouched(sender, report.incarnation(), Vouching.of(report.vouching()), report.admission());
         numberAdmission(sender);
         handover.onRoom(sender, report.roomEnd());
         clock.onPeerTime(sender, report.wallTimeNs(), nowNs);
@@ -189,6 +191,16 @@ final class Leader {
         }
     }
 
+    /** A node keeps the number that it was given since it was vouched for, unless this leader does not know of it. */
+    private void numberVouched(int peer, long incarnation, Vouching vouching, long itsNumber) {
+        if (vouching != Vouching.NONE && quorum.onVouchedFor(peer, incarnation)) {
+            long known = election.state().admissions().of(peer);
+            boolean needsNew = vouching == Vouching.UNNUMBERED || itsNumber > known;
+            quorum.onNumbered(peer, needsNew ? election.admit(peer) : itsNumber);
+            seekConfirmation();
+        }
+    }
+
     private int advanceCommit(long nowNs) {
         if (election.isSaved()) {
             quorum.onSaved(node.id(), 0, election.state().admissions().latest());
@@ -200,6 +212,11 @@ final class Leader {
         }
         quorum.onOwnProgress(replica.hasStanding(), replica.durable());
         numberAdmission(node.id());
+        if (election.vouching() != Vouching.NONE) {
+            Admissions admissions = election.state().admissions();
+            numberVouched(node.id(), 0, election.vouching(), admissions.of(node.id()));
+            election.onOwnNumber(admissions, quorum.admitAt(node.id()) != Quorum.UNSET);
+        }
         long previous = reign.commit();
         long commit = quorum.commit();
         if (commit == previous) {

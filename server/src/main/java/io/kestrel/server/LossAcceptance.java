@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Cut;
 import io.kestrel.archive.Segments;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
@@ -142,6 +143,7 @@ final class LossAcceptance {
                 replica.logEnd(),
                 replica.committedEnd(),
                 knownEnd,
+                replica.cut(),
                 node.host().wallClock().nanoTime(),
                 election.state().disk(),
                 replica.hasStanding(),
@@ -175,7 +177,7 @@ final class LossAcceptance {
                 .filter(other -> other.history().equals(foremost.history()) && other.disk() == DiskState.INTACT)
                 .count();
         boolean isNeedless = foremost.hasLeader() || holders > node.cluster().size() / 2;
-        if (replica.logEnd().equals(LogEnd.EMPTY) || (isNeedless && (hasLostBallot || hasForgottenItsHistory()))) {
+        if (holdsNothing() || (isNeedless && (hasLostBallot || hasForgottenItsHistory()))) {
             join(foremost.history(), Founding.UNSEEN, survivors, nowNs);
             return true;
         }
@@ -249,7 +251,11 @@ final class LossAcceptance {
         stuckSinceNs = Math.min(stuckSinceNs, nowNs);
         boolean isTime = survivors.areEveryone() || nowNs - stuckSinceNs >= WAIT_FOR_ABSENT_NS;
         Announcement longest = survivors.longest();
-        if (isTime && longest.node() == node.id() && replica.durable() == replica.end()) {
+        Announcement damaged = survivors.damagedCopy().orElse(null);
+        if (isTime && damaged != null && accepts) {
+            throw refusalOf(damaged);
+        }
+        if (isTime && damaged == null && longest.node() == node.id() && replica.durable() == replica.end()) {
             if (hasForgottenItsHistory()) {
                 throw new KestrelException(
                         "This log goes on past an earlier loss, and without its own file named ballot its"
@@ -288,7 +294,9 @@ final class LossAcceptance {
                 log.equals(LogEnd.founding(next)) && election.state().disk() == DiskState.RESTORED;
         boolean keepsLog = isFounder && (!how.fromStore() || hasTheCopy);
         replica.loseStanding();
-        if (!keepsLog && !log.equals(LogEnd.EMPTY)) {
+        // The seals of a log that is dropped are taken from the peers again, or made anew.
+        replica.eraseSealsFrom(keepsLog ? next.end() : Math.min(next.start(), segments.oldest()));
+        if (!keepsLog && !holdsNothing()) {
             replica.restartAt(0);
         }
         election.startOver(election.state().in(next, isFounder ? DiskState.INTACT : DiskState.LOST), nowNs);
@@ -315,6 +323,18 @@ final class LossAcceptance {
                             + Segments.name(node.geometry().segmentStart(damaged))
                             + "; put back a sound copy of that file, or move it and all later segments aside and accept the loss again.");
         }
+    }
+
+    private KestrelException refusalOf(Announcement damaged) {
+        long segment = node.geometry().segmentStart(damaged.cut().position());
+        return new KestrelException("The only copy of the stream is damaged in " + Segments.name(segment) + " of node "
+                + damaged.node() + ", and is sound after that; put back a sound copy of that file, or, to give up what"
+                + " follows, cut the file to " + (damaged.cut().position() - segment) + " bytes and move all later"
+                + " segments aside. Then start that node again, and accept the loss again.");
+    }
+
+    private boolean holdsNothing() {
+        return replica.logEnd().equals(LogEnd.EMPTY) && replica.cut().equals(Cut.NONE);
     }
 
     private boolean hasForgottenItsHistory() {

@@ -66,6 +66,9 @@ final class Notary implements Worker {
     private long queryDueNs = Long.MIN_VALUE;
     private long sealDueNs = Long.MIN_VALUE;
     private long askedFrontier;
+    /** The history whose segments the chain is of. */
+    private long history;
+
     private boolean failing;
 
     Notary(Context node, Network network, Parts parts) {
@@ -73,6 +76,7 @@ final class Notary implements Worker {
         this.network = network;
         this.parts = parts;
         this.sealer = parts.sealer;
+        this.history = parts.storage.history().id();
         this.socket = network.open(node.cluster().notaryAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
         this.peerSeal = new Seal(node.key().write());
@@ -89,7 +93,10 @@ final class Notary implements Worker {
         long nowNs = node.nowNs();
         boolean advanced = false;
         try {
-            advanced = nowNs >= sealDueNs && sealer.advance(parts.writer.durable());
+            if (nowNs >= sealDueNs) {
+                followHistory();
+                advanced = sealer.advance(parts.writer.durable());
+            }
             failing &= sealer.frontier() == askedFrontier;
         } catch (UncheckedIOException e) {
             sealDueNs = nowNs + RETRY_NS;
@@ -122,6 +129,17 @@ final class Notary implements Worker {
         return false;
     }
 
+    /** The catalog was cut before the history was saved. It is cut again, as this thread may have been writing to it then. */
+    private void followHistory() {
+        long latest = parts.storage.history().id();
+        if (latest != history) {
+            long changed = parts.storage.sealsErasedFrom();
+            sealer.forgetFrom(changed);
+            parts.agreement.forgetFrom(changed);
+            history = latest;
+        }
+    }
+
     private void ask(long nowNs) {
         queryDueNs = nowNs + TIMEOUTS_BETWEEN_QUERIES * node.settings().electionTimeoutNs();
         askedFrontier = sealer.frontier();
@@ -133,7 +151,7 @@ final class Notary implements Worker {
     }
 
     private void onAccount(Account heard) {
-        if (heard.history() != parts.storage.history().id()) {
+        if (heard.history() != history) {
             return;
         }
         parts.storage.segments.expiry().extendTo(heard.expiredEnd());
@@ -188,7 +206,7 @@ final class Notary implements Worker {
                 .storedEnd(tier == null ? -1 : tier.storedEnd())
                 .uploadLease(parts.lease.number())
                 .keepsFromNs(parts.peers.keepsFromNs())
-                .history(parts.storage.history().id())
+                .history(history)
                 .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
                 .lastDamaged(parts.storage.segments.lastDamaged())
                 .node(node.id())

@@ -1,5 +1,8 @@
 package io.kestrel.server;
 
+import io.kestrel.log.DiskState;
+import io.kestrel.consensus.Vouching;
+import io.kestrel.archive.Cut;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
@@ -18,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This node's copy of the log: its term buffers, what is derived from them, and how far they are durable and
- * committed. It belongs to the core's thread. Nothing is published to readers, and no witness is kept, until the node
+ * committed. It belongs to the core's thread. Nothing is published to readers, and the witness gives no standing, until the node
  * is in good standing.
  */
 final class Replica {
@@ -43,6 +46,8 @@ final class Replica {
     private HardState savingState;
     private boolean settled = true;
     private boolean standing;
+    private Vouching vouching;
+    private Cut cut;
     private long durable;
     private long published;
 
@@ -66,6 +71,8 @@ final class Replica {
         this.check = new Chain(geometry);
         this.savedState = storage.state();
         this.durable = chain.position();
+        this.vouching = storage.vouching();
+        this.cut = storage.cut();
         if (storage.hasStanding()) {
             gainStanding();
         }
@@ -95,6 +102,11 @@ final class Replica {
                 ? !holds(committed)
                 : ledger.epochs().last() > committed.epoch();
         return committed.epoch() != 0 && commit() < Math.min(end(), committed.position()) && differs;
+    }
+
+    /** What the start found beyond the log's end, for as long as the log lacks some of what that says is committed. */
+    Cut cut() {
+        return end() < cut.statedCommit() ? cut : Cut.NONE;
     }
 
     long durable() {
@@ -137,6 +149,7 @@ final class Replica {
             savingState = null;
             if (savedState.history().id() != history().id()) {
                 storage.setHistory(savedState.history());
+                cut = Cut.NONE;
             }
         }
         if (saved || writer.durable() != durable) {
@@ -158,16 +171,30 @@ final class Replica {
         unsettle();
     }
 
+    /** Before the state that enters a history is saved, in which the log may hold other bytes from that position on. */
+    void eraseSealsFrom(long position) {
+        writer.order(() -> storage.eraseSealsFrom(position));
+        unsettle();
+    }
+
     void gainStanding() {
         standing = true;
-        testify();
+        renewWitness();
         commitTo(commit());
+    }
+
+    /** The state that goes with it must be saved. */
+    void setVouching(Vouching latest) {
+        if (latest != vouching) {
+            vouching = latest;
+            renewWitness();
+        }
     }
 
     /** Readers get nothing more from it, and the next process will not be trusted. */
     void loseStanding() {
         standing = false;
-        storage.witness.discard();
+        storage.witness.withdraw();
         published = 0;
         terms.markCurrentUntil(Long.MIN_VALUE);
         terms.publish(0);
@@ -291,7 +318,7 @@ final class Replica {
         if (storage.witness.releaseIfUnlinked() && standing) {
             LOG.warn("This node's witness was removed from shared memory, and is made again; see `kestrel doctor`");
             counters.increment(Counter.WITNESSES_REMADE);
-            testify();
+            renewWitness();
         }
     }
 
@@ -322,10 +349,19 @@ final class Replica {
         wakeWriter.run();
     }
 
+    /** A disk that was vouched for cannot be told from the one that it may be a copy of, until it has its own number. */
+    private void renewWitness() {
+        testify();
+        if (standing && vouching != Vouching.UNNUMBERED) {
+            storage.witness.giveStanding();
+        }
+    }
+
+    /** A withdrawn witness follows a disk against which nothing is known, and stays as it is for one that is marked. */
     private void testify() {
-        if (standing) {
+        if (standing || (storage.witness.exists() && savedState.disk() == DiskState.INTACT)) {
             int epoch = durable > oldest() ? ledger.epochs().before(durable) : 0;
-            storage.witness.record(savedState, epoch, epoch == 0 ? 0 : durable);
+            storage.witness.record(savedState, vouching, epoch, epoch == 0 ? 0 : durable);
         }
     }
 }

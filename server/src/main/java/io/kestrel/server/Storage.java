@@ -1,5 +1,7 @@
 package io.kestrel.server;
 
+import io.kestrel.consensus.Vouching;
+import io.kestrel.archive.Cut;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Recovery;
 import io.kestrel.archive.Segments;
@@ -49,9 +51,11 @@ final class Storage implements Recovery.Listener, AutoCloseable {
 
     private HardState state;
     private boolean witnessed;
-    private boolean vouchedFor;
+    private Vouching vouching = Vouching.NONE;
+    private Cut cut = Cut.NONE;
     private long knownEnd;
     private volatile long copiedEnd;
+    private volatile long sealsErasedFrom;
     private volatile History history = History.ORIGINAL;
 
     /** The store, which may be null, is touched only to accept a loss. */
@@ -89,14 +93,20 @@ final class Storage implements Recovery.Listener, AutoCloseable {
 
     /** As of the start. */
     boolean hasStanding() {
-        return witnessed || vouchedFor;
+        return witnessed || vouching != Vouching.NONE;
     }
 
-    boolean isVouchedFor() {
-        return vouchedFor;
+    /** As of the start. */
+    Vouching vouching() {
+        return vouching;
     }
 
-    /** How far a witness or the cold tier showed the stream to have reached, whatever is left of it. */
+    /** As of the start. */
+    Cut cut() {
+        return cut;
+    }
+
+    /** How far a witness, the disk or the cold tier showed the stream to have reached, whatever is left of it. */
     long knownEnd() {
         return knownEnd;
     }
@@ -118,6 +128,17 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     /** For a thread whose work frees room, and which may sleep until the disk is its to read. */
     StreamReader reclaimReader(Network network) {
         return new StreamReader(terms, segments, node.geometry(), scheduler.blockingGate(ReadClass.RECLAIM, network));
+    }
+
+    /** For the disk's writer, before it saves a history in which the log may hold other bytes from that position on. */
+    void eraseSealsFrom(long position) {
+        sealsErasedFrom = node.geometry().segmentStart(position);
+        segments.catalog(node.host().memory()).eraseFrom(sealsErasedFrom);
+    }
+
+    /** For any thread: where the seals were last erased. */
+    long sealsErasedFrom() {
+        return sealsErasedFrom;
     }
 
     void setHistory(History saved) {
@@ -142,18 +163,23 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     }
 
     private void open(StartMode mode) {
-        recover();
+        Recovery recovery = recover();
         HardState found = identity.found();
         state = found != null ? found : HardState.blank(DiskState.LOST);
         setHistory(state.history());
         Witness.Testimony testimony = witness.resume();
         witnessed = found != null && testimony != null && bearsOut(testimony);
-        if (testimony != null && !witnessed) {
-            LOG.warn("This disk holds less than node {} has written: it was replaced, restored or damaged", node.id());
-            state = state.with(DiskState.LOST);
-            knownEnd = testimony.history() == history.id() ? testimony.durable().position() : 0;
+        if (witnessed) {
+            vouching = testimony.vouching();
+        } else {
+            witness.withdraw();
+            weighEvidence(testimony, recovery);
+            if (found != null && found.disk() != state.disk()) {
+                identity.save(state);
+            }
         }
-        if (state.lacksHistoryOf(new LogEnd(ledger.epochs().last(), chain.position()))) {
+        recovery.finish(cut);
+        if (state.lacksHistoryOf(logEnd())) {
             state = state.with(DiskState.RESTORED);
         }
         if (mode.trustsDisk() && !witnessed) {
@@ -166,15 +192,38 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         if (witnessed) {
             node.counters().increment(Counter.WITNESSED_STARTS);
         } else {
-            // In this order, or a kill would lose the evidence against the disk.
             identity.save(state);
-            witness.discard();
         }
     }
 
-    private void recover() {
+    /** Marks the disk as lost if the witness, or what the disk holds beyond its log, shows that it once held more. */
+    private void weighEvidence(Witness.Testimony testimony, Recovery recovery) {
+        cut = recovery.findCut();
+        knownEnd = cut.statedCommit();
+        if (!cut.equals(Cut.NONE)) {
+            LOG.warn(
+                    "The log is {} at position {}, in {}; the stream was committed beyond that, and must be copied from a peer",
+                    cut.isDamage() ? "damaged" : "torn or damaged",
+                    cut.position(),
+                    Segments.name(node.geometry().segmentStart(cut.position())));
+        }
+        boolean isContradicted = testimony != null && contradicts(testimony);
+        if (isContradicted) {
+            LOG.warn("This disk holds less than node {} has written: it was replaced, restored or damaged", node.id());
+            knownEnd = Math.max(knownEnd, testimony.history() == history.id() ? testimony.durable().position() : 0);
+        }
+        state = isContradicted || cut.isDamage() ? state.with(DiskState.LOST) : state;
+    }
+
+    private LogEnd logEnd() {
+        return new LogEnd(ledger.epochs().last(), chain.position());
+    }
+
+    private Recovery recover() {
         try {
-            new Recovery(segments, node.host().memory(), node.cluster().id()).run(terms, chain, this);
+            Recovery recovery = new Recovery(segments, node.host().memory(), node.cluster().id());
+            recovery.run(terms, chain, this);
+            return recovery;
         } catch (Recovery.ForeignData e) {
             throw new KestrelException(
                     "The data folder " + e.getMessage() + "; pass this node's own, or an empty one.");
@@ -187,13 +236,27 @@ final class Storage implements Recovery.Listener, AutoCloseable {
      */
     private boolean bearsOut(Witness.Testimony testimony) {
         LogEnd durable = testimony.durable();
-        return state.disk() != DiskState.LOST
+        return testimony.givesStanding()
+                && state.disk() != DiskState.LOST
                 && state.ballot().covers(testimony.ballot())
                 && state.admissions().covers(testimony.admissions())
                 && state.admissions().of(node.id()) == testimony.admissions().of(node.id())
                 && state.history().id() == testimony.history()
                 && chain.position() >= durable.position()
                 && ledger.epochs().before(durable.position()) == durable.epoch();
+    }
+
+    /** Whether the disk is older than the witness. One that has gone on elsewhere is not, and then the witness proves nothing. */
+    private boolean contradicts(Witness.Testimony testimony) {
+        if (history.id() != testimony.history()) {
+            return history.id() < testimony.history();
+        }
+        Ballot ballot = state.ballot();
+        boolean lacksVote = !ballot.covers(testimony.ballot())
+                && (ballot.epoch() < testimony.ballot().epoch() || ballot.votedFor() == Ballot.NOBODY);
+        boolean lacksAdmission = !state.admissions().covers(testimony.admissions())
+                && state.admissions().of(node.id()) <= testimony.admissions().of(node.id());
+        return lacksVote || lacksAdmission || logEnd().isBehind(testimony.durable());
     }
 
     private void vouch() {
@@ -207,7 +270,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                             + " without --trust-disk to copy from the peers, or see `kestrel status`.");
         }
         LOG.warn("Trusting this disk on the operator's word: if it is not current, sequenced messages may be lost");
-        vouchedFor = true;
+        vouching = Vouching.UNNUMBERED;
     }
 
     /** Makes this node's log at least as long as what the cold tier holds without a gap. */
@@ -220,6 +283,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                         "This disk is of a history that was given up when a loss was accepted earlier;"
                                 + " keep the folder aside, and accept the loss on an empty one.");
             }
+            eraseSealsFrom(0);
             state = state.in(stored, DiskState.LOST);
             setHistory(stored);
         }
@@ -250,11 +314,14 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                     cold.end(),
                     ledger.commit());
             witnessed = false;
-            witness.discard();
+            vouching = Vouching.NONE;
+            witness.withdraw();
             state = state.with(DiskState.RESTORED);
             identity.save(state);
             cold.copy();
-            recover();
+            Recovery recovery = recover();
+            cut = recovery.findCut();
+            recovery.finish(cut);
         }
         ledger.onCommit(Math.min(cold.end(), chain.position()));
     }

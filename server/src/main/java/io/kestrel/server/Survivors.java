@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import java.util.Optional;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.DiskState;
 import java.util.List;
@@ -35,7 +36,13 @@ record Survivors(List<Announcement> present, int clusterSize) {
                 && count(it -> it.disk().isCredible(hasCommitted)) > clusterSize / 2
                 && count(this::showsALoss) == 0;
         return count(Announcement::hasLeader) > 0
-                || ((byMajority || unanimously) && count(it -> !it.log().isBehind(start)) > 0);
+                || ((byMajority || unanimously) && damagedCopy().isEmpty() && count(it -> !it.log().isBehind(start)) > 0);
+    }
+
+    /** A node whose disk holds, beyond a break in its log, committed bytes that no log reaches. */
+    Optional<Announcement> damagedCopy() {
+        long end = longest().log().position();
+        return present.stream().filter(it -> it.cut().statedCommit() > end).findFirst();
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.consensus.Vouching;
 import io.kestrel.archive.Shelf;
 import io.kestrel.client.NodeState;
 import io.kestrel.consensus.Ballot;
@@ -47,6 +48,8 @@ final class Vitals {
         durable = history.positionOf(replica.durable());
         behindBytes = newBehindBytes;
         catchUpNs = newCatchUpNs;
+        node.counters().set(Counter.VOUCHED_UNCONFIRMED, election.vouching() == Vouching.NONE ? 0 : 1);
+        node.counters().set(Counter.CUT_OFF_BYTES, Math.max(0, replica.cut().statedCommit() - replica.durable()));
     }
 
     boolean leads() {

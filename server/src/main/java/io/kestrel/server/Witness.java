@@ -1,5 +1,8 @@
 package io.kestrel.server;
 
+import io.kestrel.consensus.Vouching;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.kestrel.client.Cluster;
 import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Ballot;
@@ -11,13 +14,22 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * What a node in good standing has promised, kept in the host's shared memory. It outlives the process but not the
  * host, and is not restored along with a disk. If the disk holds at least this much, only the process died.
+ *
+ * <p>A witness is never removed, only withdrawn. It then gives no standing, but still shows up any older folder that the
+ * node is started on, until the host reboots.
  */
 final class Witness implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
     private static final int BYTES = 256;
-    private static final int VERSION = 2;
+    /** The two values of {@link #FORMAT}. A release that knows only the first ignores a witness that is withdrawn. */
+    private static final int GIVES_STANDING = 2;
+
+    private static final int WITHDRAWN = 3;
+
     private static final int SELECTOR = 0;
     private static final int FORMAT = 4;
     private static final int CLUSTER = 8;
+    private static final int BOOT = 16;
     private static final int SLOTS = 64;
     private static final int SLOT_BYTES = 96;
 
@@ -26,15 +38,22 @@ final class Witness implements AutoCloseable {
     private static final int VOTED_INCARNATION = 8;
     private static final int DURABLE = 16;
     private static final int DURABLE_EPOCH = 24;
+    private static final int UNCONFIRMED = 28;
     private static final int HISTORY = 32;
     private static final int ADMISSIONS = 40;
 
-    /** {@code durable} is {@link LogEnd#EMPTY} if the node has nothing that anyone relies on. */
-    record Testimony(Ballot ballot, Admissions admissions, long history, LogEnd durable) {}
+    /**
+     * @param durable {@link LogEnd#EMPTY} if the node has nothing that anyone relies on
+     * @param givesStanding to a disk that it bears out
+     */
+    record Testimony(
+            Ballot ballot, Admissions admissions, long history, LogEnd durable, Vouching vouching, boolean givesStanding) {}
 
     private final Memory memory;
     private final String name;
     private final long clusterId;
+    private final long bootId;
+    private final boolean isVolatile;
 
     private volatile Memory.Region region;
     private volatile boolean unlinked;
@@ -44,16 +63,25 @@ final class Witness implements AutoCloseable {
         this.memory = memory;
         this.name = Cluster.witnessName(id);
         this.clusterId = clusterId;
+        this.bootId = memory.bootId();
+        this.isVolatile = memory.isVolatile();
+        if (!isVolatile) {
+            LOG.warn("shared_memory is on a disk, which could be restored, so each restart of this node counts as a reboot;"
+                    + " set it to a tmpfs, such as /dev/shm");
+        }
     }
 
-    /** Takes up the witness that an earlier process left; null if there is none. */
+    /** Takes up the witness that an earlier process of this boot left; null if there is none. */
     Testimony resume() {
         region = memory.open(name, true);
-        UnsafeBuffer buffer = region == null ? null : region.buffer();
-        int slot = buffer == null || buffer.capacity() != BYTES ? 0 : buffer.getInt(SELECTOR);
-        if ((slot != 1 && slot != 2) || buffer.getInt(FORMAT) != VERSION || buffer.getLong(CLUSTER) != clusterId) {
+        if (region == null || !isOurs(region.buffer())) {
+            close();
+            memory.remove(name);
             return null;
         }
+        UnsafeBuffer buffer = region.buffer();
+        buffer.putLong(BOOT, bootId);
+        int slot = buffer.getInt(SELECTOR);
         int at = offsetOf(slot);
         return new Testimony(
                 new Ballot(
@@ -62,13 +90,19 @@ final class Witness implements AutoCloseable {
                         buffer.getLong(at + VOTED_INCARNATION)),
                 Admissions.from(node -> buffer.getLong(at + ADMISSIONS + node * Long.BYTES)),
                 buffer.getLong(at + HISTORY),
-                new LogEnd(buffer.getInt(at + DURABLE_EPOCH), buffer.getLong(at + DURABLE)));
+                new LogEnd(buffer.getInt(at + DURABLE_EPOCH), buffer.getLong(at + DURABLE)),
+                buffer.getInt(at + UNCONFIRMED) != 0 ? Vouching.UNCONFIRMED : Vouching.NONE,
+                isVolatile && buffer.getInt(FORMAT) == GIVES_STANDING);
+    }
+
+    boolean exists() {
+        return region != null;
     }
 
     /** Fills the idle slot and then switches to it, so that a kill leaves one or the other. */
-    void record(HardState state, int durableEpoch, long durable) {
-        if (region == null && !create()) {
-            return;
+    void record(HardState state, Vouching vouching, int durableEpoch, long durable) {
+        if (region == null) {
+            create();
         }
         UnsafeBuffer buffer = region.buffer();
         int slot = buffer.getInt(SELECTOR) == 1 ? 2 : 1;
@@ -78,6 +112,7 @@ final class Witness implements AutoCloseable {
         buffer.putLong(at + VOTED_INCARNATION, state.ballot().votedIncarnation());
         buffer.putLong(at + DURABLE, durable);
         buffer.putInt(at + DURABLE_EPOCH, durableEpoch);
+        buffer.putInt(at + UNCONFIRMED, vouching == Vouching.NONE ? 0 : 1);
         buffer.putLong(at + HISTORY, state.history().id());
         for (int node = 0; node < Admissions.MAX_NODES; node++) {
             buffer.putLong(
@@ -104,20 +139,28 @@ final class Witness implements AutoCloseable {
         return true;
     }
 
-    /** The next process will not be trusted, unless this one records something again. */
-    void discard() {
-        close();
-        memory.remove(name);
+    /** After {@link #record}: the next process has standing, if its disk holds what was last recorded. */
+    synchronized void giveStanding() {
+        if (region != null && !diskHasFailed) {
+            region.buffer().putIntRelease(FORMAT, GIVES_STANDING);
+        }
+    }
+
+    /** The next process will not be trusted, unless this one gives standing again. */
+    synchronized void withdraw() {
+        if (region != null) {
+            region.buffer().putIntRelease(FORMAT, WITHDRAWN);
+        }
     }
 
     /** For any thread: the next process will not be trusted, whatever this one goes on to record. */
     synchronized void onDiskFailure() {
         diskHasFailed = true;
-        memory.remove(name);
+        withdraw();
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         Memory.Region mapped = region;
         region = null;
         if (mapped != null) {
@@ -125,14 +168,21 @@ final class Witness implements AutoCloseable {
         }
     }
 
-    private synchronized boolean create() {
-        if (!diskHasFailed) {
-            Memory.Region created = memory.create(name, BYTES);
-            created.buffer().putInt(FORMAT, VERSION);
-            created.buffer().putLong(CLUSTER, clusterId);
-            region = created;
-        }
-        return !diskHasFailed;
+    private synchronized void create() {
+        Memory.Region created = memory.create(name, BYTES);
+        created.buffer().putInt(FORMAT, WITHDRAWN);
+        created.buffer().putLong(CLUSTER, clusterId);
+        created.buffer().putLong(BOOT, bootId);
+        region = created;
+    }
+
+    /** A witness that names no boot is an earlier release's, and can be of this boot only if it is in memory. */
+    private boolean isOurs(UnsafeBuffer buffer) {
+        return buffer.capacity() == BYTES
+                && (buffer.getInt(SELECTOR) == 1 || buffer.getInt(SELECTOR) == 2)
+                && (buffer.getInt(FORMAT) == GIVES_STANDING || buffer.getInt(FORMAT) == WITHDRAWN)
+                && buffer.getLong(CLUSTER) == clusterId
+                && (buffer.getLong(BOOT) == 0 ? isVolatile : buffer.getLong(BOOT) == bootId);
     }
 
     private static int offsetOf(int slot) {

@@ -23,6 +23,8 @@ import java.util.function.BooleanSupplier;
 /** One node with its host and its disk, through all its lives. Whatever it says of itself is checked. */
 final class Member {
     private static final int PORT = 7000;
+    private static final int WITNESS_VERSION_OFFSET = 4;
+    private static final int WITNESS_GIVES_STANDING = 2;
     private static final Map<Counter, Moment> MOMENTS = new EnumMap<>(Map.of(
             Counter.TRUNCATIONS, Moment.TRUNCATED,
             Counter.RESETS, Moment.DROPPED_LOG,
@@ -220,8 +222,10 @@ final class Member {
         return standing.isReached();
     }
 
+    /** One that is withdrawn does not count. */
     boolean hasWitness() {
-        return machine.hasRegion(Cluster.witnessName(id));
+        byte[] witness = machine.region(Cluster.witnessName(id));
+        return witness != null && witness[WITNESS_VERSION_OFFSET] == WITNESS_GIVES_STANDING;
     }
 
     boolean leads() {

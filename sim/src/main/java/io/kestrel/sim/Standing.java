@@ -95,7 +95,7 @@ final class Standing {
         owedEnd = venue.chronicle.end();
     }
 
-    /** A node removes a witness that does not bear out its disk, so one that is still there has been accepted. */
+    /** A node withdraws a witness that does not bear out its disk, so one that still gives standing has been accepted. */
     void onStarted() {
         isSuperseded &= member.hasWitness();
         isRecovering = isSuperseded || !member.hasWitness();

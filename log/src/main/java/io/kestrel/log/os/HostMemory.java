@@ -1,5 +1,8 @@
 package io.kestrel.log.os;
 
+import java.nio.file.FileStore;
+import java.util.Set;
+import java.util.UUID;
 import io.kestrel.log.Memory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +21,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * use by then.
  */
 public final class HostMemory implements Memory {
+    private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
     private static final int SEEK_END = 2;
     private static final LibcFunction LSEEK = LibcFunction.named("lseek");
 
@@ -89,6 +93,30 @@ public final class HostMemory implements Memory {
     @Override
     public boolean exists(String name) {
         return Files.exists(path(name));
+    }
+
+    /** Whether that file system keeps its files only in memory. */
+    public static boolean isInMemory(FileStore store) {
+        return Set.of("tmpfs", "ramfs").contains(store.type());
+    }
+
+    @Override
+    public boolean isVolatile() {
+        try {
+            return isInMemory(Files.getFileStore(makeFolder()));
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    @Override
+    public long bootId() {
+        try {
+            UUID boot = UUID.fromString(Files.readString(BOOT_ID).strip());
+            return boot.getMostSignificantBits() ^ boot.getLeastSignificantBits();
+        } catch (IOException | IllegalArgumentException e) {
+            return 0;
+        }
     }
 
     @Override

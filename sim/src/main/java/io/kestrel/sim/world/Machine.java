@@ -64,8 +64,9 @@ public final class Machine {
         return world.nowNs() + Math.max(furthestWallOffsetNs, wallOffsetNs);
     }
 
-    public boolean hasRegion(String name) {
-        return regions.containsKey(name);
+    /** Null if there is none. */
+    public byte[] region(String name) {
+        return regions.get(name);
     }
 
     /** A later loss of power leaves the result alone. */
