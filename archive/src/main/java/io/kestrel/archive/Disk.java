@@ -5,7 +5,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * One node's data folder. Every call may block, may come from any thread, and fails with {@link
- * java.io.UncheckedIOException}.
+ * java.io.UncheckedIOException}. A call that fails never answers as if a file were absent.
  *
  * <p>What is assumed: a 512-byte sector is written whole or not at all. Until a file's {@code sync} returns, any subset
  * of the sectors written to it may be lost; until {@link #syncFolder} returns, any creation, rename or deletion may be.
@@ -49,6 +49,9 @@ public interface Disk {
         void write(long offset, UnsafeBuffer from, int at, int length);
 
         void sync();
+
+        /** Whether the name that it was opened by is seen to lead to this file still. If that cannot be told, false. */
+        boolean hasItsName();
 
         @Override
         void close();

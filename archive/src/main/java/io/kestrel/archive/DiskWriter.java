@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes the term buffers durable, as fast as the disk allows: each write takes all that has come since the last. One
@@ -21,6 +23,7 @@ public final class DiskWriter implements AutoCloseable {
     /** For what is not yet committed. It bounds the rate on a disk whose syncs are slow: at peak, to 30 ms for each. */
     public static final int MAX_STRIDES_PER_WRITE = 8;
 
+    private static final Logger LOG = LoggerFactory.getLogger(DiskWriter.class);
     private static final long NOTHING = -1;
 
     /** Whoever shares out the rest of the disk. It is called on the writer's thread, and must not block. */
@@ -188,8 +191,30 @@ public final class DiskWriter implements AutoCloseable {
         written = to;
     }
 
+    /**
+     * Somebody has deleted, moved or replaced the file, so no start would find what was just synced. The term buffers
+     * hold the whole of the segment that is being written, and it goes under its name again before more is durable.
+     */
+    private void rewriteSegment() {
+        long segment = fileSegment;
+        LOG.warn("The file {} has been removed or replaced; it will be written again", Segments.name(segment));
+        counters.increment(Counter.DAMAGED_STRIDES);
+        close();
+        file = segments.openOrCreate(segment);
+        fileSegment = segment;
+        long wholeStrides = geometry.strideStart(durable.getPlain()) - segment;
+        file.write(0, ring.buffer(), ring.offset(segment), (int) wholeStrides);
+        file.sync();
+        written = NOTHING;
+        tailIsDamaged = true;
+    }
+
     private void sync() {
         file.sync();
+        if (!file.hasItsName()) {
+            rewriteSegment();
+            return;
+        }
         long backlogStrides = Math.max(written - durable.getPlain(), target.get() - written) / geometry.strideBytes();
         durable.set(written);
         written = NOTHING;

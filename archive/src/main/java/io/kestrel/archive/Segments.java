@@ -233,7 +233,7 @@ public final class Segments implements Shelf {
         if (files.ceiling(segment) == null) {
             recycleAs(segment);
         }
-        Disk.File file = files.contains(segment) ? disk.open(name(segment)) : null;
+        Disk.File file = exists(segment) ? disk.open(name(segment)) : null;
         if (file == null) {
             file = disk.create(name(segment), geometry.segmentBytes());
             disk.syncFolder();
@@ -244,14 +244,28 @@ public final class Segments implements Shelf {
 
     /** Gives a file the segment's name, unless the writer has got there first. */
     synchronized boolean install(String file, long segment) {
-        if (files.contains(segment)) {
+        if (exists(segment)) {
             return false;
         }
         disk.rename(file, name(segment));
-        // If the sync fails, the old name is gone all the same. The new one is not counted on, and is made again.
+        // If the sync fails, the old name is gone all the same. The new one is not counted on until it has been synced.
         files.removeIf(expired -> expired < oldest && name(expired).equals(file));
         disk.syncFolder();
         files.add(segment);
+        return true;
+    }
+
+    /** Asks the disk about a name that is not listed here, so that nothing is ever created or renamed over a segment. */
+    private boolean exists(long segment) {
+        if (!files.contains(segment)) {
+            try (Disk.File unlisted = disk.open(name(segment))) {
+                if (unlisted == null) {
+                    return false;
+                }
+            }
+            disk.syncFolder();
+            files.add(segment);
+        }
         return true;
     }
 

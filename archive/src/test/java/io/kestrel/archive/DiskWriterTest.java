@@ -1,10 +1,13 @@
 package io.kestrel.archive;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.Batch;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Ring;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.TreeSet;
@@ -12,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskWriterTest {
     private Archive archive;
@@ -92,6 +97,43 @@ class DiskWriterTest {
         assertThat(writer.durable()).isEqualTo(8L * Archive.SEGMENT);
         assertThat(archive.segments.oldest()).isEqualTo(8L * Archive.SEGMENT);
         assertThat(archive.segments.fileBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"deleted", "moved away", "replaced by an older copy"})
+    void nothingIsDurableInAFileThatHasLostItsName(String mishap, @TempDir Path folder) throws IOException {
+        Path segment = folder.resolve(Segments.name(0));
+        Path other = folder.resolve("other");
+        long durable;
+        try (Archive life = new Archive(folder, 42, Archive.FINE)) {
+            life.commitUntil(1);
+            Files.copy(segment, other);
+            life.commitUntil(20L * Archive.FINE.strideBytes());
+            switch (mishap) {
+                case "deleted" -> Files.delete(segment);
+                case "moved away" -> Files.move(segment, other, REPLACE_EXISTING);
+                default -> Files.move(other, segment, REPLACE_EXISTING);
+            }
+
+            life.append();
+            life.sync();
+            durable = life.writer.durable();
+            assertThat(durable).isEqualTo(life.end());
+        }
+        try (Archive next = new Archive(folder, 42, Archive.FINE)) {
+            assertThat(next.end()).isEqualTo(durable);
+        }
+    }
+
+    @Test
+    void segmentThatTheListingMissedIsNotCreatedAfresh(@TempDir Path folder) throws IOException {
+        Path segment = folder.resolve(Segments.name(0));
+        try (Archive life = new Archive(folder)) {
+            Files.write(segment, new byte[] {1, 2, 3});
+
+            life.segments.openOrCreate(0).close();
+        }
+        assertThat(segment).hasBinaryContent(new byte[] {1, 2, 3});
     }
 
     /** The last sync is for the start of the next segment. */

@@ -79,7 +79,7 @@ final class DevCommand implements Callable<Integer> {
         }
         Path file = folder.toAbsolutePath().normalize().resolve(ClusterFile.NAME);
         CompletableFuture<Void> stop = Termination.intercept();
-        Cluster cluster = Files.exists(file) ? reopen(file) : found(file);
+        Cluster cluster = Files.notExists(file) ? found(file) : reopen(file);
         try (DevNodes nodes = new DevNodes(file)) {
             for (int id = 0; id < cluster.size(); id++) {
                 nodes.start(id);

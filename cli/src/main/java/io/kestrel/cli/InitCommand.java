@@ -4,9 +4,9 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.log.os.FileKind;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -54,7 +54,7 @@ final class InitCommand implements Runnable {
         }
         Path file = folder.resolve(ClusterFile.NAME);
         for (Path existing : List.of(file, folder.resolve(KeyFile.NODE))) {
-            if (Files.exists(existing)) {
+            if (FileKind.of(existing) != FileKind.ABSENT) {
                 throw new KestrelException(existing + " exists already; choose another --dir for a new cluster.");
             }
         }

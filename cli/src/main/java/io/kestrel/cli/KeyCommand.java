@@ -2,9 +2,9 @@ package io.kestrel.cli;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.log.os.FileKind;
 import io.kestrel.soupbintcp.Users;
 import io.kestrel.transport.Grant;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -69,7 +69,7 @@ final class KeyCommand {
         @Override
         public void run() {
             Grant grant = grant();
-            if (Files.exists(out)) {
+            if (FileKind.of(out) != FileKind.ABSENT) {
                 throw new KestrelException(out + " exists already; choose another --out.");
             }
             KeyFile.write(out, cluster.nodeKey(nodeKey).issue(grant));

@@ -5,6 +5,8 @@ import io.kestrel.log.os.Descriptors;
 import io.kestrel.log.os.LibcFunction;
 import java.io.UncheckedIOException;
 import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -14,9 +16,22 @@ final class DirectFile implements Disk.File {
     private static final LibcFunction PREAD = LibcFunction.named("pread");
     private static final LibcFunction PWRITE = LibcFunction.named("pwrite");
     private static final LibcFunction FDATASYNC = LibcFunction.named("fdatasync");
+    private static final LibcFunction STATX = LibcFunction.named("statx");
+    private static final int AT_FDCWD = -100;
+    private static final int AT_EMPTY_PATH = 0x1000;
+    private static final int STATX_INO = 0x100;
+    // The layout of struct statx, which is the same on every processor.
+    private static final int STATX_BYTES = 256;
+    private static final int INODE = 32;
+    private static final int DEVICE = 136;
 
     private final Path openedAs;
     private int descriptor;
+    /** A struct statx and then the path, for {@link #hasItsName}; null until that is first called. */
+    private UnsafeBuffer lookup;
+
+    private long inode;
+    private long device;
 
     DirectFile(Path openedAs, int descriptor) {
         this.openedAs = openedAs;
@@ -60,12 +75,36 @@ final class DirectFile implements Disk.File {
         }
     }
 
+    /** Asking only for the inode leaves the file's timestamps coarse, so the next sync has no more to write. */
+    @Override
+    public boolean hasItsName() {
+        if (lookup == null) {
+            identify();
+        }
+        long path = lookup.addressOffset() + STATX_BYTES;
+        return STATX.call(AT_FDCWD, path, 0, STATX_INO, lookup.addressOffset(), 0) == 0
+                && lookup.getLong(INODE) == inode
+                && lookup.getLong(DEVICE) == device;
+    }
+
     @Override
     public void close() {
         if (descriptor >= 0) {
             Descriptors.close(descriptor);
             descriptor = -1;
         }
+    }
+
+    private void identify() {
+        byte[] path = openedAs.toString().getBytes(StandardCharsets.UTF_8);
+        lookup = new UnsafeBuffer(ByteBuffer.allocateDirect(STATX_BYTES + path.length + 1));
+        lookup.putBytes(STATX_BYTES, path);
+        long emptyPath = lookup.addressOffset() + STATX_BYTES + path.length;
+        if (STATX.call(descriptor, emptyPath, AT_EMPTY_PATH, STATX_INO, lookup.addressOffset(), 0) < 0) {
+            throw failure("examine");
+        }
+        inode = lookup.getLong(INODE);
+        device = lookup.getLong(DEVICE);
     }
 
     private int transfer(LibcFunction function, UnsafeBuffer owner, long address, int length, long offset) {

@@ -5,12 +5,16 @@ import static io.kestrel.log.os.Descriptors.O_DIRECT;
 import static io.kestrel.log.os.Descriptors.O_RDONLY;
 import static io.kestrel.log.os.Descriptors.O_RDWR;
 import static io.kestrel.log.os.LibcFunction.require;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.kestrel.archive.Disk;
 import io.kestrel.log.os.Descriptors;
+import io.kestrel.log.os.FileKind;
 import io.kestrel.log.os.LibcFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,6 +32,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
     private static final int UNLOCK = 8;
     private static final LibcFunction FLOCK = LibcFunction.named("flock");
     private static final LibcFunction FSYNC = LibcFunction.named("fsync");
+    private static final LibcFunction STATVFS = LibcFunction.named("statvfs");
+    // The layout of struct statvfs on 64-bit Linux.
+    private static final int STATVFS_BYTES = 112;
+    private static final int FRAGMENT_BYTES = 8;
+    private static final int FRAGMENTS_AVAILABLE = 32;
 
     private final Path folder;
     private int lock;
@@ -56,7 +65,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     @Override
     public List<String> list() {
         try (Stream<Path> entries = Files.list(folder)) {
-            return entries.filter(Files::isRegularFile)
+            return entries.filter(entry -> FileKind.of(entry) == FileKind.FILE)
                     .map(entry -> entry.getFileName().toString())
                     .sorted()
                     .toList();
@@ -111,7 +120,14 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
     @Override
     public long freeBytes() {
-        return folder.toFile().getUsableSpace();
+        // File.getUsableSpace answers 0 when it fails, which would pass for a full disk.
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment statvfs = arena.allocate(STATVFS_BYTES);
+            require(
+                    STATVFS.attempt(arena.allocateFrom(folder.toString()).address(), statvfs.address()),
+                    "measure " + folder);
+            return statvfs.get(JAVA_LONG, FRAGMENT_BYTES) * statvfs.get(JAVA_LONG, FRAGMENTS_AVAILABLE);
+        }
     }
 
     /** Releases the folder. Open files are their owners' to close. */
@@ -132,7 +148,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
     /** A synced file is still lost if the folders that lead to it are. */
     static void makeDurably(Path folder) {
-        if (Files.isDirectory(folder)) {
+        if (FileKind.of(folder) == FileKind.FOLDER) {
             return;
         }
         makeDurably(folder.getParent());

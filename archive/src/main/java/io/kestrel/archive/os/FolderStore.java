@@ -7,6 +7,7 @@ import static io.kestrel.log.os.LibcFunction.require;
 
 import io.kestrel.archive.cold.Store;
 import io.kestrel.log.os.Descriptors;
+import io.kestrel.log.os.FileKind;
 import io.kestrel.log.os.LibcFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -92,7 +93,7 @@ public final class FolderStore implements Store {
         requireRoot();
         List<String> names = new ArrayList<>();
         for (Path subfolder : entries(folder)) {
-            if (names.size() < limit && Files.isDirectory(subfolder)) {
+            if (names.size() < limit && FileKind.of(subfolder) == FileKind.FOLDER) {
                 entries(subfolder).stream()
                         .limit(limit - names.size())
                         .forEach(path -> names.add(folder.relativize(path).toString()));
@@ -141,7 +142,7 @@ public final class FolderStore implements Store {
     }
 
     private void requireRoot() {
-        if (!Files.isDirectory(root)) {
+        if (FileKind.of(root) != FileKind.FOLDER) {
             String message = "the cold store " + root + " is not there; mount or create it";
             throw new UncheckedIOException(message, new IOException(message));
         }

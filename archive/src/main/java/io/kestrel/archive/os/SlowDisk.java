@@ -102,6 +102,11 @@ public final class SlowDisk implements Disk {
         }
 
         @Override
+        public boolean hasItsName() {
+            return file.hasItsName();
+        }
+
+        @Override
         public void close() {
             file.close();
         }

@@ -101,6 +101,7 @@ class FolderDiskTest {
                 for (int i = 0; i < 50; i++) {
                     file.write(0, buffer, 0, BLOCK);
                     file.sync();
+                    boolean _ = file.hasItsName();
                     file.read(0, buffer, 0, BLOCK);
                 }
                 leastBytes = threads.getCurrentThreadAllocatedBytes() - before;

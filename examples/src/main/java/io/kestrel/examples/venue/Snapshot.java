@@ -16,7 +16,7 @@ import java.util.List;
  */
 record Snapshot(long position, long results, List<Result> resting) {
     static Snapshot read(Path file) throws IOException {
-        if (!Files.exists(file)) {
+        if (Files.notExists(file)) {
             return new Snapshot(0, 0, List.of());
         }
         List<String> lines = Files.readAllLines(file);

@@ -39,7 +39,7 @@ final class SimDisk implements Disk {
         begin("open");
         Inode inode = folder.find(name);
         step();
-        return inode == null ? null : new OpenFile(inode);
+        return inode == null ? null : new OpenFile(name, inode);
     }
 
     @Override
@@ -52,7 +52,7 @@ final class SimDisk implements Disk {
         folder.name(inode, name);
         world.note("creates %s", name);
         step();
-        return new OpenFile(inode);
+        return new OpenFile(name, inode);
     }
 
     @Override
@@ -136,10 +136,12 @@ final class SimDisk implements Disk {
     }
 
     private final class OpenFile implements File {
+        private final String name;
         private final Inode inode;
         private boolean closed;
 
-        OpenFile(Inode inode) {
+        OpenFile(String name, Inode inode) {
+            this.name = name;
             this.inode = inode;
         }
 
@@ -179,6 +181,11 @@ final class SimDisk implements Disk {
             }
             inode.sync();
             step();
+        }
+
+        @Override
+        public boolean hasItsName() {
+            return folder.find(name) == inode;
         }
 
         @Override
