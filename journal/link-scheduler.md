@@ -65,3 +65,6 @@ That was not what cured `aCrowdThatNoFollowerCanServeMovesEverMoreRarely`, which
 It was written with the scheduler, and we eased it while it failed. At first its syncs took 0.1 ms, and it measured from the moment that readers arrived; the p99 then rose 1.5 to 1.7 times.
 It now has syncs of up to 1 ms and links of 10 MB/s instead of 5, and it holds the first 2 s only to ten times the usual p99, where we first asked for six. With the quick disks and
 links of 10 MB/s, the scheduler as it then was gave 1.5 to 1.8 times. So the test shows 1.5 times only for the slower disks, once the rate has been learned.
+
+The strict form is back beside it, as `publishersKeepTheirLatencyWithQuickDisksAndThinLinks`, marked as a known issue: two of its four cases fail. The first form's demand that every reader
+gets messages, where the eased one asked only for a datagram, is back too, and holds.

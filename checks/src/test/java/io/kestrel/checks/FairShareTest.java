@@ -96,6 +96,16 @@ class FairShareTest {
 
     @Test
     void theLinkStaysFullAndGatewaysBelowTheirShareWaitForThreeCommitsAtMost() {
+        assertLightGatewaysAreServedOnAFullLink(6, 75);
+    }
+
+    @KnownIssue("slow-2")
+    @Test
+    void aLightGatewayOnARunawaysSocketWaitsForThreeCommitsAtMostToo() {
+        assertLightGatewaysAreServedOnAFullLink(3, 81);
+    }
+
+    private void assertLightGatewaysAreServedOnAFullLink(int commitsBehindARunaway, int payloadPercent) {
         Key key = key();
         Flow.Socket shared = socket(key);
         List<Flow> light = List.of(
@@ -113,10 +123,10 @@ class FairShareTest {
                 .isLessThan(20 * MS);
         assertThat(light).allSatisfy(flow -> assertThat(flow.p99Ns()).isLessThan(3 * commitNs));
         // A connection's requests keep their order, so this one also waits for its neighbour's credit to drain.
-        assertThat(behindARunaway.p99Ns()).isLessThan(6 * commitNs);
+        assertThat(behindARunaway.p99Ns()).isLessThan(commitsBehindARunaway * commitNs);
         // The link carries two copies. At so low a rate, a fifth of it goes to headers, heartbeats and answers.
         assertThat(flows.stream().mapToLong(Flow::bytes).sum())
-                .isGreaterThan(SPAN_SECONDS * LINK_BYTES_PER_SECOND / 2 * 3 / 4);
+                .isGreaterThan(SPAN_SECONDS * LINK_BYTES_PER_SECOND / 2 * payloadPercent / 100);
     }
 
     @Test

@@ -22,21 +22,57 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Every node's link is capped, and its readers want more than publishers leave of it. A sync takes up to a millisecond, and all times are virtual. */
+/** Every node's link is capped, and its readers want more than publishers leave of it. All times are virtual. */
 class FullLinkTest {
-    private static final long LINK_BYTES_PER_SECOND = 10_000_000;
     private static final int PAYLOAD_BYTES = 1_000;
-    private static final int SPAN_SECONDS = 10;
 
     private final Rig rig = new Rig(Rig.realisticSettings(Map.of()));
     private final Machine audience = rig.fabric.addMachine();
     private final Flow.Socket socket = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 1, 9));
     private final List<AtomicLong> readBytes = new ArrayList<>();
 
+    private long linkBytesPerSecond = 10_000_000;
+    private int queueBytes = 500_000;
+    private int spanSeconds = 10;
+
     @ParameterizedTest(name = "{0} live readers and {1} replays on each node")
     @CsvSource({"12, 0", "0, 8", "2, 6", "20, 20"})
     void publishersKeepTheirLatencyAndReadersGetMostOfWhatIsLeft(int live, int replays) {
         rig.drives.forEach(drive -> drive.slowBy(MS));
+        assertReadersSparePublishers(live, replays, 10);
+    }
+
+    @KnownIssue("slow-1")
+    @ParameterizedTest(name = "{0} live readers and {1} replays on each node")
+    @CsvSource({"6, 0", "0, 4", "1, 3", "20, 20"})
+    void publishersKeepTheirLatencyWithQuickDisksAndThinLinks(int live, int replays) {
+        useThinLinks();
+        assertReadersSparePublishers(live, replays, 6);
+    }
+
+    @Test
+    void everyReaderGetsMessagesWhilePublishersFillAThinLink() {
+        useThinLinks();
+        narrowLinks();
+        Flow runaway = socket.runaway(1, PAYLOAD_BYTES);
+        measure(runaway);
+        long aloneBytes = runaway.bytes();
+
+        IntStream.range(0, Rig.NODES).forEach(node -> subscribe(node, 4, 4));
+        measure(runaway);
+
+        assertThat(runaway.bytes()).isGreaterThan(aloneBytes * 95 / 100);
+        assertThat(readBytes).allMatch(bytes -> bytes.get() > 0);
+    }
+
+    private void useThinLinks() {
+        linkBytesPerSecond = 5_000_000;
+        queueBytes = 250_000;
+        spanSeconds = 12;
+    }
+
+    /** @param startUpFactor how much the publishers' p99 may grow in the readers' first two seconds */
+    private void assertReadersSparePublishers(int live, int replays, int startUpFactor) {
         Flow steady = socket.steady(1, PAYLOAD_BYTES, MS);
         Flow history = socket.steady(2, 3 * PAYLOAD_BYTES, MS);
         rig.world.runFor(5 * SECOND);
@@ -51,14 +87,14 @@ class FullLinkTest {
         rig.world.runFor(2 * SECOND);
         assertThat(steady.p99Ns())
                 .as("while the nodes find what their links carry")
-                .isLessThan(10 * aloneNs);
+                .isLessThan(startUpFactor * aloneNs);
         long[] crowded = measure(steady);
 
         assertThat(steady.failures).isEmpty();
         assertThat(steady.p99Ns()).isLessThan(aloneNs * 3 / 2);
         assertThat(readBytes).allMatch(bytes -> bytes.get() > 0);
         for (int node = 0; node < Rig.NODES; node++) {
-            long leftBytes = LINK_BYTES_PER_SECOND * SPAN_SECONDS - alone[node];
+            long leftBytes = linkBytesPerSecond * spanSeconds - alone[node];
             assertThat(crowded[node] - alone[node]).isGreaterThan(leftBytes * 8 / 10);
         }
     }
@@ -103,7 +139,7 @@ class FullLinkTest {
     private long[] measure(Flow flow) {
         long[] before = IntStream.range(0, Rig.NODES).mapToLong(this::sentBytes).toArray();
         flow.startMeasuring();
-        rig.world.runFor(SPAN_SECONDS * SECOND);
+        rig.world.runFor(spanSeconds * SECOND);
         return IntStream.range(0, Rig.NODES)
                 .mapToLong(node -> sentBytes(node) - before[node])
                 .toArray();
@@ -114,7 +150,7 @@ class FullLinkTest {
     }
 
     private void narrowLinks() {
-        rig.hosts.forEach(host -> rig.fabric.throttle(host, LINK_BYTES_PER_SECOND, 500_000));
+        rig.hosts.forEach(host -> rig.fabric.throttle(host, linkBytesPerSecond, queueBytes));
     }
 
     private void subscribe(int node, int live, int replays) {
