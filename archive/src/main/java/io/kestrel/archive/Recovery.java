@@ -1,18 +1,16 @@
 package io.kestrel.archive;
 
-import io.kestrel.log.Frame;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Checkpoint;
+import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the end of the log after a start, and loads its tail into the term buffers. The newest checkpoint says how far

@@ -59,6 +59,7 @@ class RecoveryTest {
         long end;
         try (Archive archive = new Archive(folder)) {
             assertThat(archive.end()).isEqualTo(torn);
+            assertThat(archive.cut).isEqualTo(Cut.NONE);
             archive.epoch++;
             archive.append();
             archive.sync();
@@ -68,7 +69,7 @@ class RecoveryTest {
     }
 
     @Test
-    void segmentsPastDamageInTheTailAreDropped() throws IOException {
+    void segmentsPastDamageInTheTailAreKeptButNeverTakenForTheTail() throws IOException {
         long damaged;
         try (Archive archive = new Archive(folder)) {
             archive.append();
@@ -80,9 +81,57 @@ class RecoveryTest {
         }
         Archive.flipBit(file(0), damaged + 100);
 
+        byte[] last = Files.readAllBytes(file(2 * SEGMENT));
+
         assertThat(recoveredEnd()).isEqualTo(damaged);
-        assertThat(file(SEGMENT)).doesNotExist();
-        assertThat(file(2 * SEGMENT)).doesNotExist();
+        assertThat(recoveredEnd()).isEqualTo(damaged);
+        assertThat(file(SEGMENT)).exists();
+        assertThat(file(2 * SEGMENT)).hasBinaryContent(last);
+
+        long end;
+        try (Archive archive = new Archive(folder)) {
+            archive.epoch++;
+            while (archive.end() < SEGMENT + 100) {
+                archive.append();
+            }
+            archive.sync();
+            end = archive.end();
+        }
+        assertThat(recoveredEnd()).isEqualTo(end);
+    }
+
+    @Test
+    void breakBelowTheCommitOfALaterCheckpointIsDamageAndTheLogIsWholeOnceTheFileIsPutBack() throws IOException {
+        long end;
+        try (Archive archive = new Archive(folder)) {
+            archive.commitUntil(3L * SEGMENT + 100);
+            end = archive.end();
+        }
+        Archive.flipBit(file(2 * SEGMENT), 1000);
+
+        try (Archive archive = new Archive(folder)) {
+            assertThat(archive.cut.isDamage()).isTrue();
+            assertThat(archive.cut.position()).isEqualTo(archive.end()).isLessThan(archive.cut.statedCommit());
+        }
+        Archive.flipBit(file(2 * SEGMENT), 1000);
+        assertThat(recoveredEnd()).isEqualTo(end);
+    }
+
+    @Test
+    void damageToTheFirstCheckpointDeletesNothing() throws IOException {
+        long end;
+        try (Archive archive = new Archive(folder)) {
+            archive.commitUntil(SEGMENT + 100);
+            end = archive.end();
+        }
+        Archive.flipBit(file(0), 50);
+
+        try (Archive archive = new Archive(folder)) {
+            assertThat(archive.end()).isZero();
+            assertThat(archive.cut.isDamage()).isTrue();
+        }
+        Archive.flipBit(file(0), 50);
+        assertThat(recoveredEnd()).isEqualTo(end);
     }
 
     @Test
@@ -104,6 +153,9 @@ class RecoveryTest {
             end = archive.end();
         }
         assertThat(recoveredEnd()).isEqualTo(end);
+        try (Archive archive = new Archive(folder)) {
+            assertThat(archive.cut).as("what a truncation leaves is no damage").isEqualTo(Cut.NONE);
+        }
     }
 
     @Test

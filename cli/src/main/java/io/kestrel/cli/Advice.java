@@ -1,8 +1,8 @@
 package io.kestrel.cli;
 
-import io.kestrel.log.Counter;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
+import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
 import java.util.List;
 import java.util.Optional;
@@ -44,8 +44,9 @@ record Advice(Cluster cluster, Operator.Answers answers) {
         List<Integer> vouched = those(state -> count(state, Counter.VOUCHED_UNCONFIRMED) > 0);
         return vouched.isEmpty()
                 ? Optional.empty()
-                : Optional.of("The disk of " + names(vouched) + " was vouched for, and a majority of the other nodes has"
-                        + " yet to record that. If it is a copy, keep the host with the original down until this warning has gone.");
+                : Optional.of(
+                        "The disk of " + names(vouched) + " was vouched for, and a majority of the other nodes has"
+                                + " yet to record that. If it is a copy, keep the host with the original down until this warning has gone.");
     }
 
     /** Service needs a majority in good standing; or every node, and a majority of disks that are not known to be lost. */
@@ -77,9 +78,10 @@ record Advice(Cluster cluster, Operator.Answers answers) {
         long longest = states().mapToLong(NodeState::durable).max().orElse(0);
         List<Integer> cutOff = those(state -> state.durable() + count(state, Counter.CUT_OFF_BYTES) > longest);
         if (!cutOff.isEmpty()) {
-            return Optional.of("The log of " + names(cutOff) + " is damaged near its end, and no node that answers has the"
-                    + " acknowledged messages beyond that. Restart what is down, on its own data folder, or put back a sound"
-                    + " copy of the file that the node's log names. Otherwise " + ACCEPT_LOSS);
+            return Optional.of(
+                    "The log of " + names(cutOff) + " is damaged near its end, and no node that answers has the"
+                            + " acknowledged messages beyond that. Restart what is down, on its own data folder, or put back a sound"
+                            + " copy of the file that the node's log names. Otherwise " + ACCEPT_LOSS);
         }
         if (!restored.isEmpty() || historyIsGone) {
             return Optional.of(

@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.IoUtil;
 import org.agrona.collections.LongArrayList;
@@ -106,7 +105,8 @@ record Checkup(Settings settings, Path folder) {
                     ? Diagnosis.ok(check, seen)
                     : Diagnosis.warn(
                             check,
-                            settings.sharedMemory() + " is on a disk, where no witness counts, so each restart is like a reboot",
+                            settings.sharedMemory()
+                                    + " is on a disk, where no witness counts, so each restart is like a reboot",
                             "set shared_memory to a tmpfs, such as /dev/shm");
         } catch (IOException e) {
             return Diagnosis.fail(

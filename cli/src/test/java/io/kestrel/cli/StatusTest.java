@@ -6,11 +6,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.Settings;
+import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
 import io.kestrel.transport.Address;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,28 @@ class StatusTest {
         assertThat(status.json().at("/nodes/1/catch_up_ms").asLong()).isEqualTo(2500);
     }
 
+    @Test
+    void aDiskThatWasVouchedForIsWarnedOfUntilItsNumberIsSaved() {
+        NodeState leader = state(0, NodeState.Role.LEADER, 2, 500, 0, 0);
+        NodeState vouched = state(1, NodeState.Role.FOLLOWER, 2, 500, 0, 0);
+        assertThat(status(leader, leader, vouched, null).json().has("advice")).isFalse();
+
+        vouched.counters().put(Counter.VOUCHED_UNCONFIRMED, 1L);
+
+        assertThat(status(leader, leader, vouched, null).text()).contains("node 1 was vouched for");
+    }
+
+    @Test
+    void aLogThatIsCutOffBeyondEveryOtherIsNotOfferedForTrust() {
+        NodeState damaged = state(0, NodeState.Role.RECOVERING, 2, 500, 0, 0);
+        NodeState behind = state(1, NodeState.Role.RECOVERING, 2, 600, 0, 0);
+        damaged.counters().put(Counter.CUT_OFF_BYTES, 400L);
+
+        assertThat(status(null, damaged, behind, null).text())
+                .contains("node 0 is damaged")
+                .doesNotContain("--trust-disk");
+    }
+
     private static Status status(NodeState confirmed, NodeState... nodes) {
         List<Optional<NodeState>> answers =
                 Arrays.stream(nodes).map(Optional::ofNullable).toList();
@@ -70,6 +93,6 @@ class StatusTest {
                 DiskState.INTACT,
                 CLUSTER.membersChecksum(),
                 0,
-                Map.of());
+                new EnumMap<>(Counter.class));
     }
 }

@@ -255,7 +255,8 @@ public final class Election {
     }
 
     public void onCanvass(Canvass canvass, long nowNs) {
-        boolean upToDate = takesPart() && !canvass.log().isBehind(member.logEnd())
+        boolean upToDate = takesPart()
+                && !canvass.log().isBehind(member.logEnd())
                 && canvass.log().position() >= member.missingCommit();
         if (canvass.round() == Canvass.Round.TRIAL) {
             onTrial(canvass, upToDate, nowNs);
@@ -351,7 +352,9 @@ public final class Election {
             return;
         }
         HardState merged = state.with(state.admissions().merge(heard));
-        if (standing && vouching != Vouching.UNNUMBERED && heard.of(id) > state.admissions().of(id)) {
+        if (standing
+                && vouching != Vouching.UNNUMBERED
+                && heard.of(id) > state.admissions().of(id)) {
             member.onSuperseded();
             // A number that a later leader did not know of was never completed, and says nothing against this disk.
             boolean mayBeCompleted = heard.epochOf(id) >= member.logEnd().epoch();

@@ -1,6 +1,5 @@
 package io.kestrel.server;
 
-import io.kestrel.consensus.Vouching;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.consensus.Admissions;
@@ -9,6 +8,7 @@ import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Quorum;
+import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Counter;
 import io.kestrel.server.egress.BaseDelay;

@@ -295,7 +295,7 @@ final class LossAcceptance {
         boolean keepsLog = isFounder && (!how.fromStore() || hasTheCopy);
         replica.loseStanding();
         // The seals of a log that is dropped are taken from the peers again, or made anew.
-        replica.eraseSealsFrom(keepsLog ? next.end() : Math.min(next.start(), segments.oldest()));
+        replica.eraseSealsFrom(keepsLog ? next.start() : Math.min(next.start(), segments.oldest()));
         if (!keepsLog && !holdsNothing()) {
             replica.restartAt(0);
         }

@@ -1,16 +1,16 @@
 package io.kestrel.server;
 
-import io.kestrel.log.DiskState;
-import io.kestrel.consensus.Vouching;
 import io.kestrel.archive.Cut;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
+import io.kestrel.log.DiskState;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;

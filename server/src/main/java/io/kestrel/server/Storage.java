@@ -1,6 +1,5 @@
 package io.kestrel.server;
 
-import io.kestrel.consensus.Vouching;
 import io.kestrel.archive.Cut;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Recovery;
@@ -16,6 +15,7 @@ import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
@@ -210,7 +210,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         boolean isContradicted = testimony != null && contradicts(testimony);
         if (isContradicted) {
             LOG.warn("This disk holds less than node {} has written: it was replaced, restored or damaged", node.id());
-            knownEnd = Math.max(knownEnd, testimony.history() == history.id() ? testimony.durable().position() : 0);
+            knownEnd = Math.max(
+                    knownEnd,
+                    testimony.history() == history.id() ? testimony.durable().position() : 0);
         }
         state = isContradicted || cut.isDamage() ? state.with(DiskState.LOST) : state;
     }
@@ -221,7 +223,8 @@ final class Storage implements Recovery.Listener, AutoCloseable {
 
     private Recovery recover() {
         try {
-            Recovery recovery = new Recovery(segments, node.host().memory(), node.cluster().id());
+            Recovery recovery =
+                    new Recovery(segments, node.host().memory(), node.cluster().id());
             recovery.run(terms, chain, this);
             return recovery;
         } catch (Recovery.ForeignData e) {

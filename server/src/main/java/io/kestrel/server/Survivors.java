@@ -1,9 +1,9 @@
 package io.kestrel.server;
 
-import java.util.Optional;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.DiskState;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,7 +36,9 @@ record Survivors(List<Announcement> present, int clusterSize) {
                 && count(it -> it.disk().isCredible(hasCommitted)) > clusterSize / 2
                 && count(this::showsALoss) == 0;
         return count(Announcement::hasLeader) > 0
-                || ((byMajority || unanimously) && damagedCopy().isEmpty() && count(it -> !it.log().isBehind(start)) > 0);
+                || ((byMajority || unanimously)
+                        && damagedCopy().isEmpty()
+                        && count(it -> !it.log().isBehind(start)) > 0);
     }
 
     /** A node whose disk holds, beyond a break in its log, committed bytes that no log reaches. */

@@ -1,10 +1,10 @@
 package io.kestrel.server;
 
-import io.kestrel.consensus.Vouching;
 import io.kestrel.archive.Shelf;
 import io.kestrel.client.NodeState;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Election;
+import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;

@@ -1,15 +1,15 @@
 package io.kestrel.server;
 
-import io.kestrel.consensus.Vouching;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.kestrel.client.Cluster;
 import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Memory;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a node in good standing has promised, kept in the host's shared memory. It outlives the process but not the
@@ -47,7 +47,12 @@ final class Witness implements AutoCloseable {
      * @param givesStanding to a disk that it bears out
      */
     record Testimony(
-            Ballot ballot, Admissions admissions, long history, LogEnd durable, Vouching vouching, boolean givesStanding) {}
+            Ballot ballot,
+            Admissions admissions,
+            long history,
+            LogEnd durable,
+            Vouching vouching,
+            boolean givesStanding) {}
 
     private final Memory memory;
     private final String name;
@@ -66,8 +71,9 @@ final class Witness implements AutoCloseable {
         this.bootId = memory.bootId();
         this.isVolatile = memory.isVolatile();
         if (!isVolatile) {
-            LOG.warn("shared_memory is on a disk, which could be restored, so each restart of this node counts as a reboot;"
-                    + " set it to a tmpfs, such as /dev/shm");
+            LOG.warn(
+                    "shared_memory is on a disk, which could be restored, so each restart of this node counts as a reboot;"
+                            + " set it to a tmpfs, such as /dev/shm");
         }
     }
 

@@ -122,4 +122,16 @@ class HostMemoryTest {
     private static String permissions(Path path) throws IOException {
         return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
     }
+
+    @Test
+    void onlyAFolderInMemoryIsVolatile() throws IOException {
+        Path inMemory = Files.createTempDirectory(Path.of("/dev/shm"), "kestrel-test-");
+        try {
+            assertThat(new HostMemory(inMemory).isVolatile()).isTrue();
+            assertThat(new HostMemory(inMemory).bootId()).isNotZero();
+        } finally {
+            Files.delete(inMemory);
+        }
+        assertThat(new HostMemory(Path.of("/proc/self")).isVolatile()).isFalse();
+    }
 }

@@ -1,0 +1,231 @@
+package io.kestrel.checks;
+
+import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.Segments;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.client.NodeState;
+import io.kestrel.log.Counter;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.From;
+import io.kestrel.server.StartMode;
+import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a start holds against a disk, and for how long. All times are virtual. */
+class DiskEvidenceTest extends LossScenario {
+    @Test
+    void logThatBreaksOffBeforeALaterSegmentIsMarkedAndCannotBeVouchedFor() {
+        loseLeaderAndDamageTheOtherCopy(SEGMENT_BYTES);
+        byte[] newest = site(1).drive.folder().syncedBytes(segmentOf(lastPosition()));
+
+        site(1).start();
+        assertThat(site(1).state().disk()).isEqualTo(DiskState.LOST);
+        assertThat(site(1).drive.folder().syncedBytes(segmentOf(lastPosition())))
+                .isEqualTo(newest);
+        site(0).wipe();
+        site(0).start();
+        site(2).start();
+        cluster.requireNoLeaderForAWhile();
+
+        site(1).start(cluster.cluster, StartMode.TRUST_DISK);
+        assertThat(site(1).lastWords).contains("cannot be trusted");
+    }
+
+    /** A torn write could explain this one, so the disk is not marked. But what follows the break says what is committed. */
+    @Test
+    void nobodyIsElectedWithLessThanTheLastSegmentSaysIsCommitted() {
+        loseLeaderAndDamageTheOtherCopy(0);
+
+        site(1).start(cluster.cluster, StartMode.TRUST_DISK);
+        site(2).start(cluster.cluster, StartMode.TRUST_DISK);
+        cluster.requireNoLeaderForAWhile();
+        assertThat(count(site(1), Counter.CUT_OFF_BYTES)).isPositive();
+
+        site(0).start();
+        requireEverythingAcknowledged();
+    }
+
+    @Test
+    void lossIsNotAcceptedWhileTheOnlyCopyIsSoundBeyondItsDamage() {
+        Folder sound = loseLeaderAndDamageTheOtherCopy(SEGMENT_BYTES);
+        String damaged = segmentOf(lastPosition() - SEGMENT_BYTES);
+        site(0).wipe();
+        site(1).start();
+        site(1).start();
+        site(2).start();
+        flag(0);
+
+        cluster.await("the node with the flag stops", () -> site(0).lastWords != null);
+        assertThat(site(0).lastWords).contains(damaged + " of node 1");
+
+        site(1).kill();
+        site(1).drive.folder().restore(damaged, sound);
+        site(1).start();
+        flag(0);
+        requireEverythingAcknowledged();
+    }
+
+    @Test
+    void backupsThatArePutBackAfterARefusedStartAreStillFoundOut() {
+        begin(1, false);
+        List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();
+        writer.publish(100);
+        cluster.world.runFor(SECOND / 10);
+        List<Folder> current = cluster.sites.stream().map(Site::backUp).toList();
+
+        startEveryNodeOn(
+                cluster.sites.stream().map(_ -> new Folder(cluster.world)).toList());
+        cluster.requireNoLeaderForAWhile();
+        startEveryNodeOn(backups);
+        cluster.requireNoLeaderForAWhile();
+
+        startEveryNodeOn(current);
+        requireEverythingAcknowledged();
+    }
+
+    @Test
+    void witnessThatIsOnlyOutOfDateIsNotHeldAgainstTheDisk() {
+        begin(1, false);
+        cluster.sites.forEach(Site::kill);
+        List<Machine.Uptime> firstHosts =
+                cluster.sites.stream().map(site -> site.host.uptime()).toList();
+        cluster.sites.forEach(site -> site.host.losePower());
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+        writer.publish(100);
+
+        for (Site site : cluster.sites) {
+            site.host.losePower();
+            site.host.resume(firstHosts.get(site.id));
+        }
+        cluster.sites.forEach(Site::start);
+
+        requireEverythingAcknowledged();
+    }
+
+    @Test
+    void hostWhoseFolderWasCopiedAndVouchedForNoLongerCounts() {
+        begin(1, false);
+        Site leader = leader();
+        Site moved = site((leader.id + 1) % 3);
+        Site third = site((leader.id + 2) % 3);
+        moved.kill();
+        Machine.Uptime oldHost = moved.host.uptime();
+        Folder original = moved.backUp();
+        moved.comeBackWith(original);
+        moved.start(cluster.cluster, StartMode.TRUST_DISK);
+        cluster.world.runFor(SECOND);
+        assertThat(count(moved, Counter.VOUCHED_UNCONFIRMED)).isZero();
+        third.kill();
+        writer.publish(100);
+        leader.kill();
+
+        moved.comeBackWith(original);
+        moved.host.resume(oldHost);
+        moved.start();
+        third.start();
+        cluster.requireNoLeaderForAWhile();
+
+        leader.start();
+        requireEverythingAcknowledged();
+    }
+
+    @Test
+    void nodesThatWereVouchedForKeepTheirStandingAndTheirWarningUntilTheThirdReturns() {
+        begin(1, false);
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        List<Site> vouched = List.of(site(0), site(1));
+        vouched.forEach(site -> site.start(cluster.cluster, StartMode.TRUST_DISK));
+        writer.publish(10);
+        cluster.world.runFor(SECOND / 10);
+        for (Site site : vouched) {
+            site.start();
+            writer.publish(10);
+        }
+        assertThat(writer.failures).isEmpty();
+        assertThat(vouched).allMatch(site -> count(site, Counter.VOUCHED_UNCONFIRMED) == 1);
+
+        site(2).start();
+
+        cluster.await(
+                "the warnings have gone",
+                () -> vouched.stream().allMatch(site -> count(site, Counter.VOUCHED_UNCONFIRMED) == 0));
+        assertThat(vouched).allMatch(site -> count(site, Counter.SUPERSEDED) == 0);
+    }
+
+    /** The folders were copied while the nodes ran, the seals later than the segments. */
+    @Test
+    void sealsOfALostHistoryAreNotHeldAgainstTheNewOne() {
+        begin(1, false);
+        List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();
+        writer.publish(300);
+        cluster.world.runFor(SECOND / 10);
+        for (Site site : cluster.sites) {
+            backups.get(site.id).restore("0000000000000000.imprints", site.backUp());
+        }
+        startEveryNodeOn(backups);
+        flag(0);
+        cluster.awaitHealthy();
+        cluster.writer(2).publish(100);
+
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+        cluster.writer(3).publish(400);
+        cluster.world.runFor(5 * SECOND);
+
+        assertThat(cluster.sites).allMatch(site -> count(site, Counter.FORGED_SEGMENTS) == 0);
+    }
+
+    /**
+     * Node 2 is behind, all lose power, and node 1 has a flipped bit in the last segment, or that many bytes before it.
+     * Returns node 1's folder as it was.
+     */
+    private Folder loseLeaderAndDamageTheOtherCopy(int bytesBack) {
+        begin(1, false);
+        site(2).kill();
+        writer.publish(100);
+        while (lastPosition() % SEGMENT_BYTES < SEGMENT_BYTES / 2
+                || lastPosition() % SEGMENT_BYTES > SEGMENT_BYTES * 3 / 4) {
+            writer.publish(1);
+        }
+        long flipped =
+                writer.acknowledged.ceilingKey(lastPosition() / SEGMENT_BYTES * SEGMENT_BYTES - bytesBack + 2000);
+        cluster.world.runFor(SECOND / 10);
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        Folder sound = site(1).backUp();
+        site(1).drive.folder().flipBit(segmentOf(flipped), (int) (flipped % SEGMENT_BYTES), 3);
+        return sound;
+    }
+
+    /** No host reboots. */
+    private void startEveryNodeOn(List<Folder> folders) {
+        cluster.sites.forEach(Site::kill);
+        cluster.sites.forEach(site -> site.drive.replace(folders.get(site.id).copy()));
+        cluster.sites.forEach(Site::start);
+    }
+
+    private void requireEverythingAcknowledged() {
+        cluster.awaitHealthy();
+        assertThat(cluster.reader(From.START).awaitOrError(lastPosition()).delivered)
+                .containsAllEntriesOf(writer.acknowledged);
+    }
+
+    private long lastPosition() {
+        return writer.acknowledged.lastKey();
+    }
+
+    private static String segmentOf(long position) {
+        return Segments.name(position / SEGMENT_BYTES * SEGMENT_BYTES);
+    }
+
+    private static long count(Site site, Counter counter) {
+        NodeState state = site.state();
+        return state.counters().get(counter);
+    }
+}
