@@ -1,0 +1,18 @@
+# loss-3: a start cut a committed log at a flipped bit, and called the disk intact
+
+**Found by** an independent check of 9013643, which flipped a bit in the last segment but one.
+
+**How it showed.** The start deleted the later, sound segments and logged nothing. `--trust-disk`, an empty third node or `--accept-loss` then went on without
+a third of the acknowledged messages.
+
+**Cause.** `Recovery` took every break for a torn write, unless a witness said otherwise, and deleted the evidence.
+
+**Fix.** `Recovery` deletes nothing: it bounds its search instead, and the writer overwrites what follows the break. It then reads on beyond the break. A seal of the broken
+segment, or a commit position that a later segment states, cannot come from a torn write or a truncation, so the disk is marked as lost, before any other file
+is written. Within one segment a torn write can leave a later batch, so there is no mark. But the position that such a batch states is true either way: the node
+votes for no shorter log, which costs a sound cluster nothing. No loss is accepted short of that position; the node with the flag stops and names the file.
+
+**Test.** The first three of `DiskEvidenceTest`, and three in `RecoveryTest`, one of which replaces a test that required the deletion. In the model: `cuts`, and `unmarked-cut` without the rule.
+
+**Cost.** A start without a witness reads a few more strides. `Announcement` has two more fields. Damage to the last 20 ms of a log, which no later marker covers, or to a batch's header in the
+log's last stride, still looks like a torn write after a reboot.
