@@ -127,6 +127,7 @@
     <field name="admitAt" id="7" type="int64"/>
     <field name="admissions" id="8" type="perNode"/>
         <field name="reportQueueNs" id="9" type="int64" description="The least queueing delay of the receiver's reports since the last heartbeat; negative if none came"/>
+    <field name="owesComparison" id="20" type="int8" description="The log has yet to be compared with the cold tier, so no client's request is taken"/>
   </sbe:message>
   <sbe:message name="Report" id="32" description="To the core: what is synced">
     <field name="sender" id="1" type="int32"/>
@@ -142,6 +143,7 @@
         <field name="timeNs" id="11" type="int64"/>
         <field name="heartbeatQueueNs" id="12" type="int64" description="The queueing delay of the last heartbeat; negative if it has been told"/>
     <field name="vouching" id="13" type="int8" description="Of a node that was vouched for: 1 if it wants a new admission number, 2 until a majority without it has saved that"/>
+    <field name="waivesComparison" id="14" type="int8" description="The sender was started with --skip-cold-check"/>
     </sbe:message>
     <sbe:message name="Want" id="38" description="To a replicator: what has arrived. Followed by the gaps">
     <field name="sender" id="1" type="int32"/>
@@ -214,6 +216,7 @@
     <field name="commitEpoch" id="17" type="int32"/>
     <field name="cutAt" id="18" type="int64" description="Where the sender's log breaks off, if it has a statedCommit"/>
     <field name="statedCommit" id="19" type="int64" description="How far sound batches beyond that break say the stream was committed; or 0"/>
+    <field name="beforeImport" id="20" type="int8" description="If it has just copied from the cold tier: 1 if its disk was intact until then, 2 if it also had standing"/>
   </sbe:message>
 
   <!-- With a node's first port, without a session. The Inquiry is padded to the size of its answer. -->

@@ -60,8 +60,21 @@ public final class Slots {
         }
     }
 
+    /** For a file that the other has read in an earlier layout: the next write spares the slot that it found. */
+    public void continueAfter(Slots earlierLayout) {
+        serial = earlierLayout.serial;
+    }
+
     /** Returns when the values are durable. Must follow {@link #read}. */
     public void write(long... values) {
+        writeAlsoIntactAs(count, values);
+    }
+
+    /**
+     * As {@link #write}, but a reader that knows only that many values finds the slot intact too. Its checksum takes the lower
+     * half of the next value.
+     */
+    public void writeAlsoIntactAs(int fewer, long... values) {
         serial++;
         block.setMemory(0, block.capacity(), (byte) 0);
         block.putLong(0, MAGIC_AND_VERSION);
@@ -69,7 +82,8 @@ public final class Slots {
         for (int i = 0; i < count; i++) {
             block.putLong(VALUES + i * Long.BYTES, values[i]);
         }
-        block.putInt(VALUES + count * Long.BYTES, checksum());
+        block.putInt(VALUES + fewer * Long.BYTES, checksum(fewer));
+        block.putInt(VALUES + count * Long.BYTES, checksum(count));
         Disk.File existing = serial == 1 ? null : disk.open(name);
         try (Disk.File file = existing != null ? existing : disk.create(name, 2L * block.capacity())) {
             file.write(serial % 2 * block.capacity(), block, 0, block.capacity());
@@ -84,11 +98,11 @@ public final class Slots {
     }
 
     private boolean isIntact() {
-        return block.getLong(0) == MAGIC_AND_VERSION && block.getInt(VALUES + count * Long.BYTES) == checksum();
+        return block.getLong(0) == MAGIC_AND_VERSION && block.getInt(VALUES + count * Long.BYTES) == checksum(count);
     }
 
-    private int checksum() {
-        byte[] bytes = new byte[VALUES + count * Long.BYTES];
+    private int checksum(int valueCount) {
+        byte[] bytes = new byte[VALUES + valueCount * Long.BYTES];
         block.getBytes(0, bytes);
         CRC32C crc = new CRC32C();
         crc.update(bytes);

@@ -37,7 +37,16 @@ record Advice(Cluster cluster, Operator.Answers answers) {
 
     /** What the operator should know although there is a leader. */
     Optional<String> withLeader() {
-        return onMembers().or(this::onVouching);
+        return onMembers().or(this::onColdCheck).or(this::onVouching);
+    }
+
+    private Optional<String> onColdCheck() {
+        return answers.leader()
+                .filter(leader -> count(leader, Counter.AWAITING_COLD_CHECK) > 0)
+                .map(_ ->
+                        "It takes no messages until the cold tier answers, as only that can show whether the disks are old"
+                                + " copies. Mend the store. Or, if you are sure that no folder was restored, restart one node with"
+                                + " `kestrel node --skip-cold-check`; if you are wrong, positions will be used again.");
     }
 
     private Optional<String> onVouching() {

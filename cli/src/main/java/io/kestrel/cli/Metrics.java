@@ -37,6 +37,7 @@ final class Metrics {
             Counter.UPLOAD_LEASE_HELD,
             Counter.VOUCHED_UNCONFIRMED,
             Counter.CUT_OFF_BYTES,
+            Counter.AWAITING_COLD_CHECK,
             Counter.SEALED_END,
             Counter.COLD_START,
             Counter.COLD_END,

@@ -72,12 +72,19 @@ final class NodeCommand implements Runnable {
                             + " copy on the running nodes or in the cold tier. Give it to one node, once. After an earlier loss, absent nodes are given up only if the history that `status` shows is named.")
     Long lostHistory;
 
+    @Option(
+            names = "--skip-cold-check",
+            description =
+                    "After a power loss, take messages although the cold tier cannot be reached. Give it to one node,"
+                            + " once. If the disks are old copies, positions will be used again.")
+    boolean skipColdCheck;
+
     @Mixin
     Output output;
 
     @Override
     public void run() {
-        StartMode mode = mode();
+        StartMode mode = skipColdCheck ? mode().skippingColdCheck() : mode();
         Cluster cluster = ClusterFile.forNode(options.cluster(), options.node("--id", id));
         long address = cluster.peerAddress(id);
         Key key = options.nodeKey(keyFile);

@@ -64,6 +64,10 @@ public final class Election {
     private Vouching vouching;
     private boolean abstains;
     private boolean retired;
+    /** It stood in this epoch, and has neither won it nor heard of a winner. */
+    private boolean mayStillWin;
+
+    private boolean wasWonByMajority;
     private Phase phase = Phase.FOLLOWER;
     private int leader = Ballot.NOBODY;
     private long leaderHeardNs;
@@ -115,6 +119,11 @@ public final class Election {
     /** The leader of this epoch, if it is known. */
     public int leader() {
         return leader;
+    }
+
+    /** For a leader: whether a majority in good standing elected it, so that it did not need every vote. */
+    public boolean wasWonByMajority() {
+        return wasWonByMajority;
     }
 
     public long incarnation() {
@@ -206,6 +215,7 @@ public final class Election {
         }
         phase = Phase.FOLLOWER;
         leader = sender;
+        mayStillWin = false;
         leaderHeardNs = nowNs;
         timer.onLeader(sender);
         timer.onEstablished();
@@ -262,8 +272,14 @@ public final class Election {
             onTrial(canvass, upToDate, nowNs);
             return;
         }
-        onEpoch(canvass.epoch(), nowNs);
         Ballot wanted = new Ballot(canvass.epoch(), canvass.candidate(), canvass.incarnation());
+        if (upToDate && canvass.epoch() > epoch()) {
+            // The epoch and the vote take one write.
+            enter(wanted);
+            phase = Phase.FOLLOWER;
+            timer.waitForLeader(nowNs);
+        }
+        onEpoch(canvass.epoch(), nowNs);
         if (!upToDate || canvass.epoch() != epoch() || leader != Ballot.NOBODY || !wanted.covers(state.ballot())) {
             answer(canvass, false);
             return;
@@ -284,6 +300,14 @@ public final class Election {
         onEpoch(vote.epoch(), nowNs);
         if (phase != Phase.LEADER) {
             learn(vote.admissions(), nowNs);
+        }
+        boolean isLate = phase == Phase.TRIAL
+                && mayStillWin
+                && vote.round() == Canvass.Round.VOTE
+                && vote.askedEpoch() == epoch();
+        if (isLate && vote.granted() && vote.candidateIncarnation() == incarnation && mayStand()) {
+            // The voter's disk is slow. Another epoch would only cost it another write, so this one is taken up again.
+            startRound(Phase.CANDIDATE, nowNs);
         }
         boolean current = (phase == Phase.TRIAL || phase == Phase.CANDIDATE)
                 && vote.round() == round()
@@ -335,13 +359,14 @@ public final class Election {
     public void resign(long nowNs) {
         phase = Phase.FOLLOWER;
         leader = Ballot.NOBODY;
+        mayStillWin = false;
         member.onLeaderless();
         timer.waitForLeader(nowNs);
     }
 
     private void onTrial(Canvass canvass, boolean upToDate, long nowNs) {
         boolean leaderLives = hasLiveLeader(nowNs);
-        answer(canvass, upToDate && !leaderLives && canvass.epoch() > epoch());
+        answer(canvass, saved && upToDate && !leaderLives && canvass.epoch() > epoch());
         if (phase == Phase.FOLLOWER && !leaderLives && leader != Ballot.NOBODY) {
             timer.onRival(upToDate, nowNs);
         }
@@ -388,7 +413,12 @@ public final class Election {
         if (next == Phase.CANDIDATE) {
             counters.increment(Counter.ELECTIONS_STARTED);
             enter(new Ballot(epoch() + 1, id, incarnation));
+            mayStillWin = true;
         }
+        startRound(next, nowNs);
+    }
+
+    private void startRound(Phase next, long nowNs) {
         phase = next;
         tally.clear();
         timer.waitForVotes(nowNs);
@@ -431,6 +461,8 @@ public final class Election {
         } else if (saved && (byMajority || tally.isConfirmed())) {
             phase = Phase.LEADER;
             leader = id;
+            mayStillWin = false;
+            wasWonByMajority = byMajority;
             timer.onLeader(id);
             counters.increment(Counter.ELECTIONS_WON);
             counters.add(Counter.UNANIMOUS_ELECTIONS, byMajority ? 0 : 1);
@@ -441,6 +473,7 @@ public final class Election {
 
     private void enter(Ballot next) {
         timer.onNewEpoch();
+        mayStillWin = false;
         leader = Ballot.NOBODY;
         voteOwed = null;
         member.onLeaderless();

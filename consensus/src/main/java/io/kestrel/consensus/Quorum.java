@@ -169,6 +169,7 @@ public final class Quorum {
     /**
      * Whether a recovering node has waited in vain since before {@code longAgoNs}, though every node has been heard since
      * {@code justNowNs}. The majority that should admit it may need it, as when it has the only whole copy of something.
+     * One that voted in a unanimous election waits only for the ballots to be written, and another election would add to those.
      */
     public boolean needsEveryone(long longAgoNs, long justNowNs) {
         boolean waits = false;
@@ -177,7 +178,10 @@ public final class Quorum {
             if (node != id && (peer.incarnation == 0 || peer.heardNs < justNowNs)) {
                 return false;
             }
-            waits |= !peer.standing && admitAt(node) == UNSET && peer.firstHeardNs < longAgoNs;
+            waits |= !peer.standing
+                    && admitAt(node) == UNSET
+                    && peer.firstHeardNs < longAgoNs
+                    && !votedUnanimously(node);
         }
         return waits;
     }

@@ -82,5 +82,7 @@ public enum Counter {
     /** 1 on a node that was vouched for, until a majority without it has saved its new admission number. */
     VOUCHED_UNCONFIRMED,
     /** How much of the stream is known to be committed beyond the place at which this node's log was found broken. */
-    CUT_OFF_BYTES
+    CUT_OFF_BYTES,
+    /** 1 on a leader that takes no client's request until it has compared its log with the cold tier. */
+    AWAITING_COLD_CHECK
 }

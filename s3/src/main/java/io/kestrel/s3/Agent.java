@@ -80,7 +80,7 @@ final class Agent {
                         .run(() -> store.put(call.text, new UnsafeBuffer(bytes), call.length));
             }
             case GET -> length = store.get(call.text, call.offset, new UnsafeBuffer(room()), call.length);
-            case LIST -> text = String.join("\n", store.list(call.length));
+            case LIST -> text = String.join("\n", store.list(call.text, call.length));
             case DELETE -> store.delete(call.text);
             case DONE, FAILED, PERMIT -> throw new IOException("that is no request");
         }

@@ -62,8 +62,8 @@ public final class AgentStore implements Store {
     }
 
     @Override
-    public List<String> list(int limit) {
-        return ask(Call.Kind.LIST, "", 0, null, limit).text.lines().toList();
+    public List<String> list(String after, int limit) {
+        return ask(Call.Kind.LIST, after, 0, null, limit).text.lines().toList();
     }
 
     @Override

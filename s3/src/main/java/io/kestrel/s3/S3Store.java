@@ -99,12 +99,14 @@ public final class S3Store implements Store {
     }
 
     @Override
-    public List<String> list(int limit) {
+    public List<String> list(String after, int limit) {
         try {
             // A page may be short, or empty, and still not be the last.
             return client()
-                    .listObjectsV2Paginator(
-                            request -> request.bucket(bucket).prefix(prefix).maxKeys(limit))
+                    .listObjectsV2Paginator(request -> request.bucket(bucket)
+                            .prefix(prefix)
+                            .startAfter(after.isEmpty() ? null : prefix + after)
+                            .maxKeys(limit))
                     .contents()
                     .stream()
                     .limit(limit)

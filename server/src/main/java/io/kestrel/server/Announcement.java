@@ -30,7 +30,23 @@ record Announcement(
         boolean hasLeader,
         boolean acceptsLoss,
         History history,
-        Founding founding) {
+        Founding founding,
+        BeforeImport beforeImport) {
+
+    /**
+     * A node with {@code --accept-loss} copies from the cold tier before it can hear its peers. If it turns out only to have
+     * been behind them, it is again what it was before. The order is part of the wire format.
+     */
+    enum BeforeImport {
+        /** It has copied nothing, or its disk was marked already. */
+        NOTHING,
+        INTACT,
+        STANDING;
+
+        static BeforeImport of(int ordinal) {
+            return ordinal > 0 && ordinal < values().length ? values()[ordinal] : NOTHING;
+        }
+    }
 
     /**
      * @param founders by node, the nonce of each that was present when the loss was accepted, or 0

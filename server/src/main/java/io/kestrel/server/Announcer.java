@@ -76,6 +76,7 @@ final class Announcer {
                 .commit(own.commit().position())
                 .commitEpoch(own.commit().epoch())
                 .knownEnd(own.knownEnd())
+                .beforeImport((byte) own.beforeImport().ordinal())
                 .cutAt(own.cut().position())
                 .statedCommit(own.cut().statedCommit())
                 .wallTimeNs(own.wallTimeNs())
@@ -175,7 +176,8 @@ final class Announcer {
                 in.hasLeader() != 0,
                 in.acceptsLoss() != 0,
                 history,
-                new Announcement.Founding(founders, in.fromStore() != 0));
+                new Announcement.Founding(founders, in.fromStore() != 0),
+                Announcement.BeforeImport.of(in.beforeImport()));
     }
 
     private void onOtherMembers(long from, long nowNs) {

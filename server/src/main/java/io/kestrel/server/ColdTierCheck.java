@@ -4,16 +4,22 @@ import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.Index;
+import io.kestrel.log.History;
 import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Looks, in the background, for signs that the cold tier has more of the stream than the cluster. That is what restoring
  * old copies on every node leaves, and nothing on the disks themselves shows it. It looks when the node starts and when
  * it comes to lead; no election waits for the store.
+ *
+ * <p>Clients do wait. Until a leader has compared its log with the store, a cluster that no majority of witnesses vouched for
+ * takes none of their requests. That duty is passed on in heartbeats, and kept in the witness.
  */
 final class ColdTierCheck {
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
+    private static final long HISTORY_GAP_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long NOT_WANTED = -1;
 
     /**
@@ -23,6 +29,16 @@ final class ColdTierCheck {
      */
     record Evidence(long history, long end, long atNs) {}
 
+    /** One leader's request to have a log that ends there compared. Only its own answer counts. */
+    static final class Comparison {
+        private final long logEnd;
+        private volatile boolean isDone;
+
+        private Comparison(long logEnd) {
+            this.logEnd = logEnd;
+        }
+    }
+
     private final Context node;
     private final Storage storage;
     private final ColdReader cold;
@@ -30,9 +46,16 @@ final class ColdTierCheck {
     private final AtomicLong wantedFrom;
 
     private volatile Evidence evidence = new Evidence(0, 0, 0);
+    private volatile Comparison comparison;
     private long dueNs = Long.MIN_VALUE;
+    private long historyDueNs = Long.MIN_VALUE;
+    private long recordedHistory;
+
+    /** The operator has said that the log need not be compared, and no leader has yet taken that up. */
+    private boolean isWaived;
 
     ColdTierCheck(Context node, Storage storage) {
+        this.isWaived = storage.mode.skipsColdCheck();
         this.node = node;
         this.storage = storage;
         this.cold = storage.store == null
@@ -53,6 +76,34 @@ final class ColdTierCheck {
         return seen.end > logEnd && seen.history == storage.history().id() ? seen : null;
     }
 
+    /** For the core's thread, as are the next four: whether the cluster has yet to compare its log with the store. */
+    boolean isOwed() {
+        return cold != null && storage.witness.owesComparison();
+    }
+
+    /** As the leader says; or as this node, which leads, has found. */
+    void setOwed(boolean isOwed) {
+        storage.witness.setOwesComparison(isOwed);
+        isWaived &= isOwed;
+    }
+
+    boolean isWaived() {
+        return isWaived;
+    }
+
+    /** For a node that has come to lead with a log that ends there. */
+    void compare(long logEnd) {
+        comparison = isOwed() ? new Comparison(logEnd) : null;
+    }
+
+    /** For a leader: whether it may take clients' requests. */
+    boolean letsClientsIn(long logEnd) {
+        if (isOwed() && (isWaived || (comparison.isDone && beyond(logEnd) == null))) {
+            setOwed(false);
+        }
+        return !isOwed();
+    }
+
     /** Takes a step, and returns whether there was one. Failures are left to the cold tier's upkeep to report. */
     boolean advance() {
         long from = wantedFrom.get();
@@ -60,9 +111,12 @@ final class ColdTierCheck {
             return false;
         }
         try {
-            if (storage.history().isBegunBy(storage.terms.commit())) {
-                storage.store.recordHistory();
+            Comparison asked = comparison;
+            if (asked != null && !asked.isDone) {
+                look(asked.logEnd);
+                asked.isDone = true;
             }
+            recordHistoryIfDue();
             if (from != NOT_WANTED) {
                 look(from);
                 wantedFrom.set(NOT_WANTED);
@@ -71,6 +125,17 @@ final class ColdTierCheck {
         } catch (UncheckedIOException e) {
             dueNs = node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
             return false;
+        }
+    }
+
+    /** Again and again, as the store may lose the object, and without it nobody could find this history's segments. */
+    private void recordHistoryIfDue() {
+        History history = storage.history();
+        boolean isDue = history.id() != recordedHistory || node.nowNs() >= historyDueNs;
+        if (isDue && history.isBegunBy(storage.terms.commit())) {
+            storage.store.recordHistory();
+            recordedHistory = history.id();
+            historyDueNs = node.nowNs() + HISTORY_GAP_NS;
         }
     }
 

@@ -216,6 +216,10 @@ final class Core implements Worker, Election.Member {
     public void onElected(long[] everyone) {
         parts.coldTierCheck.lookFrom(replica.end());
         if (requireLogReachesColdTier()) {
+            if (!election.wasWonByMajority()) {
+                parts.coldTierCheck.setOwed(true);
+            }
+            parts.coldTierCheck.compare(replica.end());
             leader = new Leader(node, parts, peers, election, everyone, clock, nowNs);
         }
     }

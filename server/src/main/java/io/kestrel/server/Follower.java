@@ -42,6 +42,7 @@ final class Follower {
     private final Replica replica;
     private final Retention retention;
     private final Retention.Custody custody;
+    private final ColdTierCheck coldTierCheck;
     private final Peers peers;
     private final Election election;
     private final Matching matching;
@@ -78,6 +79,7 @@ final class Follower {
     private boolean reportOwed;
     private boolean wantOwed;
     private long toldDurable;
+    private long toldAdmission;
     private long toldReceived;
     private long toldNs;
 
@@ -86,6 +88,7 @@ final class Follower {
         this.replica = parts.replica();
         this.retention = parts.retention();
         this.custody = parts.custody();
+        this.coldTierCheck = parts.coldTierCheck();
         this.peers = peers;
         this.election = election;
         this.catchUp = catchUp;
@@ -117,6 +120,7 @@ final class Follower {
         reportOwed = true;
         wantOwed = true;
         matching.onHeartbeat();
+        coldTierCheck.setOwed(heartbeat.owesComparison() != 0);
         mayAskAgain = true;
         Admissions admissions = Admissions.from(heartbeat::admissions);
         if (heartbeat.incarnation() == election.incarnation()) {
@@ -162,6 +166,10 @@ final class Follower {
 
     int doWork(long nowNs) {
         if (!replica.isSettled()) {
+            // The leader must not take a slow disk for silence. It hears only what was true before the write began.
+            if (reportOwed && replica.savedState().ballot().epoch() == epoch) {
+                report();
+            }
             return 0;
         }
         long before = replica.end();
@@ -181,7 +189,7 @@ final class Follower {
             seekStanding();
         }
         boolean synced = stage != Stage.MATCHING && replica.durable() != toldDurable;
-        if (reportOwed || synced) {
+        if (reportOwed || synced || toldAdmission != latestAdmission) {
             report();
         }
         if (stage != Stage.MATCHING && (wantOwed || received() - toldReceived >= WANT_BYTES || nowNs >= wantDueNs())) {
@@ -293,22 +301,26 @@ final class Follower {
 
     private void report() {
         reportOwed = false;
-        toldDurable = replica.durable();
+        if (replica.isSettled()) {
+            toldDurable = stage == Stage.MATCHING ? 0 : replica.durable();
+            toldAdmission = latestAdmission;
+        }
         peers.wire
                 .begin(report)
                 .sender(node.id())
                 .epoch(epoch)
                 .incarnation(election.incarnation())
-                .durable(stage == Stage.MATCHING ? 0 : toldDurable)
+                .durable(toldDurable)
                 .echoNs(echoNs)
                 .roomEnd(retention.room().end())
                 .standing(Wire.flag(replica.hasStanding()))
-                .admission(election.state().admissions().of(node.id()))
-                .admissionsSaved(latestAdmission)
+                .admission(replica.savedState().admissions().of(node.id()))
+                .admissionsSaved(toldAdmission)
                 .wallTimeNs(node.host().wallClock().nanoTime())
                 .timeNs(node.nowNs())
                 .heartbeatQueueNs(heartbeatQueueNs)
-                .vouching((byte) election.vouching().ordinal());
+                .vouching((byte) replica.vouching().ordinal())
+                .waivesComparison(Wire.flag(coldTierCheck.isWaived()));
         heartbeatQueueNs = -1;
         peers.send(leader);
     }

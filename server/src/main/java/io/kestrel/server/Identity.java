@@ -36,11 +36,13 @@ public final class Identity {
     private final int id;
     private final HardState found;
 
+    private boolean hasFirstFormat;
+
     Identity(Cluster cluster, int id, Disk disk, Memory memory) {
         this.slots = slots(disk, memory);
         this.cluster = cluster;
         this.id = id;
-        long[] values = slots.read();
+        long[] values = read(slots);
         values = values != null ? values : readFirstFormat(disk, memory);
         if (values != null) {
             requireOwn(values);
@@ -50,7 +52,7 @@ public final class Identity {
 
     /** The size of the segments in a folder whose cluster file is not at hand; 0 if the file does not say. */
     public static int segmentBytes(Disk disk, Memory memory) {
-        long[] values = slots(disk, memory).read();
+        long[] values = read(slots(disk, memory));
         return values == null ? 0 : (int) values[SEGMENT_BYTES];
     }
 
@@ -77,14 +79,47 @@ public final class Identity {
             values[ADMISSIONS + node] = state.admissions().of(node);
         }
         System.arraycopy(state.history().toWords(), 0, values, HISTORY, History.MAX_WORDS);
-        slots.write(values);
+        write(values, state.history().id() != 0);
+        if (hasFirstFormat) {
+            // The first release would read its own slot, which is now out of date.
+            hasFirstFormat = false;
+            write(values, state.history().id() != 0);
+        }
+    }
+
+    /**
+     * The first release knows nothing of histories, and takes a slot of today's for damage. After a loss it would use lost
+     * positions again, so the slot is then one that it can read, with a segment size that it refuses.
+     */
+    private void write(long[] values, boolean isAfterALoss) {
+        if (isAfterALoss) {
+            long[] guarded = values.clone();
+            guarded[SEGMENT_BYTES] = -values[SEGMENT_BYTES];
+            guarded[NODES] = values[NODES] << Integer.SIZE;
+            slots.writeAlsoIntactAs(NODES, guarded);
+        } else {
+            slots.write(values);
+        }
+    }
+
+    private static long[] read(Slots slots) {
+        long[] values = slots.read();
+        if (values != null && values[SEGMENT_BYTES] < 0) {
+            values[SEGMENT_BYTES] = -values[SEGMENT_BYTES];
+            values[NODES] >>>= Integer.SIZE;
+        }
+        return values;
     }
 
     private long[] readFirstFormat(Disk disk, Memory memory) {
-        long[] old = new Slots(disk, memory, FILE, NODES).read();
-        if (old == null) {
+        Slots first = new Slots(disk, memory, FILE, NODES);
+        long[] old = first.read();
+        // A negative size is that of a damaged slot of today's.
+        if (old == null || old[SEGMENT_BYTES] < 0) {
             return null;
         }
+        slots.continueAfter(first);
+        hasFirstFormat = true;
         long[] values = Arrays.copyOf(old, VALUES);
         values[DISK] = old[EPOCH] > 0 ? DiskState.INTACT.ordinal() : old[DISK];
         values[NODES] = cluster.size();

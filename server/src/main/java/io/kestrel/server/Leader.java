@@ -35,6 +35,7 @@ final class Leader {
     private final Context node;
     private final Replica replica;
     private final Retention.Custody custody;
+    private final ColdTierCheck coldTierCheck;
     private final Peers peers;
     private final Election election;
     private final Handoff[] handoffs;
@@ -77,6 +78,7 @@ final class Leader {
         this.replica = parts.replica();
         this.custody = parts.custody();
         this.handoffs = parts.handoffs();
+        this.coldTierCheck = parts.coldTierCheck();
         this.peers = peers;
         this.election = election;
         this.timeoutNs = node.settings().electionTimeoutNs();
@@ -95,6 +97,7 @@ final class Leader {
     void resign() {
         node.counters().set(Counter.CLOCK_SKEW_MILLISECONDS, 0);
         node.counters().set(Counter.BOTTLENECK, Bottleneck.NONE.ordinal());
+        node.counters().set(Counter.AWAITING_COLD_CHECK, 0);
         sequencer.close();
         announce(null);
         warningDueNs = Long.MIN_VALUE;
@@ -127,6 +130,9 @@ final class Leader {
         quorum.onSaved(sender, report.incarnation(), report.admissionsSaved());
         numberVouched(sender, report.incarnation(), Vouching.of(report.vouching()), report.admission());
         numberAdmission(sender);
+        if (report.waivesComparison() != 0) {
+            coldTierCheck.setOwed(false);
+        }
         handover.onRoom(sender, report.roomEnd());
         clock.onPeerTime(sender, report.wallTimeNs(), nowNs);
         long queueNs = reportDelays[sender].queueNs(nowNs - report.timeNs(), nowNs);
@@ -164,7 +170,11 @@ final class Leader {
             quorum.onMarker(replica.end());
         }
         if (!handover.isUnderWay() && replica.ledger.epochs().last() == reign.epoch) {
-            work += sequencer.sequence(nowNs);
+            if (coldTierCheck.letsClientsIn(replica.end())) {
+                work += sequencer.sequence(nowNs);
+            } else {
+                sequencer.restate(nowNs);
+            }
         }
         if (committed || replica.end() != reign.end()) {
             reign.onAppended(replica.end());
@@ -252,6 +262,7 @@ final class Leader {
             replica.terms.markCurrentUntil(quorum.heardNs(nowNs) + SharedStream.leaseNs(node.settings()));
         }
         compareClocks(nowNs);
+        node.counters().set(Counter.AWAITING_COLD_CHECK, coldTierCheck.isOwed() ? 1 : 0);
         node.counters().set(Counter.BOTTLENECK, sequencer.bottleneck(nowNs).ordinal());
         for (int peer = 0; peer < node.cluster().size(); peer++) {
             if (peer != node.id()) {
@@ -265,6 +276,7 @@ final class Leader {
                         .floor(replica.terms.floor())
                         .incarnation(quorum.incarnation(peer))
                         .admitAt(quorum.admitAt(peer))
+                        .owesComparison(Wire.flag(coldTierCheck.isOwed()))
                         .reportQueueNs(reportQueuesNs[peer]);
                 reportQueuesNs[peer] = -1;
                 for (int admitted = 0; admitted < Admissions.MAX_NODES; admitted++) {

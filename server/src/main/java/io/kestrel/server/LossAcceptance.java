@@ -7,6 +7,7 @@ import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
+import io.kestrel.server.Announcement.BeforeImport;
 import io.kestrel.server.Announcement.Founding;
 import java.util.Comparator;
 import java.util.List;
@@ -61,6 +62,10 @@ final class LossAcceptance {
     /** With the flag, it has joined a history that had not begun, so the flag is not one that was forgotten. */
     private boolean isCompletingFounding;
 
+    private BeforeImport beforeImport;
+    /** The admission under which it is to have standing once its state is saved, if it {@link #awaitsStanding}. */
+    private long admission;
+
     private long splitSinceNs = NOT_YET;
     private long knownEnd;
     private long stuckSinceNs = NOT_YET;
@@ -90,6 +95,8 @@ final class LossAcceptance {
         this.stop = stop;
         this.hasLostBallot = storage.identity.found() == null;
         this.knownEnd = storage.knownEnd();
+        this.beforeImport = storage.beforeImport();
+        this.admission = storage.state().admissions().of(node.id());
         this.founding = Founding.fromWords(storage.founders.read(), storage.history());
         if (mode.acceptsLoss()) {
             LOG.warn(
@@ -108,6 +115,7 @@ final class LossAcceptance {
     void onLeader(long commit) {
         hasLostBallot = false;
         hasHadLeader = true;
+        beforeImport = beforeImport == BeforeImport.STANDING ? BeforeImport.INTACT : beforeImport;
         knownEnd = Math.max(knownEnd, commit);
     }
 
@@ -116,7 +124,9 @@ final class LossAcceptance {
         if (!replica.isSettled()) {
             return;
         }
-        if (awaitsStanding && election.state().admissions().of(node.id()) == 0 && election.gainStandingOnceSaved()) {
+        if (awaitsStanding
+                && election.state().admissions().of(node.id()) == admission
+                && election.gainStandingOnceSaved()) {
             replica.gainStanding();
         }
         awaitsStanding = false;
@@ -150,7 +160,8 @@ final class LossAcceptance {
                 election.hasLiveLeader(nowNs),
                 offersToAccept,
                 election.state().history(),
-                founding);
+                founding,
+                beforeImport);
     }
 
     /** For a node without a leader. Returns whether it has joined another history, or must stop because of one. */
@@ -232,8 +243,12 @@ final class LossAcceptance {
                     "The cluster can go on as it is, so --accept-loss changes nothing; leave it out of the next start");
             setAccepts(false);
             if (election.state().disk() == DiskState.RESTORED) {
-                election.startOver(election.state().with(DiskState.LOST), nowNs);
+                Announcement own = announcement(nowNs);
+                boolean isIntact = survivors.was(own, BeforeImport.INTACT);
+                awaitsStanding = survivors.was(own, BeforeImport.STANDING);
+                election.startOver(election.state().with(isIntact ? DiskState.INTACT : DiskState.LOST), nowNs);
             }
+            beforeImport = BeforeImport.NOTHING;
         }
         offersToAccept = accepts && mayGiveUpAbsent(survivors);
         if (canGoOn || !survivors.anyAcceptsLoss() || !survivors.areAMajority()) {
@@ -269,13 +284,15 @@ final class LossAcceptance {
     private boolean mayGiveUpAbsent(Survivors survivors) {
         boolean may = survivors.areEveryone()
                 || isCompletingFounding
-                || mode.lostHistory() == replica.history().id();
+                || (mode.lostHistory() == replica.history().id() && survivors.knowTheirHistory());
         if (!may && survivors.areAMajority() && !hasAskedForHistory) {
             hasAskedForHistory = true;
             LOG.warn(
-                    "A loss has been accepted before, so this one waits for nodes {}; to give them up, start with --accept-loss={}",
-                    absent(survivors.nonces()),
-                    replica.history().id());
+                    survivors.knowTheirHistory()
+                            ? "A loss has been accepted before, so this one waits for nodes {}; to give them up, start with --accept-loss="
+                                    + replica.history().id()
+                            : "Every folder within reach is empty, so this waits for nodes {}; if their disks are gone too, start them on empty folders",
+                    absent(survivors.nonces()));
         }
         return may;
     }
@@ -303,6 +320,8 @@ final class LossAcceptance {
         peers.enter(next);
         founding = how;
         awaitsStanding = isFounder;
+        admission = 0;
+        beforeImport = BeforeImport.NOTHING;
         offersToAccept = false;
         hasLostBallot = false;
         knownEnd = 0;

@@ -43,7 +43,7 @@ final class Replica {
     private final Chain check;
 
     private HardState savedState;
-    private HardState savingState;
+    private volatile HardState savingState;
     private boolean settled = true;
     private boolean standing;
     private Vouching vouching;
@@ -125,6 +125,15 @@ final class Replica {
         return standing;
     }
 
+    HardState savedState() {
+        return savedState;
+    }
+
+    /** As of {@link #savedState}. */
+    Vouching vouching() {
+        return vouching;
+    }
+
     /** The one that is on disk. */
     History history() {
         return storage.history();
@@ -159,9 +168,15 @@ final class Replica {
         return saved;
     }
 
+    /** A state that a later one has replaced before its turn is not written, so retries cannot queue up on a slow disk. */
+    @SuppressWarnings("ReferenceEquality")
     void save(HardState state) {
         savingState = state;
-        writer.order(() -> storage.identity.save(state));
+        writer.order(() -> {
+            if (state == savingState) {
+                storage.identity.save(state);
+            }
+        });
         unsettle();
     }
 

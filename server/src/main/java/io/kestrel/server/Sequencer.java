@@ -180,6 +180,15 @@ final class Sequencer {
         return envelopes;
     }
 
+    /** In the place of {@link #sequence}, while no client's request may be taken. */
+    void restate(long nowNs) {
+        if (replica.commit() >= restateAt) {
+            appendMarker();
+        } else if (replica.commit() == replica.end()) {
+            restateIfDue(nowNs);
+        }
+    }
+
     /** Wakes the lanes that hold answers beyond the commit position that they last saw. */
     void onCommit(long previousCommit, long commit, long nowNs) {
         long commitNs = window.onCommitted(commit, link.isFull(nowNs), nowNs);

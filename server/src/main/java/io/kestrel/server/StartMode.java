@@ -7,15 +7,20 @@ package io.kestrel.server;
  * @param acceptsLoss if the cluster cannot go on otherwise, it is to start a new history from the longest copy within reach
  * @param lostHistory the ID of the history whose absent nodes may be given up. In any other, every node must be present,
  *     so that a flag which was left in a service's file cannot give up a host that is only slow to return.
+ * @param skipsColdCheck the cluster may take messages although it cannot compare its log with the cold tier
  */
-public record StartMode(boolean trustsDisk, boolean acceptsLoss, long lostHistory) {
+public record StartMode(boolean trustsDisk, boolean acceptsLoss, long lostHistory, boolean skipsColdCheck) {
     /** The node recovers unless its witness shows the disk to be current. */
-    public static final StartMode NORMAL = new StartMode(false, false, 0);
+    public static final StartMode NORMAL = new StartMode(false, false, 0, false);
 
-    public static final StartMode TRUST_DISK = new StartMode(true, false, 0);
+    public static final StartMode TRUST_DISK = new StartMode(true, false, 0, false);
     public static final StartMode ACCEPT_LOSS = acceptLossIn(0);
 
     public static StartMode acceptLossIn(long history) {
-        return new StartMode(false, true, history);
+        return new StartMode(false, true, history, false);
+    }
+
+    public StartMode skippingColdCheck() {
+        return new StartMode(trustsDisk, acceptsLoss, lostHistory, true);
     }
 }

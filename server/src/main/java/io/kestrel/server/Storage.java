@@ -23,6 +23,7 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.Announcement.BeforeImport;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.transport.Network;
@@ -32,6 +33,8 @@ import org.slf4j.LoggerFactory;
 /** What a node finds when it starts: its log, its ballot, and whether they can be shown to be current. */
 final class Storage implements Recovery.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+    /** Listing a whole store could take half an hour. */
+    private static final int SEGMENTS_SEARCHED_FOR_HISTORIES = 16_384;
 
     final Identity identity;
     /** Who was there when the history began, so that a founder that is restarted can still take the others in. */
@@ -46,6 +49,8 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     /** Null without a cold tier. */
     final HistoryStore store;
 
+    final StartMode mode;
+
     private final Context node;
     private final SharedStream stream;
 
@@ -53,6 +58,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     private boolean witnessed;
     private Vouching vouching = Vouching.NONE;
     private Cut cut = Cut.NONE;
+    private BeforeImport beforeImport = BeforeImport.NOTHING;
     private long knownEnd;
     private volatile long copiedEnd;
     private volatile long sealsErasedFrom;
@@ -62,6 +68,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     Storage(Context node, Disk disk, Store coldStore, StartMode mode) {
         Memory memory = node.host().memory();
         this.node = node;
+        this.mode = mode;
         this.identity = new Identity(node.cluster(), node.id(), disk, memory);
         this.segments = new Segments(disk, memory, node.geometry(), node.counters());
         this.founders = new Slots(disk, memory, "founders", Announcement.Founding.WORDS);
@@ -74,7 +81,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         this.scheduler = new DiskScheduler(node.host().clock(), node.settings(), terms::commit, node.counters());
         segments.checkEpochsWith(new EpochIndex(ledger.epochs(), segments, terms, memory));
         try {
-            open(mode);
+            open();
         } catch (RuntimeException e) {
             close();
             throw e;
@@ -99,6 +106,10 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     /** As of the start. */
     Vouching vouching() {
         return vouching;
+    }
+
+    BeforeImport beforeImport() {
+        return beforeImport;
     }
 
     /** As of the start. */
@@ -162,7 +173,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         stream.close();
     }
 
-    private void open(StartMode mode) {
+    private void open() {
         Recovery recovery = recover();
         HardState found = identity.found();
         state = found != null ? found : HardState.blank(DiskState.LOST);
@@ -173,6 +184,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             vouching = testimony.vouching();
         } else {
             witness.withdraw();
+            witness.setOwesComparison(true);
             weighEvidence(testimony, recovery);
             if (found != null && found.disk() != state.disk()) {
                 identity.save(state);
@@ -276,7 +288,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         vouching = Vouching.UNNUMBERED;
     }
 
-    /** Makes this node's log at least as long as what the cold tier holds without a gap. */
+    /** Makes this node's log at least as long as what the cold tier holds. */
     private void takeFromColdTier() {
         LOG.info("Looking in the cold tier for more of the stream than this disk has");
         History stored = store.readHistory();
@@ -295,6 +307,15 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             throw new KestrelException(
                     "This disk and the cold tier hold different streams; keep the folder aside and accept"
                             + " the loss on an empty one, or move the cold tier's objects aside to keep this disk's stream.");
+        }
+        long searchedBytes =
+                (long) SEGMENTS_SEARCHED_FOR_HISTORIES * node.geometry().segmentBytes();
+        String later =
+                store.firstOfLaterHistory(Math.max(0, Math.max(cold.furthestEnd(), ledger.commit()) - searchedBytes));
+        if (later != null) {
+            throw new KestrelException("The cold tier holds " + later + ", of a later history than its object named "
+                    + HistoryStore.HISTORY + " tells of; put that object back, or, to give that history up, move aside"
+                    + " every object with that ID in its name.");
         }
         knownEnd = Math.max(knownEnd, cold.furthestEnd());
         boolean hasIt = cold.end() == 0
@@ -316,6 +337,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                     "The cold tier reaches position {}, and this disk is committed only to {}; copying",
                     cold.end(),
                     ledger.commit());
+            if (state.disk() == DiskState.INTACT) {
+                beforeImport = witnessed && vouching == Vouching.NONE ? BeforeImport.STANDING : BeforeImport.INTACT;
+            }
             witnessed = false;
             vouching = Vouching.NONE;
             witness.withdraw();

@@ -2,6 +2,7 @@ package io.kestrel.server;
 
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.DiskState;
+import io.kestrel.server.Announcement.BeforeImport;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -23,6 +24,14 @@ record Survivors(List<Announcement> present, int clusterSize) {
         return present.size() == clusterSize;
     }
 
+    /** Empty folders are in the first history, whichever the cluster is in. */
+    boolean knowTheirHistory() {
+        return count(it -> it.history().id() != 0
+                        || it.disk() == DiskState.INTACT
+                        || !it.log().equals(LogEnd.EMPTY))
+                > 0;
+    }
+
     boolean anyAcceptsLoss() {
         return count(Announcement::acceptsLoss) > 0;
     }
@@ -31,9 +40,9 @@ record Survivors(List<Announcement> present, int clusterSize) {
     boolean canGoOn() {
         boolean hasCommitted = count(it -> it.log().position() > 0) > 0;
         LogEnd start = LogEnd.founding(present.getFirst().history());
-        boolean byMajority = count(Announcement::standing) > clusterSize / 2;
+        boolean byMajority = count(it -> it.standing() || was(it, BeforeImport.STANDING)) > clusterSize / 2;
         boolean unanimously = areEveryone()
-                && count(it -> it.disk().isCredible(hasCommitted)) > clusterSize / 2
+                && count(it -> it.disk().isCredible(hasCommitted) || was(it, BeforeImport.INTACT)) > clusterSize / 2
                 && count(this::showsALoss) == 0;
         return count(Announcement::hasLeader) > 0
                 || ((byMajority || unanimously)
@@ -90,11 +99,16 @@ record Survivors(List<Announcement> present, int clusterSize) {
 
     /** One that accepts a loss has just taken what the cold tier holds, so if a peer has as much, it was only behind. */
     private boolean showsALoss(Announcement one) {
-        boolean wasOnlyBehind = one.acceptsLoss()
+        boolean wasOnlyBehind = (one.acceptsLoss() || one.beforeImport() != BeforeImport.NOTHING)
                 && count(it -> it.disk() == DiskState.INTACT
                                 && it.log().position() >= one.log().position())
                         > 0;
         return one.disk() == DiskState.RESTORED && !wasOnlyBehind;
+    }
+
+    /** Whether the node was at least that before it copied from the cold tier, and has copied nothing that its peers lack. */
+    boolean was(Announcement one, BeforeImport what) {
+        return one.beforeImport().compareTo(what) >= 0 && !showsALoss(one);
     }
 
     private long count(Predicate<Announcement> condition) {

@@ -30,6 +30,7 @@ final class Witness implements AutoCloseable {
     private static final int FORMAT = 4;
     private static final int CLUSTER = 8;
     private static final int BOOT = 16;
+    private static final int OWES_COMPARISON = 24;
     private static final int SLOTS = 64;
     private static final int SLOT_BYTES = 96;
 
@@ -63,6 +64,7 @@ final class Witness implements AutoCloseable {
     private volatile Memory.Region region;
     private volatile boolean unlinked;
     private boolean diskHasFailed;
+    private boolean owesComparison = true;
 
     Witness(Memory memory, long clusterId, int id) {
         this.memory = memory;
@@ -87,6 +89,7 @@ final class Witness implements AutoCloseable {
         }
         UnsafeBuffer buffer = region.buffer();
         buffer.putLong(BOOT, bootId);
+        owesComparison = buffer.getInt(OWES_COMPARISON) != 0;
         int slot = buffer.getInt(SELECTOR);
         int at = offsetOf(slot);
         return new Testimony(
@@ -99,6 +102,18 @@ final class Witness implements AutoCloseable {
                 new LogEnd(buffer.getInt(at + DURABLE_EPOCH), buffer.getLong(at + DURABLE)),
                 buffer.getInt(at + UNCONFIRMED) != 0 ? Vouching.UNCONFIRMED : Vouching.NONE,
                 isVolatile && buffer.getInt(FORMAT) == GIVES_STANDING);
+    }
+
+    /** See {@link ColdTierCheck}. */
+    boolean owesComparison() {
+        return owesComparison;
+    }
+
+    void setOwesComparison(boolean owes) {
+        owesComparison = owes;
+        if (region != null) {
+            region.buffer().putInt(OWES_COMPARISON, owes ? 1 : 0);
+        }
     }
 
     boolean exists() {
@@ -180,6 +195,7 @@ final class Witness implements AutoCloseable {
         created.buffer().putLong(CLUSTER, clusterId);
         created.buffer().putLong(BOOT, bootId);
         region = created;
+        setOwesComparison(owesComparison);
     }
 
     /** A witness that names no boot is an earlier release's, and can be of this boot only if it is in memory. */

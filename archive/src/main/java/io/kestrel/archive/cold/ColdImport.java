@@ -51,12 +51,12 @@ public final class ColdImport {
         this.start = first;
     }
 
-    /** Where the last segment that can be reached without a gap ends; 0 if there is none beyond the disk's commit. */
+    /** Where the last whole segment ends; 0 if there is none beyond the disk's commit. */
     public long end() {
         return end;
     }
 
-    /** Where the last segment ends, whatever is missing before it. */
+    /** Where the last segment with an index ends, even if its object is missing. */
     public long furthestEnd() {
         return furthestEnd;
     }
@@ -115,14 +115,11 @@ public final class ColdImport {
     }
 
     /**
-     * Uploads finish out of order, but only within a window, so a hole there was never filled, and the stream must end at
-     * it. One before that is damage, and no reason to give up what follows.
+     * A hole near the end may be an upload that never finished, as they finish out of order. What follows it was committed
+     * all the same, so no hole is a reason to give that up.
      */
     private long findEnd(long lowest) {
-        long reached = Math.max(lowest, furthestEnd - bytes(ColdTier.WINDOW_SEGMENTS));
-        while (reached < furthestEnd && isStored(reached)) {
-            reached += bytes(1);
-        }
+        long reached = furthestEnd;
         while (reached > lowest && !isStored(reached - bytes(1))) {
             reached -= bytes(1);
         }

@@ -8,6 +8,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Reads indexes and single strides from the store, and throws what the store does. It belongs to one thread. */
 public final class ColdReader {
     private static final int FIRST_NAMES = 16;
+    private static final int NAMES_PER_PAGE = 64;
 
     private final Store store;
     private final Geometry geometry;
@@ -59,16 +60,21 @@ public final class ColdReader {
         return latest;
     }
 
-    /** The first index at or after that segment; null if there is none, even beyond the holes that uploads leave. */
+    /** The first intact index at or after that segment, however wide a hole lies before it; null if there is none. */
     public Index nextFrom(long segment) {
-        for (int i = 0; i < ColdTier.WINDOW_SEGMENTS; i++) {
-            Index index = index(segment + (long) i * geometry.segmentBytes());
-            if (index != null) {
-                return index;
+        for (String after = Index.stem(segment); ; ) {
+            List<String> names = store.list(after, NAMES_PER_PAGE);
+            for (String name : names) {
+                Index index = Index.isName(name) ? index(Index.segmentOf(name)) : null;
+                if (index != null) {
+                    return index;
+                }
             }
+            if (names.size() < NAMES_PER_PAGE) {
+                return null;
+            }
+            after = names.getLast();
         }
-        long first = first();
-        return first > segment && first != Long.MAX_VALUE ? index(first) : null;
     }
 
     /** As {@link #index}, but only if the object is still there too, at its full length. */

@@ -20,6 +20,7 @@ public final class HistoryStore implements Store {
     public static final String HISTORY = "history";
 
     private static final int ID_CHARACTERS = 17;
+    private static final int NAMES_PER_PAGE = 1000;
 
     private final Store store;
     private final Geometry geometry;
@@ -45,16 +46,28 @@ public final class HistoryStore implements Store {
         return found;
     }
 
-    /** Tells the store of this history, unless it knows of it or of a later one. */
+    /** Tells the store of this history, unless it knows of it or of a later one. It may have been told before, and lost it. */
     public void recordHistory() {
         History own = history.get();
-        if (own.id() > recordedId) {
-            if (own.id() > readHistory().id()) {
-                UnsafeBuffer buffer = memory.allocate(History.MAX_BYTES);
-                own.write(buffer, 0);
-                store.put(HISTORY, buffer, own.bytes());
+        if (own.id() != 0 && own.id() > readHistory().id()) {
+            UnsafeBuffer buffer = memory.allocate(History.MAX_BYTES);
+            own.write(buffer, 0);
+            store.put(HISTORY, buffer, own.bytes());
+        }
+        recordedId = own.id();
+    }
+
+    /** The name of an object, from that segment on, that was written in a later history than this view's; or null. */
+    public String firstOfLaterHistory(long segment) {
+        long own = history.get().id();
+        for (String after = Index.stem(segment); ; ) {
+            List<String> names = store.list(after, NAMES_PER_PAGE);
+            String later =
+                    names.stream().filter(name -> idOf(name) > own).findFirst().orElse(null);
+            if (later != null || names.size() < NAMES_PER_PAGE) {
+                return later;
             }
-            recordedId = own.id();
+            after = names.getLast();
         }
     }
 
@@ -62,7 +75,7 @@ public final class HistoryStore implements Store {
     @Override
     public void put(String name, UnsafeBuffer from, int length) {
         String stored = storedName(name);
-        if (!stored.equals(name)) {
+        if (!stored.equals(name) && history.get().id() > recordedId) {
             recordHistory();
         }
         store.put(stored, from, length);
@@ -74,9 +87,9 @@ public final class HistoryStore implements Store {
     }
 
     @Override
-    public List<String> list(int limit) {
+    public List<String> list(String after, int limit) {
         for (int asked = limit; ; asked *= 2) {
-            List<String> all = store.list(asked);
+            List<String> all = store.list(storedName(after), asked);
             List<String> names = all.stream()
                     .map(this::plainName)
                     .filter(Objects::nonNull)
@@ -102,8 +115,14 @@ public final class HistoryStore implements Store {
     /** Null for another history's object. */
     private String plainName(String stored) {
         int dot = stored.indexOf('.');
-        boolean hasId = dot > ID_CHARACTERS && stored.charAt(dot - ID_CHARACTERS) == '-';
-        String plain = hasId ? stored.substring(0, dot - ID_CHARACTERS) + stored.substring(dot) : stored;
+        String plain = idOf(stored) != 0 ? stored.substring(0, dot - ID_CHARACTERS) + stored.substring(dot) : stored;
         return storedName(plain).equals(stored) ? plain : null;
+    }
+
+    /** 0 for a name that bears none. */
+    private static long idOf(String stored) {
+        int dot = stored.indexOf('.');
+        boolean hasId = stored.matches("[^.]+-\\p{XDigit}{16}\\..*");
+        return hasId ? HexFormat.fromHexDigitsToLong(stored, dot - ID_CHARACTERS + 1, dot) : 0;
     }
 }

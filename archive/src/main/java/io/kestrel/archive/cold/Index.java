@@ -92,7 +92,7 @@ public record Index(Imprint imprint, int uploader, long endTimeNs, int[] ends, i
         return bytes(ends.length);
     }
 
-    private static String stem(long segment) {
+    static String stem(long segment) {
         String digits = HexFormat.of().toHexDigits(segment);
         return digits.substring(0, FOLDER_DIGITS) + "/" + digits;
     }

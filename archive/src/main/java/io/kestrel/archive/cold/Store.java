@@ -20,7 +20,12 @@ public interface Store extends AutoCloseable {
     int get(String name, long offset, UnsafeBuffer into, int length);
 
     /** The first names in their natural order. */
-    List<String> list(int limit);
+    default List<String> list(int limit) {
+        return list("", limit);
+    }
+
+    /** The first names that sort after that text, in their natural order. */
+    List<String> list(String after, int limit);
 
     /** Does nothing if there is no such object. */
     void delete(String name);

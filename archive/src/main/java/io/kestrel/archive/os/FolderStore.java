@@ -89,14 +89,18 @@ public final class FolderStore implements Store {
     }
 
     @Override
-    public List<String> list(int limit) {
+    public List<String> list(String after, int limit) {
         requireRoot();
         List<String> names = new ArrayList<>();
         for (Path subfolder : entries(folder)) {
-            if (names.size() < limit && FileKind.of(subfolder) == FileKind.FOLDER) {
+            String prefix = subfolder.getFileName() + "/";
+            boolean isWanted = names.size() < limit && (prefix.compareTo(after) > 0 || after.startsWith(prefix));
+            if (isWanted && FileKind.of(subfolder) == FileKind.FOLDER) {
                 entries(subfolder).stream()
+                        .map(path -> prefix + path.getFileName())
+                        .filter(name -> name.compareTo(after) > 0)
                         .limit(limit - names.size())
-                        .forEach(path -> names.add(folder.relativize(path).toString()));
+                        .forEach(names::add);
             }
         }
         return names;

@@ -122,9 +122,12 @@ public final class Bucket {
         }
 
         @Override
-        public List<String> list(int limit) {
+        public List<String> list(String after, int limit) {
             step();
-            List<String> names = objects.keySet().stream().limit(limit).toList();
+            List<String> names = objects.keySet().stream()
+                    .filter(name -> name.compareTo(after) > 0)
+                    .limit(limit)
+                    .toList();
             step();
             return names;
         }
