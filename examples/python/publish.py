@@ -8,19 +8,29 @@ import os, socket, struct, sys, time
 host, port = sys.argv[1].split(":")
 user, client, password = sys.argv[2], sys.argv[3], os.environ["KESTREL_PASSWORD"]
 link, seq = None, 0  # 0 asks the relay for this client's next number.
+unsettled = False  # whether message `seq` has been sent, and has had no answer
+
+
+def give_up(why):
+    sys.exit(f"{why} Message {seq} may or may not be in the stream." if unsettled else why)
 
 
 def exchange(packet):
     """Sends a packet, and returns the payload of its answer."""
     link.sendall(struct.pack(">H", len(packet)) + packet)
+    why = "The relay closed the connection."
     while len(header := incoming.read(3)) == 3:
         length, kind = struct.unpack(">Hc", header)
         body = incoming.read(length - 1)
-        if kind == b"+" and not body.startswith(b"unknown"):
-            sys.exit(body.decode())
+        if kind == b"+":
+            why = body.decode()
+        if kind == b"+" and body.startswith(b"refused"):
+            sys.exit(why)
+        if kind == b"J" and not (unsettled and body == b"S"):  # S may pass, as when there is no leader.
+            give_up(why)
         if kind in b"AS" and len(body) == length - 1:
             return body
-    raise ConnectionError("the relay closed the connection")
+    raise ConnectionError(why)
 
 
 for line in filter(None, (line.rstrip(b"\n") for line in sys.stdin.buffer)):
@@ -30,12 +40,13 @@ for line in filter(None, (line.rstrip(b"\n") for line in sys.stdin.buffer)):
                 link = socket.create_connection((host, int(port)), timeout=15)
                 incoming = link.makefile("rb")
                 seq = int(exchange(f"L{user:<6}{password:<10}{client:>10}{seq:>20}".encode())[10:])
+            unsettled = True
             print(*struct.unpack(">qq", exchange(b"U" + struct.pack(">q", seq) + line)), flush=True)
-            seq += 1
+            seq, unsettled = seq + 1, False
             break
         except OSError as error:  # The message may have got in. Under the same number, it cannot get in twice.
-            print(f"{error}; retrying", file=sys.stderr)
+            print(f"Retrying after: {error}", file=sys.stderr)
             link = None
             time.sleep(1)
     else:
-        sys.exit(f"Gave up; message {seq} may or may not be in the stream.")
+        give_up("Gave up.")

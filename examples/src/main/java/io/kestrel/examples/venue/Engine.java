@@ -41,11 +41,15 @@ public final class Engine {
         Book book = new Book(snapshot.resting());
         long seq = snapshot.results();
         long handled = 0;
-        From from = snapshot.position() == 0 ? From.START : From.position(snapshot.position());
+        // Not From.START, the oldest order that is kept: an empty book is right only before the very first.
+        From from = snapshot.position() == 0 ? From.number(1) : From.position(snapshot.position());
         Subscription subscription = orders.subscribe(from);
         System.out.println("resumes at position " + snapshot.position() + ", result " + (seq + 1));
         for (Delivery order : subscription) {
-            for (Result result : book.apply(order.position(), Order.parse(order.bytes()))) {
+            List<Result> made = Order.parse(order.bytes())
+                    .map(parsed -> book.apply(order.position(), parsed))
+                    .orElse(List.of());
+            for (Result result : made) {
                 pending.add(Pending.publish(results, ++seq, result.bytes()));
             }
             if (++handled % ORDERS_PER_SNAPSHOT == 0) {

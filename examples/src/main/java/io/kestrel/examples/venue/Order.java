@@ -1,6 +1,7 @@
 package io.kestrel.examples.venue;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 
 /**
  * What a trader asks for, as text that {@code kestrel sub} can show. An order needs no ID of its own: its position in
@@ -12,11 +13,18 @@ sealed interface Order {
 
     record Cancel(long order) implements Order {}
 
-    static Order parse(byte[] bytes) {
+    /** Empty if the bytes are no order. They stay in the stream, so an engine that failed on them would at every start. */
+    static Optional<Order> parse(byte[] bytes) {
         String[] words = new String(bytes, StandardCharsets.US_ASCII).split(" ");
-        return words[0].equals("CANCEL")
-                ? new Cancel(Long.parseLong(words[1]))
-                : new Limit(Side.valueOf(words[0]), Integer.parseInt(words[1]), Integer.parseInt(words[2]));
+        try {
+            return Optional.of(
+                    words[0].equals("CANCEL")
+                            ? new Cancel(Long.parseLong(words[1]))
+                            : new Limit(
+                                    Side.valueOf(words[0]), Integer.parseInt(words[1]), Integer.parseInt(words[2])));
+        } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+            return Optional.empty();
+        }
     }
 
     default byte[] bytes() {

@@ -18,7 +18,7 @@ record Replay(List<Result> results) {
         Book book = new Book(List.of());
         List<Result> results = new ArrayList<>();
         for (Delivery order : first(count, orders)) {
-            results.addAll(book.apply(order.position(), Order.parse(order.bytes())));
+            Order.parse(order.bytes()).ifPresent(parsed -> results.addAll(book.apply(order.position(), parsed)));
         }
         return new Replay(results);
     }

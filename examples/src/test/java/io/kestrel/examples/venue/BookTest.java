@@ -47,7 +47,11 @@ class BookTest {
     }
 
     private static List<String> apply(Book book, long id, String order) {
-        return book.apply(id, Order.parse(order.getBytes(StandardCharsets.US_ASCII))).stream()
+        return book
+                .apply(
+                        id,
+                        Order.parse(order.getBytes(StandardCharsets.US_ASCII)).orElseThrow())
+                .stream()
                 .map(Result::text)
                 .toList();
     }

@@ -1,0 +1,110 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.os.KeyFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Users copy the examples, so those must not mislead when something goes wrong. */
+class ExamplesIT {
+    @Test
+    void engineSkipsAnOrderThatDoesNotParse() throws IOException {
+        try (ProcessCluster orders = ProcessCluster.started(3);
+                ProcessCluster results = ProcessCluster.started(3);
+                Run engine = engine(orders, results)) {
+            orders.publish(7, "BUY 1.01 2\nBUY\nBUY 102 3\n");
+
+            Run reader = results.run("sub", "--from=start");
+            Run.until("a result", () -> !reader.stdout().isEmpty() || !engine.process.isAlive());
+            assertThat(reader.stdout()).as(engine.stderr()).contains("BUY 102 3");
+        }
+    }
+
+    @Test
+    void engineWithoutASnapshotDoesNotStartOnceTheFirstOrdersHaveExpired() throws IOException {
+        try (ProcessCluster orders = ProcessCluster.started(3, "expire_by_size=true", Archives.SMALL_DISK);
+                ProcessCluster results = ProcessCluster.started(3)) {
+            orders.publish(7, "SELL 100 5\n");
+            orders.publish(8, ("CANCEL 1 " + "x".repeat(1000) + "\n").repeat(16_000));
+            orders.publish(7, "BUY 100 5\n");
+            orders.await(
+                    "the first order has expired",
+                    all -> all.nodes().stream()
+                            .allMatch(node -> node.filter(it -> it.oldest() > 0).isPresent()));
+
+            try (Run engine = engine(orders, results)) {
+                Run reader = results.run("sub", "--from=start");
+                Run.until("its end", () -> !reader.stdout().isEmpty() || !engine.process.isAlive());
+                assertThat(results.replay()).isEmpty();
+                assertThat(engine.exitCode()).isNotZero();
+            }
+        }
+    }
+
+    @Test
+    void pythonPublisherSettlesItsMessageAfterAnOutageInWhichItsLoginWasRejected() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path key = Files.createDirectory(cluster.folder.resolve("users")).resolve("gw.key");
+            cluster.run("key", "add", "--role=publish", "--client=3", "--out", key)
+                    .succeeds();
+            int port = ProcessCluster.freePorts(2);
+            String soup = "127.0.0.1:" + (port + 1);
+            cluster.run("relay", "--json", "--listen=127.0.0.1:" + port, "--soup=" + soup)
+                    .awaitJson(1);
+            ProcessBuilder python = new ProcessBuilder("python3", "publish.py", soup, "gw", "3")
+                    .directory(Path.of("../examples/python").toFile());
+            python.environment()
+                    .put(
+                            "KESTREL_PASSWORD",
+                            cluster.run("key", "password", key)
+                                    .succeeds()
+                                    .stdout()
+                                    .strip());
+            try (Run writer = new Run(cluster.folder, python)) {
+                writer.type("one\n");
+                Run.until("the first answer", () -> !writer.stdout().isEmpty());
+                int leader = cluster.leader();
+                List<Integer> followers =
+                        cluster.ids().stream().filter(id -> id != leader).toList();
+                cluster.kill(followers);
+
+                writer.type("two\n").endInput();
+                Run.until(
+                        "an unknown outcome, and then a rejected login",
+                        () -> writer.stderr().lines().count() >= 2);
+                followers.forEach(cluster::start);
+
+                assertThat(writer.succeeds().stdout().lines()).hasSize(2);
+                assertThat(cluster.replay()).hasSize(2);
+            }
+        }
+    }
+
+    private static Run engine(ProcessCluster orders, ProcessCluster results) throws IOException {
+        Path venue = orders.folder.resolve("venue");
+        lay(orders, venue.resolve("orders"), "subscribe.key");
+        lay(results, venue.resolve("results"), "publish.key");
+        return new Run(
+                orders.folder,
+                new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-Xmx256m",
+                        "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                        "--add-opens=java.base/java.util.zip=ALL-UNNAMED",
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-cp",
+                        "target/kestrel.jar",
+                        "io.kestrel.examples.venue.Engine",
+                        venue.toString(),
+                        venue.resolve("snapshot").toString()));
+    }
+
+    private static void lay(ProcessCluster cluster, Path site, String keyName) throws IOException {
+        Files.copy(cluster.file, Files.createDirectories(site).resolve("cluster.toml"));
+        Files.copy(cluster.folder.resolve(KeyFile.OPERATOR), site.resolve(keyName));
+    }
+}
