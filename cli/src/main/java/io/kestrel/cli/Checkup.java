@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.cold.Codec;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.client.Settings;
 import io.kestrel.client.os.Quantities;
@@ -55,6 +56,19 @@ record Checkup(Settings settings, Path folder) {
                     "cannot write in " + folder + " (" + e.getMessage() + ")",
                     "give --data a folder that this user may write, with free space");
         }
+    }
+
+    /** Only a cold tier needs it. */
+    static Diagnosis compression() {
+        String check = "compression";
+        String temporary = System.getProperty("java.io.tmpdir");
+        return Codec.load()
+                .map(
+                        why -> Diagnosis.fail(
+                                check,
+                                "the cold tier needs zstd, which cannot be loaded from " + temporary + " (" + why + ")",
+                                "set KESTREL_JAVA_OPTS=-Djava.io.tmpdir=D, for a folder that has room and is not mounted noexec"))
+                .orElseGet(() -> Diagnosis.ok(check, "zstd loads from " + temporary));
     }
 
     Diagnosis socketBuffers() {

@@ -20,6 +20,10 @@ final class ColdStores {
      */
     static Store open(Cluster cluster, int node) {
         Settings.Cold cold = cluster.settings().cold();
+        if (cold.exists()) {
+            // Otherwise every node would start, and then stop at its first upload.
+            Checkup.compression().require();
+        }
         String prefix = HexFormat.of().toHexDigits(cluster.id());
         if (cold.store().startsWith("s3://")) {
             String location = cold.store() + "/" + prefix;

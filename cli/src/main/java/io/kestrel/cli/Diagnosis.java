@@ -1,5 +1,7 @@
 package io.kestrel.cli;
 
+import io.kestrel.client.KestrelException;
+
 /** What one of {@code doctor}'s checks saw, and, unless all is well, what to do about it. */
 record Diagnosis(String check, Level level, String seen, String remedy) {
     enum Level {
@@ -8,6 +10,13 @@ record Diagnosis(String check, Level level, String seen, String remedy) {
         WARN,
         /** A node cannot run. */
         FAIL
+    }
+
+    /** For a program that cannot go on if the check failed. */
+    void require() {
+        if (level == Level.FAIL) {
+            throw new KestrelException("This host is not fit, as " + seen + "; " + remedy + ".");
+        }
     }
 
     static Diagnosis ok(String check, String seen) {

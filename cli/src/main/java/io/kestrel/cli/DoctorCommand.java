@@ -51,14 +51,17 @@ final class DoctorCommand implements Runnable {
                 .orElseGet(() -> Settings.defaults(Runtime.getRuntime().availableProcessors()));
         Checkup checkup =
                 new Checkup(settings, nearestFolder(data.toAbsolutePath().normalize()));
-        List<Diagnosis> diagnoses = List.of(
+        List<Diagnosis> diagnoses = new ArrayList<>(List.of(
                 checkup.sync(),
                 checkup.socketBuffers(),
                 checkup.cores(),
                 checkup.sharedMemory(cluster.map(Hosts::sharedMemoryFolder)
                         .map(DoctorCommand::fileBytes)
                         .orElse(0L)),
-                checkup.freeSpace(fileBytes(data)));
+                checkup.freeSpace(fileBytes(data))));
+        if (settings.cold().exists()) {
+            diagnoses.add(Checkup.compression());
+        }
         print(diagnoses);
         if (diagnoses.stream().anyMatch(diagnosis -> diagnosis.level() == Diagnosis.Level.FAIL)) {
             throw new KestrelException("A node cannot run here yet; apply the remedy for each check that failed.");

@@ -69,6 +69,21 @@ class OperatorToolsIT {
     }
 
     @Test
+    void hostThatCannotLoadTheColdTiersLibraryFailsDoctorAndStartsNoNode() {
+        try (ProcessCluster cluster = ProcessCluster.planned(3, "cold_store=/no/such/store")) {
+            for (List<Object> verb : List.of(List.<Object>of("doctor"), List.<Object>of("node", "--id=0"))) {
+                ProcessBuilder builder =
+                        Run.launcher(verb.toArray(), "--cluster", cluster.file, "--data", cluster.data(0));
+                builder.environment().put("KESTREL_JAVA_OPTS", "-Djava.io.tmpdir=/proc");
+                try (Run run = new Run(cluster.folder, builder)) {
+                    run.failsWith(1, "kestrel: ");
+                    assertThat(run.stdout() + run.stderr()).contains("zstd", "noexec");
+                }
+            }
+        }
+    }
+
+    @Test
     void doctorPassesAHostOnWhichNodesRunButWarnsOfDataInMemory() {
         try (ProcessCluster cluster = ProcessCluster.planned(3)) {
             assertThat(cluster.run("doctor", "--data=/dev/shm").succeeds().stdout())

@@ -3,13 +3,15 @@ package io.kestrel.archive.cold;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import java.lang.ref.Cleaner;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Turns a stride into one zstd frame and back. It belongs to one thread, and loads zstd only when first asked to. */
-final class Codec {
+/** Turns a stride into one zstd frame and back. It belongs to one thread. */
+public final class Codec {
     private static final int LEVEL = 1;
     private static final int SCRATCH_BYTES = 4096;
     private static final Cleaner CLEANER = Cleaner.create();
@@ -19,6 +21,19 @@ final class Codec {
 
     private ZstdCompressCtx compressor;
     private ZstdDecompressCtx decompressor;
+
+    Codec() {}
+
+    /** Loads zstd's library, which is unpacked into the temporary folder, and returns why that failed if it did. */
+    public static Optional<String> load() {
+        try {
+            Native.load();
+            return Optional.empty();
+        } catch (LinkageError e) {
+            return Optional.of(
+                    String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
+        }
+    }
 
     /** More than zstd can make of that many bytes. */
     static int bound(int bytes) {
