@@ -71,6 +71,12 @@ record Advice(Cluster cluster, Operator.Answers answers) {
     private String onWaiting() {
         int missing = majority() - answers.inGoodStanding().size();
         List<Integer> awaited = awaited();
+        if (!awaited.isEmpty()
+                && states().findAny().isPresent()
+                && states().allMatch(state -> state.durable() < state.history())) {
+            return "The cluster waits for " + names(awaited) + ": no node that is up has yet copied what survived the"
+                    + " accepted loss, so none can lead. Restart what is down on its own data folder, and do not empty that.";
+        }
         if (missing <= 0 || awaited.isEmpty()) {
             return (missing <= 0 ? "A majority is in good standing, so an" : "Every node is up, so a unanimous")
                     + " election should end soon; if it does not, check that the nodes can reach each other.";

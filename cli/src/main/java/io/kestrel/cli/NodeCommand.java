@@ -94,7 +94,8 @@ final class NodeCommand implements Runnable {
         // The store closes first, or a thread that waits for it would hold up the rest.
         try (FolderDisk disk = new FolderDisk(data);
                 Node node = new Node(Hosts.of(cluster), cluster, key, id, impaired(disk, cluster), store, mode);
-                MetricsServer metrics = new MetricsServer(address, Metrics.of(node), () -> isReady(node.state()));
+                MetricsServer metrics = new MetricsServer(
+                        address, Metrics.of(node), () -> node.state().isReady(cluster.settings()));
                 Crew _ = new Crew(node.workers(), cluster.settings());
                 store) {
             output.print(
@@ -136,7 +137,8 @@ final class NodeCommand implements Runnable {
             LockSupport.parkNanos(CATCH_UP_POLL_NS);
             state = node.state();
         } while (!stop.isDone()
-                && !(isReady(state) && state.behindBytes() < cluster.settings().segmentBytes()));
+                && !(state.isReady(cluster.settings())
+                        && state.behindBytes() < cluster.settings().segmentBytes()));
     }
 
     private static Disk impaired(Disk disk, Cluster cluster) {
@@ -147,11 +149,6 @@ final class NodeCommand implements Runnable {
         return file.isEmpty() && bytesPerSecond == 0 && syncNs == 0
                 ? disk
                 : new SlowDisk(disk, delayNs, bytesPerSecond);
-    }
-
-    private static boolean isReady(NodeState state) {
-        return state.role() == NodeState.Role.LEADER
-                || (state.role() == NodeState.Role.FOLLOWER && state.leader() != NO_LEADER);
     }
 
     /** A leader gives up its role before its successor has won, and may be needed for the vote. */

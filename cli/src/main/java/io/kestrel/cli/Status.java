@@ -112,7 +112,7 @@ record Status(Cluster cluster, Operator.Answers answers) {
         if (isOfOtherHistory(state)) {
             return "its disk is of another history";
         }
-        boolean catchingUp = state.catchUpNs() > 0 || state.role() == NodeState.Role.RECOVERING;
+        boolean catchingUp = state.isCatchingUp(cluster.settings()) || state.role() == NodeState.Role.RECOVERING;
         if (!catchingUp || state.behindBytes() <= 0) {
             return switch (state.disk()) {
                 case LOST -> "its disk is empty or old";
@@ -122,7 +122,7 @@ record Status(Cluster cluster, Operator.Answers answers) {
             };
         }
         String left = state.catchUpNs() == 0
-                ? ""
+                ? ", not gaining so far"
                 : ", about " + Math.ceilDiv(state.catchUpNs(), TimeUnit.SECONDS.toNanos(1)) + "s left";
         return String.format(Locale.ROOT, "catching up: %.1f MB behind%s", state.behindBytes() / 1e6, left);
     }

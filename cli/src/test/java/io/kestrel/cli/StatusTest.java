@@ -49,6 +49,41 @@ class StatusTest {
         assertThat(status.json().at("/nodes/1/catch_up_ms").asLong()).isEqualTo(2500);
     }
 
+    @Test
+    void aFollowerThatIsFarBehindAndNotGainingIsShownAndIsNotReady() {
+        NodeState leader = state(0, NodeState.Role.LEADER, 2, 300_000_000, 0, 0);
+        NodeState losing = follower(200_000_000, 0);
+
+        assertThat(status(leader, leader, losing, null).text()).contains("catching up: 200.0 MB behind, not gaining");
+        assertThat(losing.isReady(CLUSTER.settings())).isFalse();
+        assertThat(follower(1000, 0).isReady(CLUSTER.settings())).isTrue();
+    }
+
+    @Test
+    void nodesThatHaveYetToCopyWhatSurvivedALossWaitForTheOneThatHasIt() {
+        Status status = status(null, null, follower(0, 1L << 50), follower(0, 1L << 50));
+
+        assertThat(status.text()).contains("waits for node 0", "do not empty").doesNotContain("should end soon");
+    }
+
+    private static NodeState follower(long behindBytes, long history) {
+        return new NodeState(
+                1,
+                NodeState.Role.FOLLOWER,
+                2,
+                0,
+                0,
+                0,
+                0,
+                behindBytes,
+                0,
+                false,
+                DiskState.INTACT,
+                CLUSTER.membersChecksum(),
+                history,
+                Map.of());
+    }
+
     private static Status status(NodeState confirmed, NodeState... nodes) {
         List<Optional<NodeState>> answers =
                 Arrays.stream(nodes).map(Optional::ofNullable).toList();

@@ -38,4 +38,14 @@ public record NodeState(
         CANDIDATE,
         RECOVERING
     }
+
+    /** Whether it is further behind than a live follower ever needs to be, and whether or not it is gaining. */
+    public boolean isCatchingUp(Settings settings) {
+        return catchUpNs > 0 || behindBytes > settings.segmentBytes() / 2;
+    }
+
+    /** Whether it counts toward commit now, so that another node may be stopped. */
+    public boolean isReady(Settings settings) {
+        return role == Role.LEADER || (role == Role.FOLLOWER && leader >= 0 && !isCatchingUp(settings));
+    }
 }

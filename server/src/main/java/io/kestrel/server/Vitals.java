@@ -40,7 +40,7 @@ final class Vitals {
         };
         role = replica.hasStanding() ? current : NodeState.Role.RECOVERING;
         epoch = election.epoch();
-        leader = election.phase() == Election.Phase.TRIAL ? Ballot.NOBODY : election.leader();
+        leader = election.hasLiveLeader(node.nowNs()) ? election.leader() : Ballot.NOBODY;
         disk = election.state().disk();
         history = replica.history();
         commit = history.positionOf(replica.commit());
