@@ -3,8 +3,11 @@ package io.kestrel.archive;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -41,20 +44,32 @@ public final class Catalog {
 
     /** The first segment whose record is neither intact nor blank. */
     public OptionalLong firstDamaged() {
+        List<Long> damaged = new ArrayList<>();
         for (String name : disk.list()) {
             if (name.matches("[0-7]\\p{XDigit}{15}\\" + SUFFIX)) {
                 long first = HexFormat.fromHexDigitsToLong(name, 0, 16);
-                try (Disk.File file = disk.open(name)) {
-                    for (long segment = first; segment < first + span(); segment += segmentBytes) {
-                        int at = offset(segment) % block.capacity();
-                        if (imprintAt(at == 0 ? load(file, segment) : at, segment) == null && !isBlank(at)) {
-                            return OptionalLong.of(segment);
-                        }
-                    }
+                for (long segment = first; segment < first + span() && damaged.isEmpty(); ) {
+                    segment = review(segment, damaged::add);
                 }
             }
         }
-        return OptionalLong.empty();
+        return damaged.stream().mapToLong(Long::longValue).findFirst();
+    }
+
+    /** Reports the records that are neither intact nor blank in one block, and returns the first segment after it. */
+    long review(long first, LongConsumer onDamaged) {
+        try (Disk.File file = disk.open(name(first))) {
+            if (file == null) {
+                return first - first % span() + span();
+            }
+            long segment = first;
+            for (int at = load(file, first); at < block.capacity(); at += Imprint.BYTES, segment += segmentBytes) {
+                if (imprintAt(at, segment) == null && !isBlank(at)) {
+                    onDamaged.accept(segment);
+                }
+            }
+            return segment;
+        }
     }
 
     /** A killed process may have left an imprint that can be read, but would not survive a power loss. */

@@ -16,7 +16,7 @@ public final class Expiry {
 
     Expiry(Disk disk, Memory memory) {
         this.file = slots(disk, memory);
-        long[] found = file.read();
+        long[] found = file.readAndRepair();
         this.recordedEnd = found == null ? 0 : found[0];
         end.set(recordedEnd);
     }

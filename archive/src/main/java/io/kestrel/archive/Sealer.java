@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -18,6 +19,8 @@ public final class Sealer {
     private static final int MAX_DOUBTS = 256;
     /** Over four hours at peak, in some 8 MB. */
     private static final int MAX_SEGMENTS_AHEAD = 1 << 16;
+
+    private static final long REVIEW_REST_NS = TimeUnit.HOURS.toNanos(1);
 
     private final Segments segments;
     private final Geometry geometry;
@@ -36,6 +39,10 @@ public final class Sealer {
 
     private long hashedEnd;
     private Hash digest;
+
+    private long reviewAt;
+    private long reviewDueNs = Long.MIN_VALUE;
+    private boolean reviewFoundDamage;
 
     public Sealer(Segments segments, StreamReader reader, Memory memory, Counters counters, Runnable giveWay) {
         this.hasher = new Hasher(giveWay);
@@ -63,6 +70,25 @@ public final class Sealer {
     void offer(long ahead, Hash itsDigest) {
         if (offered.size() < MAX_SEGMENTS_AHEAD) {
             offered.put(ahead, itsDigest);
+        }
+    }
+
+    /**
+     * Doubts the damaged imprints in the next block of the catalog. The scrub comes only to those whose segments are
+     * still here. A round that finds nothing is followed by a rest.
+     */
+    public void review(long nowNs) {
+        if (nowNs < reviewDueNs || sealedEnd == 0) {
+            return;
+        }
+        reviewAt = catalog.review(reviewAt, damaged -> {
+            doubt(damaged);
+            reviewFoundDamage = true;
+        });
+        if (reviewAt >= sealedEnd) {
+            reviewDueNs = reviewFoundDamage ? nowNs : nowNs + REVIEW_REST_NS;
+            reviewAt = 0;
+            reviewFoundDamage = false;
         }
     }
 

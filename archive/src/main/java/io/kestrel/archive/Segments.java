@@ -56,7 +56,7 @@ public final class Segments implements Shelf {
                 files.add(position);
             }
         }
-        long[] start = startFile.read();
+        long[] start = startFile.readAndRepair();
         this.startWasRecorded = start != null;
         this.oldest = start != null ? start[0] : files.isEmpty() ? 0 : files.first();
     }

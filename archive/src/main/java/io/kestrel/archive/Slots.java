@@ -47,6 +47,15 @@ public final class Slots {
         return latest;
     }
 
+    /** As {@link #read}, for the file's owner at a start: a slot that is damaged is written again. */
+    public long[] readAndRepair() {
+        long[] latest = read();
+        for (int slot = 0; slot < 2 && latest != null && !isUndamaged(); slot++) {
+            write(latest);
+        }
+        return latest;
+    }
+
     /** Whether the file is there with every bit as it was written, in the older slot too. */
     public boolean isUndamaged() {
         int bytes = block.capacity();

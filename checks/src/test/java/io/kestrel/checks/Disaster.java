@@ -61,6 +61,10 @@ final class Disaster {
     private int payloads;
 
     Disaster(long seed, int nodes, boolean hasColdTier) {
+        this(seed, nodes, hasColdTier, Long.MAX_VALUE);
+    }
+
+    Disaster(long seed, int nodes, boolean hasColdTier, long retentionNs) {
         world = new World(
                 seed,
                 Boolean.getBoolean("sim.trace")
@@ -80,7 +84,7 @@ final class Disaster {
         relayHost = fabric.addMachine();
         List<Long> addresses =
                 sites.stream().map(site -> site.host.address(7000)).toList();
-        cluster = new Cluster(42, addresses, List.of(relayHost.address(8000)), settings(hasColdTier));
+        cluster = new Cluster(42, addresses, List.of(relayHost.address(8000)), settings(hasColdTier, retentionNs));
         sites.forEach(Site::format);
         sites.forEach(Site::start);
         Program relay = relayHost.start("relay");
@@ -295,7 +299,7 @@ final class Disaster {
         assertThat(world.runUntil(condition, 20 * World.SECOND)).as(what).isTrue();
     }
 
-    private Key key(Grant.Role role, int client) {
+    Key key(Grant.Role role, int client) {
         return nodeKey.issue(new Grant(world.random().nextLong(), role, client, client));
     }
 
@@ -305,7 +309,7 @@ final class Disaster {
                 .isEqualTo(payload);
     }
 
-    private static Settings settings(boolean hasColdTier) {
+    private static Settings settings(boolean hasColdTier, long retentionNs) {
         return new Settings(
                 SEGMENT_BYTES,
                 4,
@@ -315,7 +319,7 @@ final class Disaster {
                 0,
                 SEGMENT_BYTES,
                 256,
-                Long.MAX_VALUE,
+                retentionNs,
                 hasColdTier ? 16L * SEGMENT_BYTES : Long.MAX_VALUE,
                 false,
                 1,

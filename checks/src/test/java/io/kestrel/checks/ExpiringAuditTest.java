@@ -2,6 +2,7 @@ package io.kestrel.checks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.cold.Index;
 import io.kestrel.client.Settings;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.ClusterAudit;
@@ -14,6 +15,8 @@ import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** {@code verify --cluster} on a stream whose start expires meanwhile, or that stalls. All times are virtual. */
@@ -56,21 +59,53 @@ class ExpiringAuditTest {
         assertThat(wasPaused[0]).isTrue();
     }
 
+    @Test
+    void objectThatExpiryHasHalfDeletedIsNotCalledDamaged() {
+        Disaster cold = new Disaster(1, 3, true, 10 * World.SECOND);
+        Disaster.Writer writer = cold.writer(1).publish(1000);
+        cold.world.runFor(8 * World.SECOND);
+        NavigableMap<String, byte[]> objects = cold.bucket.objects();
+        NavigableMap<String, byte[]> before = new TreeMap<>(objects);
+        writer.publish(1000);
+        cold.await("the oldest object expires", () -> !objects.containsKey(Index.name(0)));
+        cold.world.runFor(World.SECOND);
+        cold.bucket.trouble(host -> host != cold.outside, 1, 0);
+        long first = objects.keySet().stream()
+                .filter(Index::isName)
+                .mapToLong(Index::segmentOf)
+                .min()
+                .orElseThrow();
+        String index = Index.name(first - Disaster.SEGMENT_BYTES);
+        objects.put(index, before.get(index));
+
+        Program verify = cold.outside.start("verify");
+        try (ClusterAudit audit =
+                new ClusterAudit(blocking(verify, cold.world), cold.cluster, cold.key(Grant.Role.SUBSCRIBE, 0))) {
+            assertThat(audit.verify(cold.bucket.connect(verify), 0, null, (_, _, _) -> {})
+                            .end())
+                    .isGreaterThan(first);
+        }
+    }
+
     private void publishUntilAllHaveLetGoOf(long segment) {
         while (Arrays.stream(rig.nodes).anyMatch(node -> node.state().oldest() <= segment)) {
             sender.publish(10);
         }
     }
 
-    /** The audit blocks, so the world goes on while it sleeps. */
     private Host blockingHost() {
-        Host host = rig.outside.start("verify").host();
+        return blocking(rig.outside.start("verify"), rig.world);
+    }
+
+    /** The audit blocks, so the world goes on while it sleeps. */
+    private static Host blocking(Program program, World world) {
+        Host host = program.host();
         return new Host(
                 host.clock(),
                 host.wallClock(),
                 host.random(),
                 host.memory(),
-                () -> new Sleeper(host.networks().get(), rig.world));
+                () -> new Sleeper(host.networks().get(), world));
     }
 
     private static Settings expiringAt(long diskBudgetBytes) {

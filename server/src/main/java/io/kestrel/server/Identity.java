@@ -12,6 +12,8 @@ import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The {@code ballot} file: whose folder this is, and the node's {@link HardState}. */
 public final class Identity {
@@ -40,7 +42,7 @@ public final class Identity {
         this.slots = slots(disk, memory);
         this.cluster = cluster;
         this.id = id;
-        long[] values = slots.read();
+        long[] values = slots.readAndRepair();
         values = values != null ? values : readFirstFormat(disk, memory);
         if (values != null) {
             requireOwn(values);
@@ -48,10 +50,17 @@ public final class Identity {
         this.found = values == null ? null : decode(values);
     }
 
-    /** The size of the segments in a folder whose cluster file is not at hand; 0 if the file does not say. */
-    public static int segmentBytes(Disk disk, Memory memory) {
-        long[] values = slots(disk, memory).read();
-        return values == null ? 0 : (int) values[SEGMENT_BYTES];
+    /** What it takes to read a folder whose cluster file is not at hand. */
+    public record Layout(int segmentBytes, History history) {}
+
+    /** Empty unless every bit of the file is as some release wrote it. Nothing is changed. */
+    public static Optional<Layout> inspect(Disk disk, Memory memory) {
+        return Stream.of(slots(disk, memory), new Slots(disk, memory, FILE, NODES))
+                .filter(Slots::isUndamaged)
+                .findFirst()
+                .map(file -> Arrays.copyOf(file.read(), VALUES))
+                .map(values ->
+                        new Layout((int) values[SEGMENT_BYTES], decode(values).history()));
     }
 
     public static Slots slots(Disk disk, Memory memory) {

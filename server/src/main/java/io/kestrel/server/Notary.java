@@ -126,6 +126,11 @@ final class Notary implements Worker {
         queryDueNs = nowNs + TIMEOUTS_BETWEEN_QUERIES * node.settings().electionTimeoutNs();
         askedFrontier = sealer.frontier();
         accounts.ask(askedFrontier, node.id());
+        try {
+            sealer.review(nowNs);
+        } catch (UncheckedIOException e) {
+            complain(e);
+        }
         Long doubted;
         for (int i = 0; i < DOUBTS_PER_ROUND && (doubted = sealer.nextDoubt()) != null; i++) {
             accounts.ask(doubted, node.id());

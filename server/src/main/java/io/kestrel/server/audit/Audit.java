@@ -3,8 +3,10 @@ package io.kestrel.server.audit;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
 import io.kestrel.archive.Imprint;
+import io.kestrel.client.KestrelException;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -63,9 +65,11 @@ public final class Audit {
     /**
      * Checks the bytes from that position's segment on. Before that, only imprints are followed, from the kept head.
      *
+     * @param position as clients are shown it in that history, or else an offset, as an audit reports it
      * @throws Finding if anything is wrong
      */
-    Result run(long from, Progress progress) {
+    Result run(long position, History history, Progress progress) {
+        long from = history.offsetOf(position) == History.LOST ? position : history.offsetOf(position);
         long oldest = copies.stream().mapToLong(Copy::start).min().orElseThrow();
         long start = Math.max(oldest, geometry.segmentStart(from));
         long segment = kept == null ? start : Math.min(start, geometry.segmentStart(Math.max(0, kept.position() - 1)));
@@ -73,6 +77,10 @@ public final class Audit {
         for (; segment < end(); segment += geometry.segmentBytes()) {
             progress.at(start, Math.max(start, segment), end() == Long.MAX_VALUE ? -1 : end());
             check(segment, segment >= start);
+        }
+        if (from > end() || (from > 0 && start >= end())) {
+            throw new KestrelException("The stream here ends before position " + position
+                    + ", so nothing was checked; give --from a position that it holds.");
         }
         if (kept != null && !keptWasMet) {
             throw new Finding(

@@ -7,6 +7,7 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Upstream;
+import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.server.Account;
@@ -73,7 +74,7 @@ public final class ClusterAudit implements AutoCloseable {
                     new HistoryStore(store, geometry, host.memory(), () -> history), geometry, host.memory());
             requireLogReaches(reader, history, nodes);
             coldEnd = Math.max(end, onDisks);
-            copies.add(new ColdCopy(reader, geometry.segmentBytes(), onDisks, coldEnd, expiredEnd));
+            copies.add(new ColdCopy(reader, geometry.segmentBytes(), onDisks, coldEnd, expiredEnd, this::hasExpired));
         }
         for (Account node : nodes) {
             Network own = newNetwork();
@@ -82,7 +83,8 @@ public final class ClusterAudit implements AutoCloseable {
             upstreams.getLast().keepTo(node.history());
             copies.add(new NodeCopy(this, node, host, own, upstreams.getLast(), geometry.strideBytes()));
         }
-        return new Audit(geometry, host.memory(), copies, kept).run(from, progress);
+        return new Audit(geometry, host.memory(), copies, kept)
+                .run(from, from == 0 ? History.ORIGINAL : historyOf(nodes), progress);
     }
 
     @Override
@@ -130,6 +132,34 @@ public final class ClusterAudit implements AutoCloseable {
             network.await(askDueNs - nowNs);
         }
         return List.copyOf(answers.values());
+    }
+
+    /** An account has only the history's ID. A feed sends the whole table, once it has a leader. */
+    private History historyOf(List<Account> nodes) {
+        long id = nodes.stream().mapToLong(Account::history).max().orElseThrow();
+        Network own = newNetwork();
+        List<Long> feeds =
+                nodes.stream().map(node -> cluster.feedAddress(node.node())).toList();
+        Upstream upstream = new Upstream(host, own, cluster.settings(), key, feeds, false);
+        upstreams.add(upstream);
+        upstream.seek(From.LIVE, host.clock().nanoTime());
+        for (long startNs = host.clock().nanoTime(); upstream.latestHistory().id() < id; own.await(ASK_GAP_NS)) {
+            long nowNs = host.clock().nanoTime();
+            if (nowNs - startNs > PATIENCE_NS) {
+                throw new KestrelException(
+                        "No node with a leader says where that position is; see `kestrel status`, or leave out --from.");
+            }
+            upstream.poll(0, nowNs);
+        }
+        return upstream.latestHistory();
+    }
+
+    /** It takes both a node's record and this host's clock, as either may be wrong. */
+    private boolean hasExpired(Index index) {
+        return host.wallClock().nanoTime() - index.endTimeNs()
+                        > cluster.settings().retentionNs()
+                && freshAccounts(-1).stream()
+                        .anyMatch(node -> node.expiredEnd() >= index.imprint().end());
     }
 
     /** The nodes are asked again after the store, as it may have been given more meanwhile. */

@@ -3,6 +3,7 @@ package io.kestrel.server.audit;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.Index;
+import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The cold tier, read straight from its store. */
@@ -12,13 +13,17 @@ final class ColdCopy implements Copy {
     private final long end;
     private final long expiredEnd;
     private final int segmentBytes;
+    private final Predicate<Index> hasExpired;
 
     /**
      * @param onDisks where the nodes' own segments start
      * @param end how far the nodes believe that it reaches
      * @param expiredEnd how far any node has recorded that the stream expired
+     * @param hasExpired whether a segment may be deleted by now
      */
-    ColdCopy(ColdReader reader, int segmentBytes, long onDisks, long end, long expiredEnd) {
+    ColdCopy(
+            ColdReader reader, int segmentBytes, long onDisks, long end, long expiredEnd, Predicate<Index> hasExpired) {
+        this.hasExpired = hasExpired;
         this.reader = reader;
         this.start = Math.min(onDisks, reader.first());
         this.end = end;
@@ -52,8 +57,13 @@ final class ColdCopy implements Copy {
         return reader.read(stride, into) ? into.capacity() : 0;
     }
 
+    /** Expiry deletes a segment's object first, and its index a moment later. */
     @Override
     public boolean hasLetGo(long segment) {
+        Index index = reader.index(segment);
+        if (index != null && hasExpired.test(index)) {
+            return true;
+        }
         long first = reader.first();
         return first > segment && first > start && first != Long.MAX_VALUE;
     }

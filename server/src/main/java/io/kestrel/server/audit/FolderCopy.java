@@ -9,6 +9,7 @@ import io.kestrel.archive.Slots;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
+import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import io.kestrel.server.Identity;
@@ -46,18 +47,17 @@ public final class FolderCopy implements Copy {
         Slots startFile = Segments.startFile(disk, memory);
         long[] recorded = startFile.read();
         long start = recorded == null ? 0 : recorded[0];
-        if (!Identity.slots(disk, memory).isUndamaged()) {
-            throw new Finding(start, "the file named ballot is damaged");
-        }
+        Identity.Layout layout = Identity.inspect(disk, memory)
+                .orElseThrow(() -> new Finding(start, "the file named ballot is damaged"));
         if (exists(disk, "start") && !startFile.isUndamaged()) {
             throw new Finding(start, "the file named start is damaged");
         }
         if (exists(disk, Expiry.FILE) && !Expiry.slots(disk, memory).isUndamaged()) {
             throw new Finding(start, "the file named expired is damaged");
         }
-        Geometry geometry = Geometry.of(Identity.segmentBytes(disk, memory));
+        Geometry geometry = Geometry.of(layout.segmentBytes());
         FolderCopy copy = new FolderCopy(disk, memory, geometry, start);
-        Audit.Result result = new Audit(geometry, memory, List.of(copy), kept).run(from, progress);
+        Audit.Result result = new Audit(geometry, memory, List.of(copy), kept).run(from, layout.history(), progress);
         copy.catalog.firstDamaged().ifPresent(segment -> {
             throw new Finding(segment, "the record of the segment's seal is damaged");
         });
@@ -107,7 +107,24 @@ public final class FolderCopy implements Copy {
         boolean cutOff = claimsPlace && batchAt(end, stride, offset) != null && next.epoch() < lastEpoch;
         return catalog.get(geometry.segmentStart(end)) == null
                 && (cutOff || !(claimsPlace || claimsChain))
+                && !goesOnInStride(end, lastEpoch, stride)
                 && !goesOnAfter(end, lastEpoch);
+    }
+
+    /** A lost write leaves zeros or old bytes, which look like the log's end, in front of batches that are sound. */
+    private boolean goesOnInStride(long end, int lastEpoch, UnsafeBuffer stride) {
+        long first = geometry.strideStart(end);
+        Batch header = new Batch();
+        for (int offset = (int) (end - first) + Frame.ALIGNMENT;
+                offset + Batch.HEADER_BYTES <= stride.capacity();
+                offset += Frame.ALIGNMENT) {
+            if (header.wrap(stride, offset).position() == first + offset
+                    && header.epoch() >= lastEpoch
+                    && batchAt(first + offset, stride, offset) != null) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Looks at each stride of this segment and the next, and at the start of any later file. */
