@@ -92,6 +92,7 @@
     <field name="knownCommit" id="9" type="int64"/>
     <field name="timeNs" id="10" type="int64"/>
     <field name="echoNs" id="11" type="int64"/>
+    <field name="expiredEnd" id="12" type="int64"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>

@@ -4,8 +4,9 @@ import io.kestrel.log.Memory;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * How far some node has let the stream go for its age. It explains a gap in the cold tier even after the clocks have gone
- * back. One node's word is enough for that, so it is never a reason to delete anything.
+ * How far some node has let the stream go on purpose: for its age, or under {@code expire_by_size}. Nothing beyond this is
+ * ever called expired; what a node lacks there is missing. One node's word extends the record, so the record is never a
+ * reason to delete anything.
  */
 public final class Expiry {
     public static final String FILE = "expired";
@@ -13,11 +14,13 @@ public final class Expiry {
     private final Slots file;
     private final AtomicLong end = new AtomicLong();
     private volatile long recordedEnd;
+    private boolean hasFile;
 
     Expiry(Disk disk, Memory memory) {
         this.file = slots(disk, memory);
         long[] found = file.read();
         this.recordedEnd = found == null ? 0 : found[0];
+        this.hasFile = found != null;
         end.set(recordedEnd);
     }
 
@@ -39,12 +42,18 @@ public final class Expiry {
         end.accumulateAndGet(position, Math::max);
     }
 
+    /** False for a new folder, and for one from a build that kept this record only with a cold tier. */
+    boolean hasFile() {
+        return hasFile;
+    }
+
     /** For the housekeeping thread. */
     void record() {
         long latest = end.get();
-        if (latest > recordedEnd) {
+        if (latest > recordedEnd || !hasFile) {
             file.write(latest);
             recordedEnd = latest;
+            hasFile = true;
         }
     }
 }

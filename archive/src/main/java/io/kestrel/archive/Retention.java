@@ -116,6 +116,10 @@ public final class Retention {
         this.wallClock = wallClock;
         this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
+        if (custody.checkedEnd() < 0 && !segments.expiry().hasFile()) {
+            // Without a cold tier, an earlier build recorded expiry only by moving the log's start.
+            segments.expiry().extendTo(segments.oldest());
+        }
     }
 
     /** For any thread. */
@@ -164,7 +168,7 @@ public final class Retention {
         boolean expires = next + bytes(SEGMENTS_ALWAYS_KEPT) <= settled
                 && next <= custody.sealedEnd()
                 && (makesRoom || startedLongAgo(next));
-        if (expires && custody.checkedEnd() >= 0 && next > custody.checkedEnd()) {
+        if (expires && next > custody.checkedEnd()) {
             segments.expiry().extendTo(next);
         }
         segments.expiry().record();

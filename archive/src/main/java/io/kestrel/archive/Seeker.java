@@ -22,11 +22,17 @@ public final class Seeker {
         this.stride = memory.allocate(geometry.strideBytes());
     }
 
+    /** The answer to a search that ended at a read with that result of {@link StreamReader#read}. */
+    public static Place failure(long readResult) {
+        return Place.failure(readResult == StreamReader.MISSING ? Place.Result.MISSING : Place.Result.UNAVAILABLE, 0);
+    }
+
+    /** Says {@code EXPIRED} of whatever is before this reader's oldest position. The caller must find out whether it has. */
     public Place find(From from) {
         long oldest = reader.oldest();
         long commit = reader.commit();
         if (commit <= oldest) {
-            return unavailable();
+            return failure(StreamReader.UNREADABLE);
         }
         return switch (from.kind()) {
             case START -> Place.at(oldest);
@@ -47,8 +53,9 @@ public final class Seeker {
         if (position >= commit) {
             return position == commit ? Place.at(commit) : Place.failure(Place.Result.AHEAD, commit);
         }
-        if (!scan(geometry.strideStart(position), at -> at.end() > position)) {
-            return unavailable();
+        int bytes = reader.read(geometry.strideStart(position), stride);
+        if (!scan(bytes, at -> at.end() > position)) {
+            return failure(bytes);
         }
         boolean found = batch.position() == position;
         while (!found && batch.nextFrame()) {
@@ -57,24 +64,28 @@ public final class Seeker {
         return new Place(found ? Place.Result.FOUND : Place.Result.NOT_A_MESSAGE, batch.position(), position);
     }
 
-    /** A time that has not come yet is found at the end; the reader then skips what is too early. */
+    /** The place may be a little early, as the reader skips what is stamped before its time. */
     private Place findTime(long timeNs, long oldest, long commit) {
         long start = lastStrideWhere(at -> at.timeNs() < timeNs, oldest, commit);
-        if (start < 0) {
-            return unavailable();
+        int bytes = start < 0 ? (int) start : reader.read(start, stride);
+        if (bytes < 0) {
+            return failure(bytes);
         }
         // Equal is not enough: messages with that very time may have expired.
-        if (oldest > 0 && batch.timeNs() >= timeNs) {
+        if (oldest > 0 && batch.wrap(stride, 0).timeNs() >= timeNs) {
             return Place.failure(Place.Result.EXPIRED, oldest);
         }
-        return Place.at(scan(start, at -> at.timeNs() >= timeNs) ? batch.position() : start);
+        if (scan(bytes, at -> at.timeNs() >= timeNs)) {
+            return Place.at(batch.position());
+        }
+        return start + bytes < commit ? Place.at(start) : Place.failure(Place.Result.AHEAD, commit);
     }
 
     private Place findNumber(long number, long oldest, long commit) {
         long start = lastStrideWhere(at -> at.messagesBefore() < number, oldest, commit);
-        int bytes = start < 0 ? -1 : reader.read(start, stride);
+        int bytes = start < 0 ? (int) start : reader.read(start, stride);
         if (bytes < 0) {
-            return unavailable();
+            return failure(bytes);
         }
         long passed = batch.wrap(stride, 0).messagesBefore();
         if (passed >= number) {
@@ -88,39 +99,47 @@ public final class Seeker {
                 }
             }
         }
-        return passed + 1 == number ? Place.at(start + bytes) : Place.failure(Place.Result.AHEAD, commit);
+        if (passed + 1 == number) {
+            return Place.at(start + bytes);
+        }
+        return start + bytes < commit ? failure(StreamReader.MISSING) : Place.failure(Place.Result.AHEAD, commit);
     }
 
-    /** Or the oldest if there is none; negative if one cannot be read. Leaves {@link #batch} at its first batch. */
+    /**
+     * Or the oldest if there is none; or the negative result of a read that failed. Strides that are missing are left out, by
+     * galloping past them, so that a hole in the cold tier fails only the searches whose answer is in it.
+     */
     private long lastStrideWhere(Predicate<Batch> holds, long oldest, long commit) {
         long low = oldest;
         long high = geometry.strideStart(commit - 1);
         while (low < high) {
             long middle = geometry.strideEnd(low + (high - low - 1) / 2);
-            if (reader.read(middle, stride) < 0) {
-                return -1;
+            long probe = middle;
+            int bytes = reader.read(probe, stride);
+            for (long step = geometry.strideBytes(); bytes == StreamReader.MISSING && probe < high; step *= 2) {
+                probe = Math.min(high, probe + step);
+                bytes = reader.read(probe, stride);
             }
-            if (holds.test(batch.wrap(stride, 0))) {
-                low = middle;
-            } else {
+            if (bytes == StreamReader.MISSING) {
                 high = middle - geometry.strideBytes();
+            } else if (bytes < 0) {
+                return bytes;
+            } else if (holds.test(batch.wrap(stride, 0))) {
+                low = probe;
+            } else {
+                high = probe - geometry.strideBytes();
             }
         }
-        return scan(low, at -> true) ? low : -1;
+        return low;
     }
 
     /** Leaves {@link #batch} at the stride's first batch that is wanted. */
-    private boolean scan(long start, Predicate<Batch> wanted) {
-        int bytes = reader.read(start, stride);
+    private boolean scan(int bytes, Predicate<Batch> wanted) {
         for (int offset = 0; offset < bytes; offset += batch.length()) {
             if (wanted.test(batch.wrap(stride, offset))) {
                 return true;
             }
         }
         return false;
-    }
-
-    private static Place unavailable() {
-        return Place.failure(Place.Result.UNAVAILABLE, 0);
     }
 }

@@ -54,6 +54,7 @@ final class Locator implements AutoCloseable {
                 yield null;
             }
             case EXPIRED -> throw expired(history.positionOf(place.position()));
+            case MISSING -> throw missing("The place where this subscriber is to start");
             case NOT_A_MESSAGE, UNAVAILABLE ->
                 throw new KestrelException("Position " + from.value()
                         + " is not the start of a message; use one that an acknowledgment or a delivery named.");
@@ -71,6 +72,12 @@ final class Locator implements AutoCloseable {
     static KestrelException expired(long oldest) {
         return new KestrelException(
                 "That part of the stream has expired; the oldest position kept is " + oldest + ", so start there.");
+    }
+
+    static KestrelException missing(String what) {
+        return new KestrelException(
+                what + " is missing or damaged in the cold tier, if there is one, and no node within reach has it;"
+                        + " have it restored, or read from a node that keeps more. `kestrel verify` names what is missing.");
     }
 
     static KestrelException lost(String what, History history) {

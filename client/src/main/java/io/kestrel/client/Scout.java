@@ -32,6 +32,7 @@ final class Scout {
     private long nowNs;
     private long lackingSinceNs = NEVER;
     private long missingSinceNs = NEVER;
+    private long placeMissingSinceNs = NEVER;
     private long settledNs = Long.MIN_VALUE;
 
     Scout(Source[] sources, boolean wantsRelay, boolean avoidsCrowds, Lag lag) {
@@ -57,13 +58,39 @@ final class Scout {
     void restart() {
         lackingSinceNs = NEVER;
         missingSinceNs = NEVER;
+        placeMissingSinceNs = NEVER;
         lag.restart();
+        for (Source source : sources) {
+            source.hasDeclined = false;
+            source.missesPlace = false;
+        }
     }
 
     /** The active source has just told its commit position. */
     void onCommit() {
         lag.onCommit(active.commit, needed, nowNs);
         active.crowdedUntilNs = avoidsCrowds && lag.isStranded() ? NEVER : Long.MIN_VALUE;
+    }
+
+    /** A source could not answer the search. Returns true if every node that might has long said that the place is missing. */
+    boolean onDeclined(Source declining, boolean isMissing) {
+        declining.onStuck(needed, nowNs);
+        declining.hasDeclined = true;
+        declining.missesPlace = isMissing;
+        boolean anyIsLeft = false;
+        boolean anyMayKnow = false;
+        for (Source source : sources) {
+            Fitness fitness = fitness(source);
+            anyIsLeft |= fitness.compareTo(Fitness.LACKING) > 0;
+            boolean isNode = fitness != Fitness.SILENT && !source.has(Feeds.RELAY);
+            anyMayKnow |=
+                    isNode && !source.missesPlace && (needed < 0 ? source.has(Feeds.CURRENT) : source.holds(needed));
+        }
+        for (Source source : sources) {
+            source.hasDeclined &= anyIsLeft || source.isShunned(nowNs);
+        }
+        placeMissingSinceNs = anyMayKnow ? NEVER : Math.min(placeMissingSinceNs, isMissing ? nowNs : NEVER);
+        return isMissing && placeMissingSinceNs != NEVER && nowNs - placeMissingSinceNs >= MISSING_IS_FINAL_NS;
     }
 
     Source find(long session) {
@@ -93,7 +120,7 @@ final class Scout {
         // Otherwise all would stay with whichever relay answered first, and a restarted one would get no readers back.
         boolean firstIsIdeal = ideal == Fitness.RELAY && isRecent(sources[0]) && fitness(sources[0]) == ideal;
         moveTo(firstIsIdeal ? sources[0] : best);
-        lackingSinceNs = oldestIfExpired() >= 0 ? Math.min(lackingSinceNs, nowNs) : NEVER;
+        lackingSinceNs = oldestIfGone() >= 0 ? Math.min(lackingSinceNs, nowNs) : NEVER;
         missingSinceNs = nobodyHasIt() ? Math.min(missingSinceNs, nowNs) : NEVER;
     }
 
@@ -111,11 +138,22 @@ final class Scout {
     }
 
     /** If the position needed has long been gone from every node that got past it: the oldest kept. Otherwise -1. */
-    long expiredBefore() {
-        return lackingSinceNs == NEVER || nowNs - lackingSinceNs < LACKING_IS_FINAL_NS ? -1 : oldestIfExpired();
+    long goneBefore() {
+        return lackingSinceNs == NEVER || nowNs - lackingSinceNs < LACKING_IS_FINAL_NS ? -1 : oldestIfGone();
     }
 
-    /** Whether the position needed has long been missing from the cold tier, and on the disk of no node that answers. */
+    /** If the position needed is gone, and a node says that it has expired: where what has expired ends. Otherwise -1. */
+    long expiredBefore() {
+        long end = -1;
+        if (goneBefore() >= 0) {
+            for (Source source : sources) {
+                end = fitness(source) == Fitness.SILENT ? end : Math.max(end, source.expiredEnd);
+            }
+        }
+        return end > needed ? end : -1;
+    }
+
+    /** Whether the position needed has not expired, but has long been neither in the cold tier nor on a node that answers. */
     boolean isMissing() {
         return missingSinceNs != NEVER && nowNs - missingSinceNs >= MISSING_IS_FINAL_NS && nobodyHasIt();
     }
@@ -153,7 +191,7 @@ final class Scout {
     }
 
     /** A node that has not got that far, or cannot read it, has no say: it may be waiting for the very same bytes. */
-    private long oldestIfExpired() {
+    private long oldestIfGone() {
         long oldest = NEVER;
         for (Source source : sources) {
             boolean past = fitness(source) != Fitness.SILENT && source.commit > needed;
@@ -169,10 +207,12 @@ final class Scout {
         boolean anyMisses = false;
         for (Source source : sources) {
             boolean misses = nowNs < source.missingUntilNs && source.stuckAt == needed;
-            if (!misses && fitness(source) != Fitness.SILENT && source.oldest <= needed && needed < source.commit) {
+            boolean answers = fitness(source) != Fitness.SILENT;
+            if (!misses && answers && source.holds(needed)) {
                 return false;
             }
-            anyMisses |= misses;
+            anyMisses |= misses
+                    || (answers && source.expiredEnd >= 0 && source.expiredEnd <= needed && needed < source.oldest);
         }
         return anyMisses;
     }

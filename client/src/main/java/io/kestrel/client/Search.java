@@ -15,8 +15,12 @@ final class Search {
 
     private Place place;
 
+    /** Stays the same when the source changes, so that a slow answer still counts. */
+    private int request;
+
     void start(From wanted) {
         from = wanted;
+        request++;
         place = null;
     }
 
@@ -42,7 +46,7 @@ final class Search {
         return from != null && from.kind() == From.Kind.POSITION ? from.value() : -1;
     }
 
-    void send(Session session, int request, long history, Wire wire, Socket socket) {
+    void send(Session session, long history, Wire wire, Socket socket) {
         wire.begin(new SeekEncoder())
                 .session(session.id())
                 .value(from.value())
@@ -52,8 +56,8 @@ final class Search {
         session.send(wire, socket);
     }
 
-    /** Takes the open datagram, and returns what it says; null if it does not answer that request. */
-    Place.Result onFound(Wire wire, int request) {
+    /** Takes the open datagram, and returns what it says; null if it does not answer the present question. */
+    Place.Result onFound(Wire wire) {
         FoundDecoder found = new FoundDecoder();
         if (from == null || !wire.read(found) || found.request() != request) {
             return null;
@@ -62,6 +66,7 @@ final class Search {
         boolean known = found.result() >= 0 && found.result() < results.length;
         Place.Result result = known ? results[found.result()] : Place.Result.UNAVAILABLE;
         boolean othersMayKnow = result == Place.Result.UNAVAILABLE
+                || result == Place.Result.MISSING
                 || (result == Place.Result.EXPIRED && from.kind() == From.Kind.POSITION);
         if (!othersMayKnow) {
             end(new Place(result, found.batch(), found.position()));

@@ -38,6 +38,9 @@ final class Source {
     long serial;
     long oldest;
     long commit;
+
+    /** Only what is before this may be called expired; negative if the source cannot tell. */
+    long expiredEnd = -1;
     /** When the question was sent that its last offer answered. */
     long offerAskedNs = Long.MIN_VALUE;
 
@@ -50,6 +53,12 @@ final class Source {
     long missingUntilNs = Long.MIN_VALUE;
 
     long crowdedUntilNs = Long.MIN_VALUE;
+
+    /** It could not answer the present search, and is not asked again until the others have failed too. */
+    boolean hasDeclined;
+
+    /** Its last answer to the present search was that the place is missing. */
+    boolean missesPlace;
 
     /** Since when an answer has been owed; {@link Long#MAX_VALUE} if none is. */
     private long askedSinceNs = Long.MAX_VALUE;
@@ -103,6 +112,10 @@ final class Source {
         shunnedUntilNs = nowNs + SHUN_NS;
     }
 
+    boolean isShunned(long nowNs) {
+        return nowNs < shunnedUntilNs;
+    }
+
     void onOffer(OfferDecoder offer, long nowNs) {
         serial = offer.serial();
         heardNs = nowNs;
@@ -110,6 +123,7 @@ final class Source {
         handshake.abandon();
         oldest = offer.oldest();
         commit = offer.commit();
+        expiredEnd = offer.expiredEnd();
         flags = offer.flags();
         offerAskedNs = offer.echoNs();
         clock.onAnswer(offer.echoNs(), offer.timeNs(), nowNs);
@@ -133,6 +147,10 @@ final class Source {
         return serial != 0;
     }
 
+    boolean holds(long position) {
+        return oldest <= position && position < commit;
+    }
+
     boolean has(int flag) {
         return (flags & flag) != 0;
     }
@@ -142,7 +160,7 @@ final class Source {
         if (session == null || !hasOffered() || isOfOtherHistory || isSilentFor(silenceNs, nowNs)) {
             return Fitness.SILENT;
         }
-        if ((needed >= 0 && needed < oldest) || nowNs < shunnedUntilNs) {
+        if ((needed >= 0 && needed < oldest) || hasDeclined || isShunned(nowNs)) {
             return Fitness.LACKING;
         }
         if (!has(Feeds.CURRENT)) {

@@ -388,9 +388,7 @@ public final class Subscriber implements AutoCloseable {
             throw Locator.expired(cursor.history().positionOf(upstream.expiredBefore()));
         }
         if (!cursor.isClosed() && work == 0 && upstream.isMissing()) {
-            throw new KestrelException(
-                    "The stream after position " + position() + " is missing or damaged in the cold tier, and no"
-                            + " node within reach has it; have it restored, and resume there. `kestrel verify` names the object.");
+            throw Locator.missing("The stream after position " + position());
         }
         return work;
     }

@@ -177,12 +177,17 @@ public final class Upstream implements AutoCloseable {
         return judge().fitness().compareTo(Source.Fitness.STALE) >= 0;
     }
 
-    /** If the position needed has long been gone from every node that got past it: the oldest kept. Otherwise -1. */
+    /** If the position needed has long been gone from every node that got past it: the oldest kept. Otherwise -1. That does not say why. */
+    public long goneBefore() {
+        return judge().goneBefore();
+    }
+
+    /** If the position needed is gone, and a node has it on record as expired: where what has expired ends. Otherwise -1. */
     public long expiredBefore() {
         return judge().expiredBefore();
     }
 
-    /** Whether the position needed has long been missing from the cold tier, and on the disk of no node that answers. */
+    /** Whether the position needed has not expired, but has long been neither in the cold tier nor on a node that answers. */
     boolean isMissing() {
         return judge().isMissing();
     }
@@ -268,6 +273,8 @@ public final class Upstream implements AutoCloseable {
         }
         if (search.isOn() && expiredBefore() >= 0) {
             search.end(Place.failure(Place.Result.EXPIRED, expiredBefore()));
+        } else if (search.isOn() && isMissing()) {
+            search.end(Place.failure(Place.Result.MISSING, 0));
         }
         long gapNs = ASK_GAP_NS + spreadNs;
         // While bytes keep coming, they show that the source lives and reveal any loss, so a busy one is asked less.
@@ -292,7 +299,7 @@ public final class Upstream implements AutoCloseable {
             demands.sendWithoutFlow(source, flow, nowNs);
         }
         if (source == scout.active() && search.isOn()) {
-            search.send(source.session, flow, demands.history, wire, socket);
+            search.send(source.session, demands.history, wire, socket);
         }
     }
 
@@ -399,8 +406,11 @@ public final class Upstream implements AutoCloseable {
     }
 
     private void onFound(Source source) {
-        if (source == scout.active() && search.onFound(wire, flow) == Place.Result.UNAVAILABLE) {
-            source.onStuck(needed(), nowNs);
+        Place.Result result = search.onFound(wire);
+        if (result == Place.Result.UNAVAILABLE || result == Place.Result.MISSING) {
+            if (judge().onDeclined(source, result == Place.Result.MISSING)) {
+                search.end(Place.failure(result, 0));
+            }
             reviewDueNs = Long.MIN_VALUE;
         }
     }

@@ -14,7 +14,9 @@ public record Place(Result result, long batch, long position) {
         AHEAD,
         NOT_A_MESSAGE,
         /** This source cannot tell; another may. */
-        UNAVAILABLE
+        UNAVAILABLE,
+        /** This source should have that part of the stream, as it has not expired, but does not; another may. */
+        MISSING
     }
 
     public static Place at(long batch) {

@@ -8,7 +8,7 @@ import io.kestrel.archive.Imprint;
  * @param fitToUpload it has the stream, and its uploads have neither failed lately nor hung
  * @param oldest the start of its own disk's segments
  * @param agreedEnd how far it has segments that a majority has sealed alike, and so could upload
- * @param expiredEnd as far as it knows, some node has let all before this go for its age
+ * @param expiredEnd as far as it knows, some node has let all before this go, for its age or size
  * @param storedEnd the first segment that it does not know to be in the cold tier; negative if it cannot tell
  * @param uploadLease the number of the lease by which it uploads, or 0
  * @param keepsFromNs its clock less its retention

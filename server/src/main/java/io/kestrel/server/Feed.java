@@ -274,7 +274,8 @@ final class Feed implements Worker {
                 .flags((byte) flags)
                 .knownCommit(terms.commitTimes().end())
                 .timeNs(clock.nanoTime())
-                .echoNs(echoNs);
+                .echoNs(echoNs)
+                .expiredEnd(archive.expiredEnd());
         history.write(wire.out(), wire.extend(history.bytes()));
         outlet.session.send(wire, socket);
     }

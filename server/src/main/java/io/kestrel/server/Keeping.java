@@ -58,7 +58,7 @@ final class Keeping implements Retention.Custody {
         this.tier = store == null
                 ? null
                 : new ColdTier(node.geometry(), node.counters(), node.host().clock());
-        this.coldReaders = store == null ? null : new ColdReaderPool(tier);
+        this.coldReaders = store == null ? null : new ColdReaderPool(tier, this::expiredEnd);
     }
 
     List<Worker> workers(DiskWriter writer, Retention retention) {
@@ -97,10 +97,19 @@ final class Keeping implements Retention.Custody {
         return workers;
     }
 
+    /** For any thread: as {@link PeerArchives#expiredEnd}. */
+    long expiredEnd(long oldest) {
+        return peers.expiredEnd(storage.segments.expiry().end(), oldest);
+    }
+
     private BooleanSupplier addColdReader(Network network) {
         Memory memory = node.host().memory();
-        Tiers tiers =
-                new Tiers(storage.segments, tier, new ColdReader(store, node.geometry(), memory), node.counters());
+        Tiers tiers = new Tiers(
+                storage.segments,
+                storage.segments.expiry(),
+                tier,
+                new ColdReader(store, node.geometry(), memory),
+                node.counters());
         return coldReaders.addThread(network, new StreamReader(storage.terms, tiers, node.geometry()), memory);
     }
 

@@ -141,7 +141,7 @@ final class Mirror implements Worker {
         }
         if (link == Chain.Link.BROKEN) {
             upstream.distrust(chain.position(), nowNs);
-        } else if (upstream.expiredBefore() >= 0) {
+        } else if (upstream.goneBefore() >= 0) {
             locateAgain();
         } else if (upstream.isCurrent() && upstream.commit() - chain.position() <= windowBytes && terms.commit() > 0) {
             terms.markCurrentUntil(nowNs + leaseNs);

@@ -136,8 +136,8 @@ public final class Node implements AutoCloseable {
         vitals = new Vitals(node, segments);
         PeerArchives archives = new PeerArchives(node);
         Keeping keeping = new Keeping(node, resources, storage, archives, vitals::leads);
-        ArchiveReader archive =
-                new ArchiveReader(host, terms, segments, node.geometry(), storage.scheduler, keeping.coldReaders);
+        ArchiveReader archive = new ArchiveReader(
+                host, terms, segments, node.geometry(), storage.scheduler, keeping.coldReaders, keeping::expiredEnd);
         for (int i = 0; i < DiskScheduler.MAX_READS; i++) {
             workers.add(archive.addThread(resources.network()));
         }

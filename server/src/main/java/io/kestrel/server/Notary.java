@@ -66,6 +66,7 @@ final class Notary implements Worker {
     private long queryDueNs = Long.MIN_VALUE;
     private long sealDueNs = Long.MIN_VALUE;
     private long askedFrontier;
+    private long askedOldest;
     private boolean failing;
 
     Notary(Context node, Network network, Parts parts) {
@@ -101,7 +102,10 @@ final class Notary implements Worker {
         if (parts.tier != null) {
             parts.lease.review(parts.leads.getAsBoolean(), parts.agreedEnd(), parts.tier.storedEnd());
         }
-        if (nowNs >= queryDueNs || sealer.frontier() != askedFrontier) {
+        // Readers are not told of this node's new start until the peers have said that they keep no more.
+        if (nowNs >= queryDueNs
+                || sealer.frontier() != askedFrontier
+                || parts.storage.segments.oldest() != askedOldest) {
             ask(nowNs);
         }
         return advanced ? 1 : 0;
@@ -125,6 +129,7 @@ final class Notary implements Worker {
     private void ask(long nowNs) {
         queryDueNs = nowNs + TIMEOUTS_BETWEEN_QUERIES * node.settings().electionTimeoutNs();
         askedFrontier = sealer.frontier();
+        askedOldest = parts.storage.segments.oldest();
         accounts.ask(askedFrontier, node.id());
         Long doubted;
         for (int i = 0; i < DOUBTS_PER_ROUND && (doubted = sealer.nextDoubt()) != null; i++) {

@@ -49,7 +49,8 @@ public final class Relay implements AutoCloseable {
             this.terms = stream.terms;
             Ledger ledger = new Ledger(cluster.id(), settings.geometry());
             DiskScheduler scheduler = new DiskScheduler(clock, settings, terms::commit, counters);
-            ArchiveReader archive = new ArchiveReader(host, terms, Shelf.NONE, settings.geometry(), scheduler, null);
+            ArchiveReader archive =
+                    new ArchiveReader(host, terms, Shelf.NONE, settings.geometry(), scheduler, null, _ -> -1);
             Feed.Station station = new Feed.Station(
                     key,
                     new Switchboard(host, settings, List.of(listenAddress)),

@@ -59,7 +59,7 @@ final class Searches {
                 && pending.stream().filter(search -> !search.lookup.isCold()).count() < MAX_PENDING;
     }
 
-    /** Only a current source knows where the stream ends, and only a node where it starts. */
+    /** Only a current source knows where the stream ends. A time that has not come yet is found there. */
     private boolean answer(Search search, long nowNs) {
         if (!search.lookup.isDone()) {
             return false;
@@ -67,9 +67,10 @@ final class Searches {
         Place place = search.lookup.result();
         From.Kind kind = search.from.kind();
         boolean aboutEnd = kind == From.Kind.LIVE || place.result() == Place.Result.AHEAD;
-        boolean aboutStart = (kind == From.Kind.START && place.batch() > 0) || place.result() == Place.Result.EXPIRED;
+
         boolean knowsEnd = feed.terms.isCurrent(nowNs) && feed.terms.commit() != 0;
-        boolean unfit = (aboutEnd && !knowsEnd) || (aboutStart && feed.isRelay());
+        boolean unfit = aboutEnd && !knowsEnd;
+        place = aboutEnd && kind == From.Kind.TIME ? Place.at(place.position()) : place;
         feed.wire
                 .begin(new FoundEncoder())
                 .session(search.outlet.session.id())

@@ -1,5 +1,6 @@
 package io.kestrel.archive.cold;
 
+import io.kestrel.archive.Expiry;
 import io.kestrel.archive.Shelf;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
@@ -9,13 +10,15 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** The local segments with the cold tier behind them, for one thread that may wait for the store. */
 public final class Tiers implements Shelf {
     private final Shelf local;
+    private final Expiry expiry;
     private final ColdTier tier;
     private final ColdReader cold;
     private final Counters counters;
     private long missing = -1;
 
-    public Tiers(Shelf local, ColdTier tier, ColdReader cold, Counters counters) {
+    public Tiers(Shelf local, Expiry expiry, ColdTier tier, ColdReader cold, Counters counters) {
         this.local = local;
+        this.expiry = expiry;
         this.tier = tier;
         this.cold = cold;
         this.counters = counters;
@@ -38,7 +41,8 @@ public final class Tiers implements Shelf {
                 return true;
             }
             tier.onMissed(stride);
-            if (cold.first() <= stride) {
+            // Otherwise it has expired, and the start of the tier is about to pass it.
+            if (stride >= expiry.end() || cold.first() <= stride) {
                 missing = stride;
                 tier.onFailure("position " + stride + " is missing or damaged there; run `kestrel verify`");
             }

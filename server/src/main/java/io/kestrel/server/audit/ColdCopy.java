@@ -8,6 +8,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** The cold tier, read straight from its store. */
 final class ColdCopy implements Copy {
     private final ColdReader reader;
+    private final long firstAtStart;
     private final long start;
     private final long end;
     private final long expiredEnd;
@@ -20,7 +21,9 @@ final class ColdCopy implements Copy {
      */
     ColdCopy(ColdReader reader, int segmentBytes, long onDisks, long end, long expiredEnd) {
         this.reader = reader;
-        this.start = Math.min(onDisks, reader.first());
+        this.firstAtStart = Math.min(onDisks, reader.first());
+        // What the store lacks beyond the record of expiry is missing, even at its start.
+        this.start = Math.min(firstAtStart, expiredEnd);
         this.end = end;
         this.expiredEnd = expiredEnd;
         this.segmentBytes = segmentBytes;
@@ -55,7 +58,7 @@ final class ColdCopy implements Copy {
     @Override
     public boolean hasLetGo(long segment) {
         long first = reader.first();
-        return first > segment && first > start && first != Long.MAX_VALUE;
+        return first > segment && first > firstAtStart && first != Long.MAX_VALUE;
     }
 
     /** One node's word, which a wrong clock or setting can buy, may explain a gap but must not pass it. */

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -35,6 +36,7 @@ public final class ArchiveReader {
     private final Shelf shelf;
     private final Geometry geometry;
     private final ColdReaderPool cold;
+    private final LongUnaryOperator expiredEnd;
     /** The lowest class comes first, or its floor would never be asked for while a higher one kept every thread busy. */
     private final List<ClassQueue> queues = new ArrayList<>();
 
@@ -42,19 +44,24 @@ public final class ArchiveReader {
     /** The one idle thread that asks again for requests that were refused. */
     private volatile ReaderThread retrier;
 
-    /** {@code cold} is null if there is no cold tier. */
+    /**
+     * @param cold null if there is no cold tier
+     * @param expiredEnd gives {@link #expiredEnd} for this node's {@link #oldest}
+     */
     public ArchiveReader(
             Host host,
             TermBuffers terms,
             Shelf shelf,
             Geometry geometry,
             DiskScheduler scheduler,
-            ColdReaderPool cold) {
+            ColdReaderPool cold,
+            LongUnaryOperator expiredEnd) {
         this.host = host;
         this.terms = terms;
         this.shelf = shelf;
         this.geometry = geometry;
         this.cold = cold;
+        this.expiredEnd = expiredEnd;
         for (ReadClass readClass : List.of(ReadClass.REPLAY, ReadClass.LOOKUP, ReadClass.CATCH_UP)) {
             queues.add(new ClassQueue(
                     readClass, scheduler.ticket(readClass, this::wakeOne), new ConcurrentLinkedQueue<>()));
@@ -71,6 +78,14 @@ public final class ArchiveReader {
     public long oldest() {
         long local = Math.min(shelf.oldest(), terms.floor());
         return cold == null ? local : Math.min(local, cold.oldest());
+    }
+
+    /**
+     * For any thread: only what is before this may be called expired. From here to {@link #oldest} the stream is missing on
+     * this node. It may go back, and is negative while the node cannot tell.
+     */
+    public long expiredEnd() {
+        return expiredEnd.applyAsLong(oldest());
     }
 
     public ReadRequest<Place> find(From from, Network asker) {
@@ -130,7 +145,7 @@ public final class ArchiveReader {
             this.name = name;
             this.network = network;
             StreamReader reader = new StreamReader(terms, shelf, geometry, () -> held.beginStride());
-            this.context = new ReadContext(reader, host.memory(), cold, false);
+            this.context = new ReadContext(reader, host.memory(), cold, false, ArchiveReader.this::expiredEnd);
         }
 
         /** A read is released in the next cycle, which is when its time has passed in the simulator too. */

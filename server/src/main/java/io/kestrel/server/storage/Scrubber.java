@@ -179,8 +179,8 @@ public final class Scrubber {
             } else {
                 segments.damaged().remove(stride);
             }
-        } else if (upstream.expiredBefore() > stride && segments.oldest() <= stride && stride < terms.floor()) {
-            long kept = geometry.segmentStart(Math.min(upstream.expiredBefore(), terms.floor()));
+        } else if (upstream.goneBefore() > stride && segments.oldest() <= stride && stride < terms.floor()) {
+            long kept = geometry.segmentStart(Math.min(upstream.goneBefore(), terms.floor()));
             LOG.warn("No node keeps position {} any more, so this one gives up all before {} too", stride, kept);
             segments.expireBefore(kept, resets);
         } else if (nowNs < deadlineNs && segments.damaged().contains(stride)) {

@@ -95,7 +95,11 @@ public final class ColdTierJanitor {
         List<String> names = cold.oldestNames(NAMES_PER_SWEEP);
         long first = ColdReader.firstIn(names);
         passGap(tier.takeMissed(), first, oldest);
-        tier.setStart(Math.min(oldest, Math.max(first, agedEnd)));
+        if (segments.expiry().end() < Math.min(first, oldest)) {
+            // The record may have been lost with every disk, and the age of what is left then stands in for it.
+            passGap(segments.expiry().end(), first, oldest);
+        }
+        tier.setStart(start(first, oldest));
         long limit = Math.min(oldest, parts.peers().oldest());
         boolean deleted = first < limit && expire(names, limit);
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
@@ -103,12 +107,17 @@ public final class ColdTierJanitor {
         return deleted;
     }
 
+    /** That the store lacks something does not show that it has expired, so the start never passes the record of expiry. */
+    private long start(long first, long oldest) {
+        return Math.min(Math.min(oldest, segments.expiry().end()), Math.max(first, agedEnd));
+    }
+
     /**
      * What grows too old before its upload leaves a gap in the store. A peer can hold up the deletion of what precedes
      * the gap for any time, and a reader in the gap must not wait for that to be told.
      */
     private void passGap(long missed, long first, long oldest) {
-        if (missed < Math.max(first, agedEnd) || missed >= oldest) {
+        if (missed < start(first, oldest) || missed >= oldest) {
             return;
         }
         long segment = node.geometry().segmentStart(missed);
@@ -116,7 +125,7 @@ public final class ColdTierJanitor {
             // Deletion goes in order, so this is damage, and all before it can still be served.
             return;
         }
-        long next = segment + segmentBytes;
+        long next = Math.max(segment + segmentBytes, Math.min(first, oldest));
         while (next < oldest && !cold.read(next, stride)) {
             next += segmentBytes;
         }
@@ -126,6 +135,7 @@ public final class ColdTierJanitor {
             long ageNs =
                     parts.peers().majorityTimeNs() - new Batch().wrap(stride, 0).timeNs();
             agedEnd = ageNs > node.settings().retentionNs() ? next : agedEnd;
+            segments.expiry().extendTo(agedEnd);
         }
     }
 

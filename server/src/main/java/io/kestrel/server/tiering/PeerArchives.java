@@ -13,12 +13,14 @@ public final class PeerArchives {
     private final Account[] accounts;
     private final long[] heardNs;
     private final long[] times;
+    private final long startedNs;
 
     public PeerArchives(Context node) {
         this.node = node;
         this.accounts = new Account[node.cluster().size()];
         this.heardNs = new long[accounts.length];
         this.times = new long[accounts.length];
+        this.startedNs = node.nowNs();
     }
 
     public synchronized void onAccount(Account account) {
@@ -55,6 +57,28 @@ public final class PeerArchives {
         return agreedNs == Long.MIN_VALUE ? 0 : agreedNs + node.settings().retentionNs();
     }
 
+    /**
+     * Where the stream starts as clients see it: all before this is on record as expired, and no node that answers keeps it.
+     * It goes back if a node that keeps more returns. It is negative while too few peers answer for this node to tell.
+     *
+     * @param recordedEnd as {@link io.kestrel.archive.Expiry#end}
+     * @param oldest the oldest position that this node has in any tier
+     */
+    public synchronized long expiredEnd(long recordedEnd, long oldest) {
+        long end = Math.min(recordedEnd, oldest);
+        int answering = 1;
+        for (int id = 0; id < accounts.length; id++) {
+            Account peer = live(id);
+            answering += peer == null ? 0 : 1;
+            // What a peer has from before a gap is no start of the stream.
+            end = peer == null || peer.commit() < oldest ? end : Math.min(end, peer.oldest());
+        }
+        boolean isTooSoon = answering < accounts.length && node.nowNs() - startedNs < silenceNs();
+        // Age is judged by a majority's clocks and settings, but size by each node alone.
+        boolean needsMajority = recordedEnd < oldest || node.settings().expireBySize();
+        return oldest > 0 && (isTooSoon || (needsMajority && answering <= accounts.length / 2)) ? -1 : end;
+    }
+
     /** No peer that answers has anything before this on its disk. */
     long oldest() {
         long oldest = Long.MAX_VALUE;
@@ -77,7 +101,10 @@ public final class PeerArchives {
 
     /** Null for this node, and for a peer that has fallen silent. */
     synchronized Account live(int id) {
-        long silenceNs = TIMEOUTS_UNTIL_SILENT * node.settings().electionTimeoutNs();
-        return node.nowNs() - heardNs[id] < silenceNs ? accounts[id] : null;
+        return node.nowNs() - heardNs[id] < silenceNs() ? accounts[id] : null;
+    }
+
+    private long silenceNs() {
+        return TIMEOUTS_UNTIL_SILENT * node.settings().electionTimeoutNs();
     }
 }

@@ -1,0 +1,198 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.Expiry;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.checks.Disaster.Reader;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Settings;
+import io.kestrel.log.From;
+import io.kestrel.server.StartMode;
+import io.kestrel.sim.world.Bucket;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Only what is on record as expired, and is kept by no node, is skipped or called expired. The rest is missing. */
+class MissingOrExpiredTest {
+    private static final int SEGMENT = Disaster.SEGMENT_BYTES;
+    private static final From EARLIEST_TIME = new From(From.Kind.TIME, 1);
+
+    private Disaster cluster;
+    private TreeMap<Long, String> acknowledged;
+
+    @Test
+    void objectsThatAreGoneFromTheStartOfTheStoreAreMissing() {
+        publishWithColdTier();
+        cluster.bucket.objects().headMap(Index.name(5L * SEGMENT)).clear();
+        cluster.world.runFor(11 * SECOND);
+
+        requireStartIsMissing(List.of());
+    }
+
+    @Test
+    void whatHadGoneColdIsMissingOnceTheStoreIsTakenOutOfTheSettings() {
+        publishWithColdTier();
+        cluster.sites.forEach(site -> restart(site, Long.MAX_VALUE, false));
+
+        requireStartIsMissing(List.of());
+    }
+
+    @Test
+    void readersGetWhatAnyNodeKeeps() {
+        publishWithBudgets(12, 1000, 1000);
+
+        for (From from : starts()) {
+            assertThat(read(from, feeds(0, 1, 2)).delivered).isEqualTo(acknowledged);
+        }
+        requireStartIsMissing(feeds(0));
+    }
+
+    @Test
+    void whatEveryNodeHasLetGoHasExpired() {
+        publishWithBudgets(12, 20, 30);
+
+        requireStartHasExpired(cluster.sites.get(2).state().oldest());
+    }
+
+    @Test
+    void folderWithoutARecordOfExpiryIsTakenToHaveExpiredWhatItLacks() {
+        publishWithBudgets(12, 12, 12);
+        for (Site site : cluster.sites) {
+            site.kill();
+            Program earlierBuild = site.host.start("earlier build");
+            site.drive.mount(earlierBuild).delete(Expiry.FILE);
+            earlierBuild.kill();
+        }
+        cluster.sites.forEach(site -> site.start());
+        cluster.awaitHealthy();
+
+        requireStartHasExpired(cluster.sites.getFirst().state().oldest());
+    }
+
+    @Test
+    void sourceThatIsOutOfTouchDoesNotSayWhereALaterTimeIs() {
+        publishWithBudgets(12, 12, 12);
+        Machine relay = cluster.fabric.machines().getLast();
+        cluster.sites.forEach(site -> cluster.fabric.cut(site.host, relay));
+        cluster.writer(2).publish(2000);
+        cluster.world.runFor(SECOND);
+        long timeNs = cluster.outside.start("clock").host().wallClock().nanoTime() - 500 * MS;
+        acknowledged = cluster.writer(3).publish(10).acknowledged;
+
+        Reader reader = read(new From(From.Kind.TIME, timeNs), cluster.cluster.relays());
+
+        assertThat(reader.error).isNull();
+        assertThat(reader.delivered).isEqualTo(acknowledged);
+    }
+
+    @Test
+    void holeInTheStoreFailsOnlyTheSearchesWhoseAnswerIsInIt() {
+        publishWithColdTier();
+        long middle = acknowledged.lastKey() / SEGMENT / 2 * SEGMENT;
+        for (long segment = middle - 2 * SEGMENT; segment <= middle + 2 * SEGMENT; segment += SEGMENT) {
+            cluster.bucket.objects().remove(Index.name(segment));
+        }
+        long after = acknowledged.higherKey(middle + 3 * SEGMENT + SEGMENT / 2);
+        long inside = acknowledged.higherKey(middle);
+
+        assertThat(read(numberAt(after), List.of()).delivered).isEqualTo(acknowledged.tailMap(after));
+        assertThat(read(From.number(1), List.of()).delivered).containsKey(acknowledged.firstKey());
+        assertThat(read(numberAt(inside), List.of()).error).contains("missing");
+        assertThat(read(From.position(inside), List.of()).error).contains("missing");
+    }
+
+    @Test
+    void slowSearchIsNotCutShortByARelayThatCannotAnswerIt() {
+        publishWithColdTier();
+        cluster.bucket.limitBandwidth(2 << 10, Bucket.Sharing.EACH_CALL);
+
+        Reader reader = cluster.reader(From.number(1));
+
+        cluster.await("it has found its place", () -> reader.delivered.containsKey(acknowledged.firstKey()));
+    }
+
+    private void requireStartIsMissing(List<Long> feeds) {
+        for (From from : starts()) {
+            Reader reader = read(from, feeds);
+            assertThat(reader.delivered).as("from %s", from).isEmpty();
+            assertThat(reader.error).contains("missing").doesNotContain("expired");
+        }
+    }
+
+    private void requireStartHasExpired(long oldest) {
+        assertThat(oldest).isPositive();
+        assertThat(read(From.START, feeds(0, 1, 2)).delivered).isEqualTo(acknowledged.tailMap(oldest));
+        for (From from : starts().subList(1, starts().size())) {
+            assertThat(read(from, feeds(0, 1, 2)).error).contains("has expired; the oldest position kept is " + oldest);
+        }
+    }
+
+    private List<From> starts() {
+        return List.of(From.START, EARLIEST_TIME, From.number(1), From.position(acknowledged.firstKey()));
+    }
+
+    private From numberAt(long position) {
+        return From.number(acknowledged.headMap(position, true).size());
+    }
+
+    private Reader read(From from, List<Long> feeds) {
+        return cluster.new Reader(cluster.outside, from, feeds).awaitOrError(acknowledged.lastKey());
+    }
+
+    private List<Long> feeds(Integer... nodes) {
+        return List.of(nodes).stream().map(cluster.cluster::feedAddress).toList();
+    }
+
+    private void publishWithColdTier() {
+        cluster = new Disaster(1, 3, true);
+        publish();
+    }
+
+    private void publishWithBudgets(int... segments) {
+        cluster = new Disaster(1, 3, false);
+        cluster.sites.forEach(site -> restart(site, (long) segments[site.id] * SEGMENT, true));
+        publish();
+    }
+
+    private void publish() {
+        acknowledged = cluster.writer(1).publish(3000).acknowledged;
+        cluster.world.runFor(SECOND);
+    }
+
+    /** Without a cold tier. */
+    private void restart(Site site, long budgetBytes, boolean expireBySize) {
+        Cluster file = cluster.cluster;
+        Settings usual = file.settings();
+        Settings changed = new Settings(
+                usual.segmentBytes(),
+                usual.terms(),
+                usual.mtu(),
+                usual.electionTimeoutNs(),
+                usual.lanes(),
+                usual.spinNs(),
+                usual.sessionWindowBytes(),
+                usual.maxSessions(),
+                usual.retentionNs(),
+                budgetBytes,
+                expireBySize,
+                usual.spareSegments(),
+                usual.replayBytesPerSecond(),
+                usual.scrubBytesPerSecond(),
+                Settings.Cold.NONE,
+                usual.sharedMemory(),
+                usual.impairment(),
+                usual.behindAfterNs(),
+                usual.catchUpPriority(),
+                usual.keyBytesPerSecond());
+        site.start(new Cluster(file.id(), file.nodes(), file.relays(), changed), StartMode.NORMAL);
+        cluster.world.runFor(SECOND);
+        cluster.awaitHealthy();
+    }
+}

@@ -1,0 +1,27 @@
+# wrong-3: what one node lacked was called expired
+
+**Found by** an independent check of 9013643. This page is about readers; retries have their own.
+
+**How it showed.** `sub --from start` skipped messages that were seconds old and exited 0, and a start at a time or position was told "expired".
+It took a node whose store was not mounted, one failed `stat` in the store, a new or removed `cold_store`, or one node with a smaller budget under
+`expire_by_size`. A relay that was cut off also sent readers of a recent time to its own old end.
+
+**Cause.** Every answer about the start of the stream was "the oldest that I can see". The cold tier's start was the first name in a listing.
+
+**Fix.** Expiry is a record, and absence proves nothing.
+
+- `Expiry` is now kept with or without a cold tier, and for size as well as age. The cold tier's start never passes it. If the record has been lost
+  with every disk, the age of the first message that is left stands in for it.
+- `PeerArchives.expiredEnd` is what a node may call expired: what is on record, and kept by no node that answers. Offers carry it. Between that and a
+  node's oldest position, searches answer `MISSING`; the reader asks the other nodes, and fails with an error that says "missing" after 3 s.
+- A time beyond a source's last batch is a question about the end, which only a current source answers.
+- `verify --cluster` starts at the record, so objects that are gone from the start of the store fail it.
+
+Three hangs in the same code went with it (hang-7). A search keeps its ID when the source changes, and a source that could not answer is not asked again
+until the others have failed too. Bisection gallops past holes in the store. A start inside a hole gets the error.
+
+**Test.** `MissingOrExpiredTest`. All but its test of old folders fail without the fix.
+
+**Cost.** `Offer` has 8 more bytes, and `Found` a new result. Every node has an `expired` file. Once something has expired, a node that has just started
+answers no question about the start until it has heard all peers, or 20 election timeouts have passed. Under `expire_by_size` it must also hear a majority.
+What only a node that is down keeps under `expire_by_size` counts as expired until that node is back.
