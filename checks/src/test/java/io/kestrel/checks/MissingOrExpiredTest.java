@@ -111,6 +111,9 @@ class MissingOrExpiredTest {
     @Test
     void slowSearchIsNotCutShortByARelayThatCannotAnswerIt() {
         publishWithColdTier();
+        // A simulated thread waits in the middle of a call only once it has met a limited store.
+        cluster.bucket.limitBandwidth(1 << 30, Bucket.Sharing.EACH_CALL);
+        cluster.readersOnEveryPath(From.START).forEach(reader -> reader.awaitOrError(acknowledged.lastKey()));
         cluster.bucket.limitBandwidth(2 << 10, Bucket.Sharing.EACH_CALL);
 
         Reader reader = cluster.reader(From.number(1));
