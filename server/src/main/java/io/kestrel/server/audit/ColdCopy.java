@@ -9,6 +9,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** The cold tier, read straight from its store. */
 final class ColdCopy implements Copy {
     private final ColdReader reader;
+    private final long firstAtStart;
     private final long start;
     private final long end;
     private final long expiredEnd;
@@ -25,7 +26,9 @@ final class ColdCopy implements Copy {
             ColdReader reader, int segmentBytes, long onDisks, long end, long expiredEnd, Predicate<Index> hasExpired) {
         this.hasExpired = hasExpired;
         this.reader = reader;
-        this.start = Math.min(onDisks, reader.first());
+        this.firstAtStart = Math.min(onDisks, reader.first());
+        // What the store lacks beyond the record of expiry is missing, even at its start.
+        this.start = Math.min(firstAtStart, expiredEnd);
         this.end = end;
         this.expiredEnd = expiredEnd;
         this.segmentBytes = segmentBytes;
@@ -65,7 +68,7 @@ final class ColdCopy implements Copy {
             return true;
         }
         long first = reader.first();
-        return first > segment && first > start && first != Long.MAX_VALUE;
+        return first > segment && first > firstAtStart && first != Long.MAX_VALUE;
     }
 
     /** One node's word, which a wrong clock or setting can buy, may explain a gap but must not pass it. */
