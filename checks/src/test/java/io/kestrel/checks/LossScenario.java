@@ -28,6 +28,14 @@ abstract class LossScenario {
         site(id).start(cluster.cluster, StartMode.ACCEPT_LOSS);
     }
 
+    void acceptTheLossOfEveryDisk() {
+        cluster.sites.forEach(Site::wipe);
+        site(1).start();
+        site(2).start();
+        flag(0);
+        cluster.awaitHealthy();
+    }
+
     Site site(int id) {
         return cluster.sites.get(id);
     }

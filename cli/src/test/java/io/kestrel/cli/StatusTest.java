@@ -12,6 +12,7 @@ import io.kestrel.transport.Address;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +71,41 @@ class StatusTest {
         assertThat(status(null, damaged, behind, null).text())
                 .contains("node 0 is damaged")
                 .doesNotContain("--trust-disk");
+    }
+
+    @Test
+    void aFollowerThatIsFarBehindAndNotGainingIsShownAndIsNotReady() {
+        NodeState leader = state(0, NodeState.Role.LEADER, 2, 300_000_000, 0, 0);
+        NodeState losing = follower(200_000_000, 0);
+
+        assertThat(status(leader, leader, losing, null).text()).contains("catching up: 200.0 MB behind, not gaining");
+        assertThat(losing.isReady(CLUSTER.settings())).isFalse();
+        assertThat(follower(1000, 0).isReady(CLUSTER.settings())).isTrue();
+    }
+
+    @Test
+    void nodesThatHaveYetToCopyWhatSurvivedALossWaitForTheOneThatHasIt() {
+        Status status = status(null, null, follower(0, 1L << 50), follower(0, 1L << 50));
+
+        assertThat(status.text()).contains("waits for node 0", "do not empty").doesNotContain("should end soon");
+    }
+
+    private static NodeState follower(long behindBytes, long history) {
+        return new NodeState(
+                1,
+                NodeState.Role.FOLLOWER,
+                2,
+                0,
+                0,
+                0,
+                0,
+                behindBytes,
+                0,
+                false,
+                DiskState.INTACT,
+                CLUSTER.membersChecksum(),
+                history,
+                Map.of());
     }
 
     private static Status status(NodeState confirmed, NodeState... nodes) {

@@ -1,5 +1,6 @@
 package io.kestrel.archive.cold;
 
+import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Segments;
 import io.kestrel.log.Batch;
@@ -92,6 +93,7 @@ public final class ColdImport {
 
     /** Extends the disk's log to {@link #end}. A log that is far behind is dropped, as the store has all of it. */
     public void copy() {
+        makeRoom();
         if (start != committed) {
             segments.reset(start);
         }
@@ -104,6 +106,20 @@ public final class ColdImport {
             }
             segments.catalog(memory).put(index.imprint());
         }
+    }
+
+    /** With a cold tier a disk is normally full. So as many of its oldest segments go as will come, if the store has them as sealed. */
+    private void makeRoom() {
+        Catalog catalog = segments.catalog(memory);
+        long limit = Math.min(segments.oldest() + end - start, committed - bytes(SEGMENTS_COPIED_AFRESH));
+        long kept = segments.oldest();
+        for (; kept < limit; kept += bytes(1)) {
+            Index index = cold.stored(kept);
+            if (index == null || !index.imprint().equals(catalog.get(kept))) {
+                break;
+            }
+        }
+        segments.expireBefore(kept, segments.resets());
     }
 
     private void read(long stride, UnsafeBuffer into) {

@@ -1,0 +1,93 @@
+package io.kestrel.checks;
+
+import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.cold.Index;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.log.Counter;
+import io.kestrel.log.From;
+import io.kestrel.server.StartMode;
+import io.kestrel.sim.world.Folder;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** After a unanimous election, only the cold tier can show whether the disks are old copies. All times are virtual. */
+class ColdCheckTest extends LossScenario {
+    @Test
+    void nothingIsAcknowledgedWhileTheStoreIsOutThroughRestartsAndChangesOfLeader() {
+        losePowerWhileTheStoreIsOut();
+        int before = writer.acknowledged.size();
+        writer.send(5, 10);
+        cluster.world.runFor(SECOND);
+        for (int i = 0; i < 3; i++) {
+            Site led = leader();
+            led.kill();
+            cluster.awaitHealthy();
+            led.start();
+            cluster.world.runFor(SECOND / 2);
+        }
+        cluster.sites.forEach(Site::start);
+        cluster.world.runFor(SECOND);
+
+        assertThat(writer.acknowledged).hasSize(before);
+        assertThat(leader().state().counters()).containsEntry(Counter.AWAITING_COLD_CHECK, 1L);
+        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).delivered)
+                .isEqualTo(writer.acknowledged);
+
+        cluster.bucket.heal();
+        assertThat(cluster.writer(2).publish(10).failures).isEmpty();
+    }
+
+    @Test
+    void operatorCanWaiveTheComparisonOnAnyNodeAndAnyDisk() {
+        losePowerWhileTheStoreIsOut();
+        Site follower = site((leader().id + 1) % 3);
+
+        follower.wipe();
+        follower.start(cluster.cluster, StartMode.NORMAL.skippingColdCheck());
+
+        assertThat(cluster.writer(2).publish(10).failures).isEmpty();
+    }
+
+    @Test
+    void clusterThatHasBeenComparedWaitsForNoStoreWhenOneNodeRebootsAndLeads() {
+        begin(1, true);
+        cluster.bucket.trouble(_ -> true, 1, 0);
+
+        for (int i = 0; i < 4; i++) {
+            Site led = leader();
+            led.comeBackWith(led.backUp());
+            cluster.awaitHealthy();
+            led.start();
+            cluster.awaitHealthy();
+            assertThat(writer.publish(5).failures).isEmpty();
+        }
+    }
+
+    @Test
+    void oldCopiesThatEndAtAWideHoleInTheStoreAreFoundOut() {
+        begin(1, true);
+        List<Folder> copies = cluster.sites.stream().map(Site::backUp).toList();
+        writer.publish(2000);
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(site -> site.comeBackWith(copies.get(site.id)));
+        cluster.bucket.objects().keySet().removeIf(name -> {
+            long segment = Index.segmentOf(name) / SEGMENT_BYTES;
+            return segment >= 1 && segment < 24;
+        });
+
+        cluster.sites.forEach(Site::start);
+
+        cluster.await("a node stops", () -> cluster.sites.stream().anyMatch(site -> site.lastWords != null));
+    }
+
+    private void losePowerWhileTheStoreIsOut() {
+        begin(1, true);
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        cluster.bucket.trouble(_ -> true, 1, 0);
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+    }
+}
