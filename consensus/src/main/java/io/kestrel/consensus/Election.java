@@ -67,6 +67,7 @@ public final class Election {
     /** It stood in this epoch, and has neither won it nor heard of a winner. */
     private boolean mayStillWin;
 
+    private int askedEveryoneIn;
     private boolean wasWonByMajority;
     private Phase phase = Phase.FOLLOWER;
     private int leader = Ballot.NOBODY;
@@ -308,6 +309,9 @@ public final class Election {
         if (isLate && vote.granted() && vote.candidateIncarnation() == incarnation && mayStand()) {
             // The voter's disk is slow. Another epoch would only cost it another write, so this one is taken up again.
             startRound(Phase.CANDIDATE, nowNs);
+            if (askedEveryoneIn == epoch()) {
+                tally.insistOnEveryone();
+            }
         }
         boolean current = (phase == Phase.TRIAL || phase == Phase.CANDIDATE)
                 && vote.round() == round()
@@ -342,6 +346,7 @@ public final class Election {
     /** The leader stands again and waits for every vote, so that all nodes gain good standing without a commit. */
     public void askEveryone(long nowNs) {
         begin(Phase.CANDIDATE, nowNs);
+        askedEveryoneIn = epoch();
         tally.insistOnEveryone();
     }
 

@@ -19,6 +19,9 @@ public final class Quorum {
     /** No position yet. */
     public static final long UNSET = Long.MAX_VALUE;
 
+    /** The number, a write of the log that was under way, the marker, and one to spare. */
+    private static final int WRITES_PER_ADMISSION = 4;
+
     private final int id;
     private final Peer[] peers;
     private final long[] sorted;
@@ -35,6 +38,8 @@ public final class Quorum {
         long heardNs;
         long rejoinAt = UNSET;
         long firstHeardNs;
+        /** For how long after that some node had yet to save its number. */
+        long savingNs;
         /** The number of the admission that it waits for; 0 if it has none. */
         long number;
         /** It has its standing already, and waits only for the number to be saved. */
@@ -72,6 +77,7 @@ public final class Quorum {
             }
             peer.incarnation = incarnation;
             peer.firstHeardNs = nowNs;
+            peer.savingNs = 0;
             peer.standing = false;
             peer.durable = 0;
             peer.rejoinAt = UNSET;
@@ -169,7 +175,7 @@ public final class Quorum {
     /**
      * Whether a recovering node has waited in vain since before {@code longAgoNs}, though every node has been heard since
      * {@code justNowNs}. The majority that should admit it may need it, as when it has the only whole copy of something.
-     * One that voted in a unanimous election waits only for the ballots to be written, and another election would add to those.
+     * A slow disk is given longer, by how long the ballots took to write, as an election would need that disk too.
      */
     public boolean needsEveryone(long longAgoNs, long justNowNs) {
         boolean waits = false;
@@ -178,10 +184,11 @@ public final class Quorum {
             if (node != id && (peer.incarnation == 0 || peer.heardNs < justNowNs)) {
                 return false;
             }
-            waits |= !peer.standing
-                    && admitAt(node) == UNSET
-                    && peer.firstHeardNs < longAgoNs
-                    && !votedUnanimously(node);
+            if (!isSavedByEveryone(peer.number)) {
+                peer.savingNs = Math.max(0, justNowNs - peer.firstHeardNs);
+            }
+            boolean isOverdue = peer.firstHeardNs + WRITES_PER_ADMISSION * peer.savingNs < longAgoNs;
+            waits |= !peer.standing && admitAt(node) == UNSET && isOverdue;
         }
         return waits;
     }
@@ -247,6 +254,15 @@ public final class Quorum {
             }
         }
         return best;
+    }
+
+    private boolean isSavedByEveryone(long number) {
+        for (Peer peer : peers) {
+            if (peer.saved < number) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean votedUnanimously(int node) {

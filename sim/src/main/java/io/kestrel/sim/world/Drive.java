@@ -20,6 +20,7 @@ public final class Drive {
     Folder folder;
     long readSlownessNs;
     long writeSlownessNs;
+    long writeDelayNs;
     long capacityBytes = ROOMY_BYTES;
     double syncFailures;
     double otherFailures;
@@ -76,6 +77,11 @@ public final class Drive {
     public void slowBy(long extraNs) {
         readSlownessNs = extraNs;
         writeSlownessNs = extraNs;
+    }
+
+    /** Every write takes just this much longer. */
+    public void delayWritesBy(long extraNs) {
+        writeDelayNs = extraNs;
     }
 
     public void slowReadsBy(long extraNs) {

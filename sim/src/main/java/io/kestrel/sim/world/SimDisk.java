@@ -123,9 +123,9 @@ final class SimDisk implements Disk {
     }
 
     /** The call returns at once, and its thread pays before its next cycle. */
-    private void takeTime(long slownessNs, int bytes) {
+    private void takeTime(long delayNs, long slownessNs, int bytes) {
         if (world.running != null) {
-            world.running.hold(drive.queue(bytes) + world.random().nextLong(2 * drive.latencyNs + slownessNs));
+            world.running.hold(delayNs + drive.queue(bytes) + world.random().nextLong(2 * drive.latencyNs + slownessNs));
         }
     }
 
@@ -154,7 +154,7 @@ final class SimDisk implements Disk {
             if (bytes > 0) {
                 into.putBytes(at, inode.live, (int) offset, bytes);
             }
-            takeTime(drive.readSlownessNs, bytes);
+            takeTime(0, drive.readSlownessNs, bytes);
             stepUnlocked();
             return bytes;
         }
@@ -166,7 +166,7 @@ final class SimDisk implements Disk {
             byte[] bytes = new byte[length];
             from.getBytes(at, bytes);
             drive.write(inode, Math.toIntExact(offset), bytes);
-            takeTime(drive.writeSlownessNs, length);
+            takeTime(drive.writeDelayNs, drive.writeSlownessNs, length);
             step();
         }
 
