@@ -88,7 +88,7 @@ final class VerifyCommand implements Runnable {
         if (!Files.isDirectory(data)) {
             throw new KestrelException("There is no folder " + data + "; pass the one that the node runs with.");
         }
-        try (FolderDisk disk = new FolderDisk(data)) {
+        try (FolderDisk disk = FolderDisk.forReading(data)) {
             return FolderCopy.verify(disk, new HostMemory(data), from, kept, progress);
         }
     }

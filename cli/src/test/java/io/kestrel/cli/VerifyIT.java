@@ -4,6 +4,7 @@ import static io.kestrel.cli.Archives.publish;
 import static io.kestrel.cli.Archives.verify;
 import static io.kestrel.cli.Tampering.SEGMENT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.archive.Slots;
 import io.kestrel.archive.os.FolderDisk;
@@ -14,6 +15,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.IoUtil;
@@ -74,6 +76,27 @@ class VerifyIT {
             }
 
             assertThat(verify(cluster, "--data", data).get("end").asLong()).isPositive();
+        }
+    }
+
+    @Test
+    void backupOnAReadOnlyMountIsSound() throws IOException {
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/unshare")), "needs unshare");
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            awaitOnEveryDisk(cluster, cluster.publish(1, "one\n"));
+            cluster.kill(cluster.ids());
+            ProcessBuilder builder = Run.launcher("verify", "--data", cluster.data(0));
+            String script = "mount --bind -o ro \"$0\" \"$0\" && echo mounted && exec \"$@\"";
+            List<String> command = new ArrayList<>(List.of(
+                    "unshare", "-rm", "sh", "-c", script, cluster.data(0).toString()));
+            command.addAll(builder.command());
+            builder.command(command);
+
+            try (Run verify = new Run(cluster.folder, builder)) {
+                verify.exitCode();
+                assumeTrue(verify.stdout().startsWith("mounted"), "needs the right to make a mount namespace");
+                verify.succeeds();
+            }
         }
     }
 

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +17,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * An {@link S3Store} in a child process. The client library allocates for every request, and in a node that would bring
  * collections, each of which stops the threads that messages wait for. The child is started when first needed, and
- * again if it dies.
+ * again if it dies, or if a sweep of the temporary folder removes its socket.
  */
 public final class AgentStore implements Store {
     private static final long PACER_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(100);
@@ -132,7 +133,10 @@ public final class AgentStore implements Store {
         if (closed) {
             throw new IOException("the node is stopping");
         }
-        if (agent == null || !agent.isAlive()) {
+        if (agent == null || !agent.isAlive() || Files.notExists(socket)) {
+            if (agent != null) {
+                agent.destroy();
+            }
             agent = new ProcessBuilder(command)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();

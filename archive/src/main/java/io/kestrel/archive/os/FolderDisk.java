@@ -39,10 +39,21 @@ public final class FolderDisk implements Disk, AutoCloseable {
     private static final int FRAGMENTS_AVAILABLE = 32;
 
     private final Path folder;
+    private final int access;
     private int lock;
 
     /** Makes the folder if it is missing, and fails if it is in use. */
     public FolderDisk(Path folder) {
+        this(folder, O_RDWR);
+    }
+
+    /** For a tool that changes nothing, so that the folder may be on a read-only mount. */
+    public static FolderDisk forReading(Path folder) {
+        return new FolderDisk(folder, O_RDONLY);
+    }
+
+    private FolderDisk(Path folder, int access) {
+        this.access = access;
         this.folder = folder.toAbsolutePath();
         makeDurably(this.folder);
         lock = require(Descriptors.open(this.folder, O_RDONLY), "open " + folder);
@@ -77,7 +88,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     @Override
     public File open(String name) {
         Path path = folder.resolve(name);
-        int descriptor = openDirect(path, O_RDWR);
+        int descriptor = openDirect(path, access);
         return descriptor == -Descriptors.ENOENT ? null : new DirectFile(path, require(descriptor, "open " + path));
     }
 

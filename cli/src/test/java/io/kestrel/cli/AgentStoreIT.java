@@ -1,0 +1,36 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.cold.Store;
+import io.kestrel.s3.AgentStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AgentStoreIT {
+    @Test
+    void storeIsReachedAgainAfterItsSocketIsSweptAway(@TempDir Path folder)
+            throws IOException, ReflectiveOperationException {
+        try (S3Proxy s3 = new S3Proxy(folder);
+                Store store = new AgentStore("s3://archive/orders", s3.endpoint())) {
+            UnsafeBuffer bytes = new UnsafeBuffer(ByteBuffer.allocateDirect(8));
+            store.put("0/object", bytes, 8);
+            // Other clusters on this host have sockets in the same folder, so only the store can say which is its own.
+            var socket = AgentStore.class.getDeclaredField("socket");
+            socket.setAccessible(true);
+
+            Files.delete((Path) socket.get(store));
+
+            assertThat(CompletableFuture.supplyAsync(() -> store.get("0/object", 0, bytes, 8))
+                            .join())
+                    .as("what a thread that had not yet connected gets")
+                    .isEqualTo(8);
+        }
+    }
+}
