@@ -3,21 +3,50 @@ package io.kestrel.cli;
 import io.kestrel.client.Settings;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.os.WorkerThread;
+import java.time.Duration;
 import java.util.List;
 
 /** The threads of a node or relay. If one fails, nothing that the others would do can be trusted, so all halt. */
 final class Crew implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
     private final List<WorkerThread> threads;
+    private final Runnable onStuck;
 
     Crew(List<Worker> workers, Settings settings) {
+        this(workers, settings, Crew::leave);
+    }
+
+    /** @param onStuck is run if a thread has not ended soon after {@link #close}, which otherwise goes on waiting */
+    Crew(List<Worker> workers, Settings settings, Runnable onStuck) {
+        this.onStuck = onStuck;
         threads = workers.stream()
                 .map(worker -> WorkerThread.start(worker, settings.spinNs(), Crew::halt))
                 .toList();
     }
 
+    /** All stop together, so that no thread goes on offering what another, which has stopped, would have to supply. */
     @Override
     public void close() {
+        threads.forEach(WorkerThread::stop);
+        long endNs = System.nanoTime() + PATIENCE.toNanos();
+        try {
+            for (WorkerThread thread : threads) {
+                if (!thread.awaitEnd(Duration.ofNanos(endNs - System.nanoTime()))) {
+                    onStuck.run();
+                    break;
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
         threads.forEach(WorkerThread::close);
+    }
+
+    /** Nothing can be freed under a thread that still runs. A node is made to be killed, so it just goes. */
+    private static void leave() {
+        Errors.say("a call to the disk or the cold tier has not returned, and is not waited for");
+        Runtime.getRuntime().halt(0);
     }
 
     private static void halt(Throwable failure) {

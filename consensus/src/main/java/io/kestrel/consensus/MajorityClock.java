@@ -3,6 +3,7 @@ package io.kestrel.consensus;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochNanoClock;
+import org.agrona.concurrent.NanoClock;
 
 /**
  * The time with which a leader stamps batches: its own wall clock, held within a second of the latest time that a
@@ -18,14 +19,15 @@ public final class MajorityClock implements EpochNanoClock {
 
     private final int id;
     private final EpochNanoClock own;
+    private final NanoClock monotonic;
     /** Each node's wall clock, less this node's monotonic clock. */
     private final long[] offsets;
 
     private final long[] sorted;
     private long majorityOffset;
-    private long nowNs;
 
-    public MajorityClock(int id, int size, EpochNanoClock own) {
+    public MajorityClock(int id, int size, EpochNanoClock own, NanoClock monotonic) {
+        this.monotonic = monotonic;
         this.id = id;
         this.own = own;
         this.offsets = new long[size];
@@ -38,14 +40,20 @@ public final class MajorityClock implements EpochNanoClock {
         Arrays.fill(offsets, UNKNOWN);
     }
 
-    public void onPeerTime(int node, long wallTimeNs, long atNs) {
-        offsets[node] = wallTimeNs - atNs;
+    /**
+     * The peer read its clock at some moment between {@code notBeforeNs} and now. The estimate moves only as far as that
+     * proves, so a datagram that waited in the socket during a pause does not make the peer's clock look slow.
+     */
+    public void onPeerTime(int node, long wallTimeNs, long notBeforeNs) {
+        long nowNs = monotonic.nanoTime();
+        long estimate = offsets[node] == UNKNOWN ? own.nanoTime() - nowNs : offsets[node];
+        offsets[node] = Math.max(wallTimeNs - nowNs, Math.min(wallTimeNs - notBeforeNs, estimate));
     }
 
     /** Takes the median afresh, and returns how far this node's own clock is ahead of it. */
-    public long compare(long atNs) {
-        nowNs = atNs;
-        offsets[id] = own.nanoTime() - atNs;
+    public long compare() {
+        long nowNs = monotonic.nanoTime();
+        offsets[id] = own.nanoTime() - nowNs;
         System.arraycopy(offsets, 0, sorted, 0, offsets.length);
         Arrays.sort(sorted);
         long median = sorted[sorted.length / 2];
@@ -53,13 +61,11 @@ public final class MajorityClock implements EpochNanoClock {
         return offsets[id] - majorityOffset;
     }
 
-    public void advanceTo(long atNs) {
-        nowNs = atNs;
-    }
-
+    /** Both clocks are read afresh, as the thread may have been paused since its cycle began. */
     @Override
     public long nanoTime() {
-        long majorityNs = nowNs + majorityOffset;
-        return Math.max(majorityNs - TOLERANCE_NS, Math.min(majorityNs + TOLERANCE_NS, own.nanoTime()));
+        long ownNs = own.nanoTime();
+        long majorityNs = monotonic.nanoTime() + majorityOffset;
+        return Math.max(majorityNs - TOLERANCE_NS, Math.min(majorityNs + TOLERANCE_NS, ownNs));
     }
 }

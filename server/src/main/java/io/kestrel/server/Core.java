@@ -72,6 +72,9 @@ final class Core implements Worker, Election.Member {
     private String stopping;
 
     private long nowNs;
+    /** When the cycle before this one began. What is read in this one has come since. */
+    private long previousNs;
+
     private long leaderlessSinceNs;
     private long vitalsDueNs = Long.MIN_VALUE;
     private int dataReceived;
@@ -97,8 +100,11 @@ final class Core implements Worker, Election.Member {
                 storage.isVouchedFor());
         this.election =
                 new Election(start, timeoutNs, new SplittableRandom(random.nextLong()), this, node.counters(), nowNs);
-        this.clock =
-                new MajorityClock(node.id(), node.cluster().size(), node.host().wallClock());
+        this.clock = new MajorityClock(
+                node.id(),
+                node.cluster().size(),
+                node.host().wallClock(),
+                node.host().clock());
         this.lossAcceptance =
                 new LossAcceptance(node, storage, replica, election, peers, mode, why -> stop(DiskState.LOST, why));
 
@@ -246,7 +252,7 @@ final class Core implements Worker, Election.Member {
      * That quarter still counts, or a node that is held up in every cycle would never miss its leader.
      */
     private void readClock() {
-        long previousNs = nowNs;
+        previousNs = nowNs;
         nowNs = node.nowNs();
         if (nowNs - previousNs > timeoutNs / 2) {
             election.onStall(nowNs - previousNs - timeoutNs / 4, nowNs);
@@ -370,7 +376,7 @@ final class Core implements Worker, Election.Member {
         if (!wire.read(vote)) {
             return false;
         }
-        clock.onPeerTime(vote.sender(), vote.wallTimeNs(), nowNs);
+        clock.onPeerTime(vote.sender(), vote.wallTimeNs(), previousNs);
         election.onVote(Peers.voteOf(vote), nowNs);
         return true;
     }

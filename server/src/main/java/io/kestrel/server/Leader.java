@@ -44,6 +44,7 @@ final class Leader {
     private final Replicator[] replicators;
     private final Handover handover;
     private final long timeoutNs;
+    private final long leadsSinceNs;
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
 
     /** How far each follower had synced at the last heartbeat. */
@@ -86,7 +87,8 @@ final class Leader {
         this.handover = new Handover(node, parts, peers, quorum, epoch);
         this.sequencer = new Sequencer(
                 node, parts, reign, clock, successor -> handover.start(successor, "the operator asked", node.nowNs()));
-        clock.compare(nowNs);
+        this.leadsSinceNs = nowNs;
+        clock.compare();
         LOG.info("Node {} leads epoch {} from position {}", node.id(), epoch, replica.end());
         announce(reign);
     }
@@ -126,7 +128,7 @@ final class Leader {
         quorum.onSaved(sender, report.incarnation(), report.admissionsSaved());
         numberAdmission(sender);
         handover.onRoom(sender, report.roomEnd());
-        clock.onPeerTime(sender, report.wallTimeNs(), nowNs);
+        clock.onPeerTime(sender, report.wallTimeNs(), Math.max(leadsSinceNs, report.echoNs()));
         long queueNs = reportDelays[sender].queueNs(nowNs - report.timeNs(), nowNs);
         reportQueuesNs[sender] = reportQueuesNs[sender] < 0 ? queueNs : Math.min(reportQueuesNs[sender], queueNs);
         if (report.heartbeatQueueNs() >= 0) {
@@ -155,7 +157,6 @@ final class Leader {
 
     /** Answers come first, as they have waited longest. */
     int doWork(long nowNs) {
-        clock.advanceTo(nowNs);
         int work = advanceCommit(nowNs);
         boolean committed = work > 0;
         if (quorum.needsMarker() && sequencer.appendMarker()) {
@@ -234,7 +235,7 @@ final class Leader {
         if (reign.commit() >= 0 && replica.hasStanding()) {
             replica.terms.markCurrentUntil(quorum.heardNs(nowNs) + SharedStream.leaseNs(node.settings()));
         }
-        compareClocks(nowNs);
+        compareClocks();
         node.counters().set(Counter.BOTTLENECK, sequencer.bottleneck(nowNs).ordinal());
         for (int peer = 0; peer < node.cluster().size(); peer++) {
             if (peer != node.id()) {
@@ -270,8 +271,8 @@ final class Leader {
         durableAtHeartbeat[peer] = durable;
     }
 
-    private void compareClocks(long nowNs) {
-        long aheadNs = clock.compare(nowNs);
+    private void compareClocks() {
+        long aheadNs = clock.compare();
         node.counters().set(Counter.CLOCK_SKEW_MILLISECONDS, Math.abs(TimeUnit.NANOSECONDS.toMillis(aheadNs)));
         boolean isWrong = aheadNs > MajorityClock.TOLERANCE_NS || aheadNs < -MajorityClock.TOLERANCE_NS;
         if (isWrong && !clockIsWrong) {

@@ -1,6 +1,7 @@
 package io.kestrel.transport.os;
 
 import io.kestrel.transport.Worker;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -40,11 +41,21 @@ public final class WorkerThread implements AutoCloseable {
         return started;
     }
 
-    /** Stops the thread after its current cycle, and waits for that unless called from it. */
-    @Override
-    public void close() {
+    /** Has the thread stop after its current cycle. */
+    public void stop() {
         running = false;
         worker.network().wake();
+    }
+
+    /** Waits that long at most, and returns whether the thread has ended. */
+    public boolean awaitEnd(Duration patience) throws InterruptedException {
+        return thread.join(patience);
+    }
+
+    /** Stops the thread, and waits for that unless called from it. */
+    @Override
+    public void close() {
+        stop();
         boolean interrupted = false;
         while (thread.isAlive() && thread != Thread.currentThread()) {
             try {

@@ -1,0 +1,53 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Settings;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import io.kestrel.transport.os.UdpNetwork;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class CrewTest {
+    private final CompletableFuture<Void> called = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> otherRanOn = new CompletableFuture<>();
+
+    @Test
+    void threadThatHangsNeitherKeepsTheOthersRunningNorIsWaitedFor() {
+        try (Network first = new UdpNetwork();
+                Network second = new UdpNetwork()) {
+            Worker hung = new Chore("crew-test-hung", first, () -> {
+                called.complete(null);
+                otherRanOn.completeOnTimeout(true, 30, TimeUnit.SECONDS).join();
+            });
+            Worker other = new Chore("crew-test-other", second, () -> {});
+            Crew crew = new Crew(List.of(hung, other), Settings.defaults(2), () -> otherRanOn.complete(runs(other)));
+            called.join();
+
+            crew.close();
+
+            assertThat(otherRanOn.join()).isFalse();
+        }
+    }
+
+    private static boolean runs(Worker worker) {
+        return Thread.getAllStackTraces().keySet().stream()
+                .anyMatch(thread -> thread.getName().equals(worker.name()));
+    }
+
+    private record Chore(String name, Network network, Runnable cycle) implements Worker {
+        @Override
+        public int doWork() {
+            cycle.run();
+            return 0;
+        }
+
+        @Override
+        public long patienceNs() {
+            return TimeUnit.MILLISECONDS.toNanos(10);
+        }
+    }
+}
