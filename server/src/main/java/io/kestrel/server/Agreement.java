@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,12 +21,14 @@ final class Agreement {
     private final Sealer sealer;
     private final int id;
     private final BooleanSupplier leads;
+    private final LongSupplier durable;
     private final long[] agreedEnds;
     private final Map<Long, Imprint[]> disputes = new HashMap<>();
 
     private volatile long agreedEnd;
 
-    Agreement(Sealer sealer, int id, int nodes, BooleanSupplier leads) {
+    Agreement(Sealer sealer, int id, int nodes, BooleanSupplier leads, LongSupplier durable) {
+        this.durable = durable;
         this.leads = leads;
         this.sealer = sealer;
         this.id = id;
@@ -68,12 +71,16 @@ final class Agreement {
 
     /**
      * A later imprint would leave this node's own segments without theirs, and every peer that has those may yet be wiped.
-     * The leader has them if anybody does, as the copy starts within its log.
+     * The leader has them if anybody does, as the copy starts within its log. No imprint is taken before its segment
+     * is on this disk, as a start would hold that against the disk.
      */
     private boolean joins(Account account) {
         long segment = account.imprint().segment();
         boolean noneIsBetter = account.asked() == sealer.frontier() && (account.leads() || leads.getAsBoolean());
-        return segment == sealer.frontier() || (segment > sealer.frontier() && noneIsBetter);
+        return segment == sealer.frontier()
+                || (segment > sealer.frontier()
+                        && noneIsBetter
+                        && account.imprint().end() <= durable.getAsLong());
     }
 
     private void onAgreed(int peer, long end) {

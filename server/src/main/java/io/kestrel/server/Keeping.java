@@ -62,7 +62,7 @@ final class Keeping implements Retention.Custody {
     }
 
     List<Worker> workers(DiskWriter writer, Retention retention) {
-        Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size(), leads);
+        Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size(), leads, writer::durable);
         UploadWindow window = new UploadWindow(
                 node.settings().cold().streams(), node.settings().electionTimeoutNs());
         UploadLease lease = new UploadLease(node, peers, retention::isShort, window::isUploading);

@@ -311,8 +311,7 @@ final class LossAcceptance {
                 log.equals(LogEnd.founding(next)) && election.state().disk() == DiskState.RESTORED;
         boolean keepsLog = isFounder && (!how.fromStore() || hasTheCopy);
         replica.loseStanding();
-        // The seals of a log that is dropped are taken from the peers again, or made anew.
-        replica.eraseSealsFrom(keepsLog ? next.start() : Math.min(next.start(), segments.oldest()));
+        replica.eraseSealsFrom(next.startAfter(replica.history()));
         if (!keepsLog && !holdsNothing()) {
             replica.restartAt(0);
         }

@@ -125,7 +125,8 @@ final class SimDisk implements Disk {
     /** The call returns at once, and its thread pays before its next cycle. */
     private void takeTime(long delayNs, long slownessNs, int bytes) {
         if (world.running != null) {
-            world.running.hold(delayNs + drive.queue(bytes) + world.random().nextLong(2 * drive.latencyNs + slownessNs));
+            world.running.hold(
+                    delayNs + drive.queue(bytes) + world.random().nextLong(2 * drive.latencyNs + slownessNs));
         }
     }
 
