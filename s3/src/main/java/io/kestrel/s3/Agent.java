@@ -1,6 +1,7 @@
 package io.kestrel.s3;
 
 import io.kestrel.archive.cold.Store;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -28,8 +29,12 @@ final class Agent {
         this.call = new Call(channel);
     }
 
-    /** Takes the store's location and endpoint, and prints where it listens: in a folder that only its user can enter. */
+    /** Takes the store's location and endpoint, reads system properties, and prints where it listens: in a folder that only its user can enter. */
     public static void main(String[] args) throws IOException {
+        DataInputStream properties = new DataInputStream(System.in);
+        for (String name = properties.readUTF(); !name.isEmpty(); name = properties.readUTF()) {
+            System.setProperty(name, properties.readUTF());
+        }
         Path folder = Files.createTempDirectory("kestrel-s3-");
         Path socket = folder.resolve("socket");
         folder.toFile().deleteOnExit();

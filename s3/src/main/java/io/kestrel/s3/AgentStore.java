@@ -1,6 +1,7 @@
 package io.kestrel.s3;
 
 import io.kestrel.archive.cold.Store;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.UnixDomainSocketAddress;
@@ -129,6 +130,18 @@ public final class AgentStore implements Store {
         return bytes;
     }
 
+    /** Credentials, proxies and trust stores may be given as properties. On a command line, anyone could read them. */
+    private static void sendProperties(DataOutputStream toAgent) throws IOException {
+        for (String name : System.getProperties().stringPropertyNames()) {
+            if (name.matches("(aws|https?|javax\\.net)\\..+")) {
+                toAgent.writeUTF(name);
+                toAgent.writeUTF(System.getProperty(name));
+            }
+        }
+        toAgent.writeUTF("");
+        toAgent.flush();
+    }
+
     private synchronized Path socket() throws IOException {
         if (closed) {
             throw new IOException("the node is stopping");
@@ -140,6 +153,7 @@ public final class AgentStore implements Store {
             agent = new ProcessBuilder(command)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
+            sendProperties(new DataOutputStream(agent.getOutputStream()));
             socket = Path.of(new String(agent.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip());
         }
         return socket;

@@ -2,24 +2,29 @@ package io.kestrel.s3;
 
 import io.kestrel.archive.cold.Store;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.io.DirectBufferInputStream;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -30,6 +35,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 public final class S3Store implements Store {
     private static final int RANGE_NOT_SATISFIABLE = 416;
     private static final int CHUNK_BYTES = 64 << 10;
+    private static final Pattern CONTENT_RANGE = Pattern.compile("bytes (\\d{1,18})-\\d+/(\\d{1,18})");
     private static final Duration SILENCE = Duration.ofSeconds(20);
     private static final Duration ATTEMPT = Duration.ofMinutes(5);
 
@@ -75,19 +81,19 @@ public final class S3Store implements Store {
     @Override
     public int get(String name, long offset, UnsafeBuffer into, int length) {
         String range = "bytes=" + offset + "-" + (offset + length - 1);
-        try (InputStream body = client().getObject(
+        try (ResponseInputStream<GetObjectResponse> body = client().getObject(
                         request -> request.bucket(bucket).key(prefix + name).range(range))) {
+            int expected = bytesIn(body.response().contentRange(), offset, length);
             byte[] chunk = new byte[Math.min(length, CHUNK_BYTES)];
-            int done = 0;
-            while (done < length) {
-                int count = body.read(chunk, 0, Math.min(chunk.length, length - done));
+            for (int done = 0; done < expected; ) {
+                int count = body.read(chunk, 0, Math.min(chunk.length, expected - done));
                 if (count <= 0) {
-                    break;
+                    throw new IOException("the answer broke off");
                 }
                 into.putBytes(done, chunk, 0, count);
                 done += count;
             }
-            return done;
+            return expected;
         } catch (NoSuchKeyException e) {
             return MISSING;
         } catch (SdkException | IOException e) {
@@ -105,8 +111,8 @@ public final class S3Store implements Store {
             return client()
                     .listObjectsV2Paginator(
                             request -> request.bucket(bucket).prefix(prefix).maxKeys(limit))
-                    .contents()
                     .stream()
+                    .flatMap(page -> requireWhole(page).contents().stream())
                     .limit(limit)
                     .map(object -> object.key().substring(prefix.length()))
                     .toList();
@@ -131,6 +137,23 @@ public final class S3Store implements Store {
         }
     }
 
+    /** A connection that breaks in the headers, or a proxy's own page, looks like a success with nothing in it. */
+    private static int bytesIn(String contentRange, long offset, int length) throws IOException {
+        Matcher range = CONTENT_RANGE.matcher(String.valueOf(contentRange));
+        if (!range.matches() || Long.parseLong(range.group(1)) != offset) {
+            throw new IOException("the answer is not the part that was asked for");
+        }
+        return Math.clamp(Long.parseLong(range.group(2)) - offset, 0, length);
+    }
+
+    /** As for {@link #bytesIn}: only a real listing says whether it is truncated. */
+    private static ListObjectsV2Response requireWhole(ListObjectsV2Response page) {
+        if (page.isTruncated() == null || (page.isTruncated() && page.nextContinuationToken() == null)) {
+            throw SdkClientException.create("the answer is not a listing");
+        }
+        return page;
+    }
+
     private synchronized S3Client client() {
         if (client == null) {
             S3ClientBuilder builder = S3Client.builder()
@@ -144,7 +167,7 @@ public final class S3Store implements Store {
                     .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
                     .overrideConfiguration(limits -> limits.apiCallAttemptTimeout(ATTEMPT));
             if (!endpoint.isEmpty()) {
-                String region = Objects.requireNonNullElse(System.getenv("AWS_REGION"), Region.US_EAST_1.id());
+                String region = SdkSystemSetting.AWS_REGION.getStringValue().orElse(Region.US_EAST_1.id());
                 builder.endpointOverride(URI.create(endpoint))
                         .forcePathStyle(true)
                         .region(Region.of(region));

@@ -1,0 +1,78 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.archive.cold.Store;
+import io.kestrel.s3.AgentStore;
+import io.kestrel.s3.S3Store;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The S3 client, against a server that gives one fixed answer and hangs up. */
+class S3AnswersIT {
+    private final List<String> requestLines = new CopyOnWriteArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "HTTP/1.1 200 OK\r\nServ",
+                "HTTP/1.1 200 OK\r\nContent-Length: 17\r\n\r\n<html>busy</html>",
+                "HTTP/1.1 206 Partial Content\r\nContent-Range: bytes 0-99/100\r\nContent-Le"
+            })
+    void answerThatIsBrokenOrNotTheStoresIsAnErrorAndNoAbsence(String answer) throws IOException {
+        try (ServerSocket server = serve(answer);
+                Store store = new S3Store("s3://archive/orders", "http://127.0.0.1:" + server.getLocalPort())) {
+            UnsafeBuffer bytes = new UnsafeBuffer(ByteBuffer.allocateDirect(100));
+
+            assertThatThrownBy(() -> store.get("0/object", 0, bytes, 100)).isInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(() -> store.list(10)).isInstanceOf(UncheckedIOException.class);
+        }
+    }
+
+    @Test
+    void credentialsThatAreGivenAsPropertiesReachANodesClient() throws IOException {
+        System.setProperty("aws.accessKeyId", "given-as-a-property");
+        System.setProperty("aws.secretAccessKey", "secret");
+        try (ServerSocket server = serve("HTTP/1.1 204 No Content\r\n\r\n");
+                Store store = new AgentStore("s3://archive/orders", "http://127.0.0.1:" + server.getLocalPort())) {
+            store.delete("0/object");
+
+            assertThat(requestLines).anyMatch(line -> line.contains("Credential=given-as-a-property"));
+        } finally {
+            System.clearProperty("aws.accessKeyId");
+            System.clearProperty("aws.secretAccessKey");
+        }
+    }
+
+    private ServerSocket serve(String answer) throws IOException {
+        ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+        Thread.ofPlatform().daemon().start(() -> {
+            while (!server.isClosed()) {
+                try (Socket client = server.accept()) {
+                    new BufferedReader(new InputStreamReader(client.getInputStream(), StandardCharsets.US_ASCII))
+                            .lines()
+                            .takeWhile(line -> !line.isEmpty())
+                            .forEach(requestLines::add);
+                    client.getOutputStream().write(answer.getBytes(StandardCharsets.US_ASCII));
+                } catch (IOException | UncheckedIOException _) {
+                    // The test is over, or the client has hung up.
+                }
+            }
+        });
+        return server;
+    }
+}

@@ -1,0 +1,11 @@
+# hang-19: S3 settings that were given as Java properties did not reach a node's client
+
+**Found by** an independent check of 9013643.
+
+**How it showed.** With `-Daws.accessKeyId=...` in `KESTREL_JAVA_OPTS`, `format` and `verify` reached the store. The nodes uploaded nothing, and refused publishes once their disks were full.
+
+**Cause.** A node runs its S3 client in a child process, which was started with a fixed list of flags.
+
+**Fix.** The node passes on its `aws.*`, `http.*`, `https.*` and `javax.net.*` properties, over the child's stdin so that no secret is on a command line.
+
+**Test.** `S3AnswersIT.credentialsThatAreGivenAsPropertiesReachANodesClient`. **Cost.** None.
