@@ -126,7 +126,8 @@
     <field name="incarnation" id="6" type="int64"/>
     <field name="admitAt" id="7" type="int64"/>
     <field name="admissions" id="8" type="perNode"/>
-        <field name="reportQueueNs" id="9" type="int64" description="The least queueing delay of the receiver's reports since the last heartbeat; negative if none came"/>
+    <field name="reportQueueNs" id="9" type="int64" description="The least queueing delay of the receiver's reports since the last heartbeat; negative if none came"/>
+    <field name="mayOverdraw" id="10" type="int8" description="The log is longer than the receiver has room for, and no majority can take it without the receiver"/>
   </sbe:message>
   <sbe:message name="Report" id="32" description="To the core: what is synced">
     <field name="sender" id="1" type="int32"/>

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes the term buffers durable, as fast as the disk allows: each write takes all that has come since the last. One
  * thread drives {@link #doWork}; the log's thread calls the rest. A failed write or sync is thrown, and stops the node.
+ * A full disk is no failure: the writer waits for the next segment's file, and nothing more becomes durable meanwhile.
  */
 public final class DiskWriter implements AutoCloseable {
     /** For what is not yet committed. It bounds the rate on a disk whose syncs are slow: at peak, to 30 ms for each. */
@@ -57,6 +58,7 @@ public final class DiskWriter implements AutoCloseable {
     private final AtomicLong durable;
 
     private volatile boolean tailIsDamaged;
+    private boolean awaitsRoom;
     private Disk.File file;
     private long fileSegment = NOTHING;
     private long written = NOTHING;
@@ -147,8 +149,16 @@ public final class DiskWriter implements AutoCloseable {
         if (to <= from) {
             return 0;
         }
+        if (!open(geometry.segmentStart(from))) {
+            return 0;
+        }
         write(from, to);
         return 1;
+    }
+
+    /** For the writer's thread: it has work, and should look again soon, as nobody tells it of new space. */
+    public boolean awaitsRoom() {
+        return awaitsRoom;
     }
 
     @Override
@@ -160,14 +170,24 @@ public final class DiskWriter implements AutoCloseable {
         fileSegment = NOTHING;
     }
 
+    private boolean open(long segment) {
+        if (segment != fileSegment) {
+            close();
+            file = segments.openIfRoom(segment);
+            fileSegment = file == null ? NOTHING : segment;
+            if (file == null && !awaitsRoom) {
+                LOG.warn(
+                        "The disk is full, so this node stores nothing from position {} on until it has space",
+                        segment);
+            }
+            awaitsRoom = file == null;
+        }
+        return file != null;
+    }
+
     /** The first block is written again with the same bytes in front, which is safe if sectors are atomic. */
     private void write(long from, long available) {
         long segment = geometry.segmentStart(from);
-        if (segment != fileSegment) {
-            close();
-            file = segments.openOrCreate(segment);
-            fileSegment = segment;
-        }
         startedNs = clock.nanoTime();
         long start = from & -blockBytes;
         long end = Math.min(available, segment + geometry.segmentBytes());

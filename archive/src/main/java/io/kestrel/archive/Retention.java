@@ -1,20 +1,32 @@
 package io.kestrel.archive;
 
 import io.kestrel.log.Batch;
+import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides what the node stops keeping, and how much more it has room for. It belongs to the housekeeping thread. */
+/**
+ * Decides what the node stops keeping, and how much more it has room for. It belongs to the housekeeping thread.
+ *
+ * <p>Committed bytes go only on proof: a majority's retention has passed, this node has just found the segment in the
+ * store, or this node's own {@code expire_by_size} says so. A file that was set aside also goes once the log holds that
+ * segment again. A leader's word, a peer's silence and an outage are no proof.
+ */
 public final class Retention {
     /** Recovery starts up to this many segments before the end. */
-    private static final int SEGMENTS_ALWAYS_KEPT = 4;
+    static final int SEGMENTS_ALWAYS_KEPT = 4;
+
+    /** With a cold tier, one part in this many of the disk is kept free. The stream lives on that while the store is down. */
+    private static final int RESERVE_DIVISOR = 4;
 
     /** Room is short below this many segments, or below half the disk if that is less. */
     private static final int WATERMARK_SEGMENTS = 32;
@@ -57,10 +69,10 @@ public final class Retention {
         /** The chain covers all before this, so it can go on without those bytes. */
         long sealedEnd();
 
-        /** The cold tier is known to hold all before this; negative if there is no cold tier. */
+        /** This node has just found its segments before this in the store; negative if there is no cold tier. */
         long heldEnd();
 
-        /** What {@link #heldEnd} would be if the store went out. */
+        /** This node has found all before this in the store at some time. */
         long checkedEnd();
 
         /** Some node has found all before this in the store; negative if none is known to have looked. */
@@ -69,6 +81,11 @@ public final class Retention {
         /** Another node holds the upload lease, and so has had no trouble with the store. */
         default boolean isPeerUploading() {
             return false;
+        }
+
+        /** No peer that answers has anything before this on its disk; negative if none answers. */
+        default long peersOldest() {
+            return -1;
         }
     }
 
@@ -80,17 +97,18 @@ public final class Retention {
     private final EpochNanoClock wallClock;
     private final Counters counters;
     private final UnsafeBuffer stride;
+    private final Map<String, Long> asideTimesNs = new HashMap<>();
     private final Forecast forecast = new Forecast();
     private final StallTimer checking = new StallTimer();
     private final StallTimer sealing = new StallTimer();
 
     private volatile Room room = new Room(-1, -1, 0, false);
-    /** How much of the log a follower may have on its disk for now. */
-    private volatile long copyBytes = NEVER;
+    /** How much of the log fits on the disk and in the budget, in whole segments. */
+    private volatile long capacityBytes;
 
     private volatile boolean isShort;
     private volatile long measuredNs;
-    private volatile long fullFrom;
+    private volatile long dueEnd;
     private long datedSegment = -1;
     private long datedTimeNs;
     private long furthestStored;
@@ -123,15 +141,9 @@ public final class Retention {
         return room;
     }
 
-    /**
-     * For any thread: how far a follower may copy the log for now. It waits at the end of its disk only for its own checks
-     * of the cold tier, as after a restart, and only while they advance. Otherwise its majority might wait for good.
-     *
-     * @param isBehind it copies faster than segments are recycled, so what is only about to be recycled is no room
-     */
-    public long copyEnd(boolean isBehind) {
-        long bytes = copyBytes;
-        return bytes == NEVER ? NEVER : isBehind ? segments.oldest() + bytes : room.end() + geometry.segmentBytes() / 2;
+    /** For any thread: where the log fills the disk or the budget, as long as nothing more expires. */
+    public long copyEnd() {
+        return segments.oldest() + capacityBytes;
     }
 
     /** For any thread: a {@link #room} read after this was measured no earlier than the time returned. */
@@ -139,9 +151,9 @@ public final class Retention {
         return measuredNs;
     }
 
-    /** For any thread: where the log would have to start to fill the disk. With room to spare, that is before it does. */
-    public long fullFrom() {
-        return fullFrom;
+    /** For any thread: the segments before this go as soon as this node has found them in the store. */
+    public long dueEnd() {
+        return dueEnd;
     }
 
     /** For any thread: the cold tier is so far behind that publishers are held to its speed. */
@@ -149,20 +161,26 @@ public final class Retention {
         return isShort;
     }
 
-    /** Expires one segment if that is due, and returns whether it did. */
+    /** Lets one file go if that is due, and returns whether it did. */
     public boolean review(long durable, long nowNs) {
         int resets = segments.resets();
+        long settled = geometry.segmentStart(Math.min(durable, reader.commit()));
+        long mayGoEnd = settled - bytes(SEGMENTS_ALWAYS_KEPT);
+        // A node that has lost the record of its start claims the whole stream, and has no room until this is put
+        // right.
+        segments.skipMissingBefore(Math.min(mayGoEnd, custody.peersOldest()), resets);
         measureRoom(durable, nowNs);
         long next = segments.oldest() + geometry.segmentBytes();
-        long settled = geometry.segmentStart(Math.min(durable, reader.commit()));
         long filesEnd = geometry.segmentStart(durable) + bytes(1 + policy.spareSegments());
-        long wanted = filesEnd - segments.oldest();
-        fullFrom = filesEnd - geometry.segmentStart(usableBytes);
+        long keptBytes = capacityBytes - geometry.segmentStart(capacityBytes / RESERVE_DIVISOR);
+        dueEnd = Math.min(filesEnd - keptBytes, Math.min(mayGoEnd, custody.sealedEnd()));
+        // Such damage may also be what keeps the segment from being sealed.
+        boolean isBeyondRepair = segments.damaged().lower(custody.peersOldest()) != null;
         boolean makesRoom = policy.expireBySize()
-                ? wanted > policy.budgetBytes()
-                : next <= custody.heldEnd() && wanted > usableBytes;
-        boolean expires = next + bytes(SEGMENTS_ALWAYS_KEPT) <= settled
-                && next <= custody.sealedEnd()
+                ? filesEnd - segments.oldest() > policy.budgetBytes() || isBeyondRepair
+                : next <= Math.min(dueEnd, custody.heldEnd());
+        boolean expires = next <= mayGoEnd
+                && (next <= custody.sealedEnd() || isBeyondRepair)
                 && (makesRoom || startedLongAgo(next));
         if (expires && custody.checkedEnd() >= 0 && next > custody.checkedEnd()) {
             segments.expiry().extendTo(next);
@@ -171,27 +189,114 @@ public final class Retention {
         if (expires) {
             segments.expireBefore(next, resets);
         }
-        return expires;
+        return releaseSetAside(settled, resets) || expires;
     }
 
-    /** A segment's messages are all as old as the start of the next. */
+    /** Whether the node would keep the segment that ends at its log's start, were it there. */
+    boolean wouldKeepMore() {
+        return !policy.expireBySize() && !startedLongAgo(segments.oldest());
+    }
+
+    /** Whether a quarter of the disk would still be free with one more segment on it. */
+    boolean hasRoomToSpare(long durable) {
+        return copyEnd() - durable > capacityBytes / RESERVE_DIVISOR + bytes(1);
+    }
+
+    /** Reads a whole segment of the log, which also has any damage in it repaired. */
+    boolean isSound(long segment) {
+        boolean isSound = true;
+        for (long at = segment; at < segment + geometry.segmentBytes(); at += stride.capacity()) {
+            isSound &= reader.read(at, stride) == stride.capacity();
+        }
+        return isSound;
+    }
+
+    /** A segment's messages are all as old as the start of the next, or of any later one if that cannot be read. */
     private boolean startedLongAgo(long segment) {
-        if (segment != datedSegment) {
-            if (reader.read(segment, stride) < 0) {
+        for (long aheadBytes = 0; segment != datedSegment; aheadBytes = 2 * aheadBytes + geometry.segmentBytes()) {
+            if (segment + aheadBytes >= reader.commit()) {
                 return false;
             }
-            datedSegment = segment;
-            datedTimeNs = new Batch().wrap(stride, 0).timeNs();
+            if (reader.read(segment + aheadBytes, stride) > 0) {
+                datedSegment = segment;
+                datedTimeNs = new Batch().wrap(stride, 0).timeNs();
+            }
         }
-        return wallClock.nanoTime() - datedTimeNs > policy.ageNs();
+        return isLongAgo(datedTimeNs);
+    }
+
+    private boolean isLongAgo(long timeNs) {
+        return wallClock.nanoTime() - timeNs > policy.ageNs();
+    }
+
+    /** Age takes the oldest file first, and the newest files are spares. The janitor has the proof by the store. */
+    private boolean releaseSetAside(long settled, int resets) {
+        SetAside aside = segments.aside();
+        if (aside.isEmpty()) {
+            asideTimesNs.clear();
+            return false;
+        }
+        for (String name : new String[] {aside.firstFrom(segments.oldest()), aside.firstFrom(0), aside.last()}) {
+            if (name != null && (policy.expireBySize() || isOldOrEmpty(name) || isInLogAgain(name, settled, resets))) {
+                aside.release(name);
+                asideTimesNs.remove(name);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isInLogAgain(String name, long settled, int resets) {
+        long segment = SetAside.segmentOf(name);
+        return segment >= segments.oldest()
+                && segment < settled
+                && segments.damaged().subSet(segment, segment + bytes(1)).isEmpty()
+                && isSound(segment)
+                && segments.resets() == resets;
+    }
+
+    private boolean isOldOrEmpty(String name) {
+        if (!segments.aside().isPresent(name)) {
+            return true;
+        }
+        long timeNs = asideTimesNs.computeIfAbsent(name, this::lastTimeNs);
+        return timeNs == Long.MIN_VALUE || (timeNs != NEVER && isLongAgo(timeNs));
+    }
+
+    /** Of the last intact batch in a file that was set aside: the least value if it has none, the greatest if unreadable. */
+    private long lastTimeNs(String name) {
+        long segment = SetAside.segmentOf(name);
+        Shelf file = segments.aside().shelf(name);
+        Chain chain = new Chain(geometry);
+        long timeNs = Long.MIN_VALUE;
+        boolean isReadable = true;
+        for (long at = segment + bytes(1); at > segment && timeNs == Long.MIN_VALUE; ) {
+            at -= stride.capacity();
+            chain.startAt(at);
+            boolean isRead = file.read(at, stride, stride.capacity());
+            isReadable &= isRead;
+            for (int offset = 0;
+                    isRead && chain.extend(stride, offset, stride.capacity() - offset) == Chain.Link.JOINED;
+                    offset += chain.batch().length()) {
+                timeNs = chain.batch().timeNs();
+            }
+        }
+        return timeNs == Long.MIN_VALUE && !isReadable ? NEVER : timeNs;
     }
 
     private void measureRoom(long durable, long nowNs) {
-        long reachable = segments.fileBytes() + Math.max(0, segments.disk().freeBytes() - bytes(1));
-        usableBytes = policy.expireBySize() ? reachable : Math.min(reachable, policy.budgetBytes());
-        // What the cold tier holds is as good as gone, so a late review refuses nothing.
+        // What is set aside from the log's start on makes way as it is copied again. What lies before the start does
+        // not.
+        long asideBytes = segments.aside().bytesBefore(segments.oldest());
+        long replacedBytes = segments.aside().bytesBefore(NEVER) - asideBytes;
+        long reachable = segments.fileBytes()
+                + replacedBytes
+                + Math.max(0, segments.disk().freeBytes() - bytes(1));
+        usableBytes = policy.expireBySize() ? reachable : Math.clamp(policy.budgetBytes() - asideBytes, 0, reachable);
+        capacityBytes = geometry.segmentStart(usableBytes);
+        // What has just been found in the store is as good as gone, so a late review refuses nothing.
         long needed = Math.max(segments.oldest(), custody.heldEnd());
-        long end = needed + geometry.segmentStart(usableBytes) - geometry.segmentBytes() / 2;
+        long end = needed + capacityBytes - geometry.segmentBytes() / 2;
         long storedEnd = custody.storedEnd();
         long expectedEnd = end + Math.max(0, storedEnd - needed);
         long watermarkBytes = storedEnd < 0 ? 0 : Math.min(bytes(WATERMARK_SEGMENTS), usableBytes / 2);
@@ -200,10 +305,7 @@ public final class Retention {
         room = new Room(end, expectedEnd, watermarkBytes, hasColdTier && isStoreUp(storedEnd, isAwaited, nowNs));
         isShort = room.isShortAt(durable);
         measuredNs = nowNs;
-        boolean isChecking = hasColdTier && checking.stalledNs(custody.checkedEnd(), nowNs) < STALL_NS;
-        boolean checksWouldHelp = storedEnd < 0 || expectedEnd > Math.max(end, durable);
-        copyBytes = isChecking && checksWouldHelp ? geometry.segmentStart(usableBytes) : NEVER;
-        foretell(needed, isChecking, durable, nowNs);
+        foretell(hasColdTier && checking.stalledNs(custody.checkedEnd(), nowNs) < STALL_NS, durable, nowNs);
     }
 
     /** A failure detector for the cold store. Any node's upload is a sign of life, and one failure alone is no outage. */
@@ -224,8 +326,8 @@ public final class Retention {
     }
 
     /** Tells the operator how long the room will last, counting what the cold tier would free. */
-    private void foretell(long needed, boolean isChecking, long durable, long nowNs) {
-        long end = isChecking ? room.expectedEnd() : room.end() + Math.max(0, custody.checkedEnd() - needed);
+    private void foretell(boolean isChecking, long durable, long nowNs) {
+        long end = isChecking ? room.expectedEnd() : room.end();
         long roomBytes = Math.max(0, end - durable);
         boolean knowsColdTier = custody.storedEnd() >= 0 || !room.isBeingFreed();
         if (isSealingABacklog(durable, nowNs) || !reader.isCurrent(nowNs)) {

@@ -18,10 +18,16 @@ import org.slf4j.LoggerFactory;
 /**
  * The segment files of one node, each named by its first position. Files before {@link #oldest} wait to be recycled,
  * and files beyond the log's end are spares. A name is durable before anything is written under it.
+ *
+ * <p>No file of the log is deleted or recycled until {@link #expireBefore} has passed it, and only {@link Retention} calls
+ * that. Whatever else takes files out of the log puts them in {@link SetAside}.
  */
 public final class Segments implements Shelf {
     private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
     private static final String SUFFIX = ".segment";
+    /** While a file of this name exists, the files before the log's start have not expired, but are being set aside. */
+    private static final String SETTING_ASIDE = "setting-aside";
+
     private static final int NAME_DIGITS = 16;
     private static final int MAX_DAMAGED = 1024;
 
@@ -30,6 +36,7 @@ public final class Segments implements Shelf {
     private final Counters counters;
     private final Slots startFile;
     private final Expiry expiry;
+    private final SetAside aside;
     private final NavigableSet<Long> files = new TreeSet<>();
     private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
     /** Those of the damaged strides that would pass their checksums. */
@@ -50,7 +57,10 @@ public final class Segments implements Shelf {
         this.startFile = startFile(disk, memory);
         disk.syncFolder();
         this.expiry = new Expiry(disk, memory);
-        for (String name : disk.list()) {
+        this.aside = new SetAside(disk, geometry);
+        List<String> names = disk.list();
+        for (String name : names) {
+            aside.onListed(name);
             long position = positionOf(name);
             if (position >= 0 && position == geometry.segmentStart(position)) {
                 files.add(position);
@@ -59,6 +69,9 @@ public final class Segments implements Shelf {
         long[] start = startFile.read();
         this.startWasRecorded = start != null;
         this.oldest = start != null ? start[0] : files.isEmpty() ? 0 : files.first();
+        if (names.contains(SETTING_ASIDE)) {
+            finishSettingAside();
+        }
     }
 
     /** Holds the oldest position that is kept. */
@@ -107,6 +120,10 @@ public final class Segments implements Shelf {
 
     public Expiry expiry() {
         return expiry;
+    }
+
+    public SetAside aside() {
+        return aside;
     }
 
     public Geometry geometry() {
@@ -178,6 +195,9 @@ public final class Segments implements Shelf {
     /** Puts verified, committed bytes in the place of a damaged stride. */
     public synchronized void repair(long stride, UnsafeBuffer bytes, int expectedResets) {
         if (resets == expectedResets && stride >= oldest) {
+            if (!hasRoomFor(geometry.segmentStart(stride))) {
+                return;
+            }
             overwrite(stride, bytes);
             forged.remove(stride);
             counters.increment(Counter.REPAIRED_STRIDES);
@@ -200,7 +220,7 @@ public final class Segments implements Shelf {
         disk.settle(name(segment));
     }
 
-    /** Gives up everything before that segment. */
+    /** Gives up everything before that segment, for which the caller must have proof. */
     public synchronized void expireBefore(long segment, int expectedResets) {
         if (resets == expectedResets && segment > oldest) {
             startFile.write(segment);
@@ -210,14 +230,95 @@ public final class Segments implements Shelf {
         }
     }
 
-    /** Deletes the log, so that it can be copied afresh from that segment on. */
+    /** Moves the start past segments that have no file, though not past that segment. Nothing is lost by this. */
+    synchronized void skipMissingBefore(long segment, int expectedResets) {
+        expireBefore(Math.min(segment, firstFile()), expectedResets);
+    }
+
+    /**
+     * Makes the segment before the log's start a part of the log again. Its file is the one that was set aside, if there is
+     * one. Otherwise all its strides count as damaged, and so are fetched from a peer. Returns whether it was set aside.
+     */
+    synchronized boolean extendBack(int expectedResets) {
+        long segment = oldest - geometry.segmentBytes();
+        if (resets != expectedResets) {
+            return false;
+        }
+        // In this order, or a crash would leave a file before the start, which counts as expired.
+        startFile.write(segment);
+        boolean isRestored = !exists(segment) && aside.restore(segment);
+        oldest = segment;
+        if (isRestored) {
+            disk.syncFolder();
+            files.add(segment);
+        } else if (hasRoomFor(segment)) {
+            openOrCreate(segment).close();
+            for (long stride = segment; stride < segment + geometry.segmentBytes(); stride += geometry.strideBytes()) {
+                damaged.add(stride);
+            }
+        }
+        return isRestored;
+    }
+
+    /** Sets the log aside, so that it can be copied afresh from that segment on. */
     public synchronized void reset(long segment) {
         resets++;
-        deleteAll(List.copyOf(files.descendingSet()));
+        while (!files.isEmpty() && files.first() < oldest) {
+            disk.delete(name(files.pollFirst()));
+        }
+        // The start moves before the older files do, so that a crash leaves no log with holes in it. That takes a note.
+        boolean hasRoomForNote = disk.freeBytes() >= 2L * disk.blockBytes();
+        setAside(files.tailSet(hasRoomForNote ? segment : 0, true));
+        if (!files.isEmpty()) {
+            disk.create(SETTING_ASIDE, disk.blockBytes()).close();
+            disk.syncFolder();
+        }
         startFile.write(segment);
         oldest = segment;
+        if (!files.isEmpty()) {
+            finishSettingAside();
+        }
         damaged.clear();
         forged.clear();
+    }
+
+    private void finishSettingAside() {
+        setAside(files.headSet(oldest, false));
+        disk.delete(SETTING_ASIDE);
+        disk.syncFolder();
+    }
+
+    /** Newest first, so that what is left after a crash is a shorter log. */
+    private void setAside(NavigableSet<Long> segments) {
+        for (Long segment; (segment = segments.pollLast()) != null; ) {
+            if (isOnDisk(segment)) {
+                aside.add(segment);
+            }
+        }
+        disk.syncFolder();
+    }
+
+    /** Whether the segment has a file, which may just have been recycled for it, or the disk has the space for one. */
+    synchronized boolean hasRoomFor(long segment) {
+        return (exists(segment) && isOnDisk(segment))
+                || recycleAs(segment)
+                || disk.freeBytes() >= geometry.segmentBytes();
+    }
+
+    /** As {@link #openOrCreate}, but null if the disk is full. */
+    synchronized Disk.File openIfRoom(long segment) {
+        if (!hasRoomFor(segment)) {
+            return null;
+        }
+        try {
+            return openOrCreate(segment);
+        } catch (UncheckedIOException e) {
+            // Something else may have taken the space, and a file takes a little more than its length.
+            if (disk.freeBytes() < geometry.segmentBytes() + geometry.segmentBytes() / 8 && !isOnDisk(segment)) {
+                return null;
+            }
+            throw e;
+        }
     }
 
     synchronized void deleteAll(List<Long> segments) {
@@ -271,6 +372,9 @@ public final class Segments implements Shelf {
 
     /** Turns an expired file into that segment's, if there is one. */
     synchronized boolean recycleAs(long segment) {
+        while (!files.isEmpty() && files.first() < oldest && !isOnDisk(files.first())) {
+            files.pollFirst();
+        }
         if (files.isEmpty() || files.first() >= oldest || !install(name(files.first()), segment)) {
             return false;
         }
@@ -285,6 +389,18 @@ public final class Segments implements Shelf {
             disk.delete(name(files.pollFirst()));
         }
         return surplus;
+    }
+
+    private boolean isOnDisk(long segment) {
+        try (Disk.File file = disk.open(name(segment))) {
+            return file != null;
+        }
+    }
+
+    /** The first segment of the log that has a file, or {@link Long#MAX_VALUE}. It is {@link #oldest} unless files are lost. */
+    public synchronized long firstFile() {
+        Long first = files.ceiling(oldest);
+        return first == null ? Long.MAX_VALUE : first;
     }
 
     synchronized boolean has(long segment) {

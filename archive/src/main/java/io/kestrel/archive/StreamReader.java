@@ -3,6 +3,7 @@ package io.kestrel.archive;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.TermBuffers;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -23,12 +24,19 @@ public final class StreamReader {
     private final Geometry geometry;
     private final Chain chain;
     private final ReadGate gate;
+    private final LongSupplier commit;
 
     public StreamReader(TermBuffers terms, Shelf shelf, Geometry geometry) {
         this(terms, shelf, geometry, ReadGate.OPEN);
     }
 
     public StreamReader(TermBuffers terms, Shelf shelf, Geometry geometry, ReadGate gate) {
+        this(terms, shelf, geometry, gate, terms::commit);
+    }
+
+    /** @param commit how far the log is committed, which a node that is recovering knows but does not publish */
+    public StreamReader(TermBuffers terms, Shelf shelf, Geometry geometry, ReadGate gate, LongSupplier commit) {
+        this.commit = commit;
         this.terms = terms;
         this.shelf = shelf;
         this.geometry = geometry;
@@ -45,7 +53,7 @@ public final class StreamReader {
     }
 
     public long commit() {
-        return terms.commit();
+        return commit.getAsLong();
     }
 
     /** False while this node catches up, or has no leader. */
@@ -55,7 +63,7 @@ public final class StreamReader {
 
     /** Returns how many of the stride's bytes are committed and now in the buffer, or a negative constant. */
     public int read(long stride, UnsafeBuffer into) {
-        int bytes = Math.clamp(terms.commit() - stride, 0, geometry.strideBytes());
+        int bytes = Math.clamp(commit() - stride, 0, geometry.strideBytes());
         if (bytes == 0) {
             return UNREADABLE;
         }
@@ -83,7 +91,7 @@ public final class StreamReader {
         if (stride < shelf.oldest()) {
             return EXPIRED;
         }
-        if (stride < terms.floor() && stride < terms.commit()) {
+        if (stride < terms.floor() && stride < commit()) {
             shelf.onDamage(stride);
         }
         return shelf.isMissing(stride) ? MISSING : UNREADABLE;
@@ -100,7 +108,7 @@ public final class StreamReader {
             if (!extendChain(buffer, from, to)) {
                 return false;
             }
-            int epoch = position + to <= terms.commit() ? shelf.epochAt(position + to - 1) : Shelf.ANY_EPOCH;
+            int epoch = position + to <= commit() ? shelf.epochAt(position + to - 1) : Shelf.ANY_EPOCH;
             if (epoch > 0 && epoch != chain.batch().epoch()) {
                 return false;
             }

@@ -191,14 +191,14 @@ class RetentionTest {
     void followerWaitsAtItsBudgetOnlyWhileItsOwnChecksAreMakingRoom() {
         custody = new Custody(9L * SEGMENT, 0, 0);
         Retention retention = review(new Retention.Policy(NEVER, 10L * SEGMENT, false, 1));
-        assertThat(retention.copyEnd(false)).isEqualTo(NEVER);
+        assertThat(retention.copyEnd()).isEqualTo(NEVER);
 
         custody.storedEnd = 5L * SEGMENT;
         retention.review(archive.writer.durable(), SECOND);
-        assertThat(retention.copyEnd(false)).isEqualTo(10L * SEGMENT);
+        assertThat(retention.copyEnd()).isEqualTo(10L * SEGMENT);
 
         retention.review(archive.writer.durable(), 3 * SECOND);
-        assertThat(retention.copyEnd(false)).isEqualTo(NEVER);
+        assertThat(retention.copyEnd()).isEqualTo(NEVER);
     }
 
     private void fail(Retention retention, long nowNs) {

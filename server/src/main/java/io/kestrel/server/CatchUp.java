@@ -3,7 +3,9 @@ package io.kestrel.server;
 import io.kestrel.client.Upstream;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
+import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.transport.Network;
+import io.kestrel.transport.wire.MatchDecoder;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,8 +15,20 @@ final class CatchUp {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
     private static final long SAMPLE_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Two rounds of accounts, so that a node which has just started or woken hears from every peer that runs. */
+    private static final int TIMEOUTS_TO_HEAR_PEERS = 6;
+
+    /** A peer that says that it has what the leader lacks, but supplies none of it for so long, is not waited for. */
+    private static final long STALLED_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** From {@link #freshStart}: ask again later. */
+    static final long UNDECIDED = -1;
+
     private final Context node;
     private final Replica replica;
+    private final PeerArchives peers;
     private final Network network;
 
     private Upstream upstream;
@@ -23,11 +37,30 @@ final class CatchUp {
     private long sampledNs;
     private long sampledBehindBytes;
     private long timeLeftNs;
+    private long listeningSinceNs = NEVER;
+    private long progressNs;
+    /** The log's end when a catch-up was found to get no further; negative if the last one was not. */
+    private long stalledAt = -1;
 
-    CatchUp(Context node, Replica replica, Network network) {
+    CatchUp(Context node, Replica replica, PeerArchives peers, Network network) {
+        this.peers = peers;
         this.node = node;
         this.replica = replica;
         this.network = network;
+    }
+
+    /**
+     * Where a copy must start, at the earliest, for the peers to supply all of it. The leader's start is only one node's,
+     * and another may keep more, so this may be {@link #UNDECIDED} for a moment.
+     */
+    long freshStart(MatchDecoder match, long nowNs) {
+        long start = stalledAt == replica.end()
+                ? match.freshStart()
+                : peers.firstUnstored(match.oldest(), match.freshStart());
+        boolean mayBeEarlier = match.oldest() > 0 && start > replica.end() && !peers.allAnswer();
+        listeningSinceNs = mayBeEarlier ? Math.min(listeningSinceNs, nowNs) : NEVER;
+        long patienceNs = TIMEOUTS_TO_HEAR_PEERS * node.settings().electionTimeoutNs();
+        return mayBeEarlier && nowNs - listeningSinceNs < patienceNs ? UNDECIDED : start;
     }
 
     void start(long nowNs) {
@@ -37,18 +70,29 @@ final class CatchUp {
         upstream.keepTo(replica.history().id());
         upstream.follow(replica.terms.ring(), replica.end(), nowNs);
         startedNs = nowNs;
+        progressNs = nowNs;
         startedAt = replica.end();
         sampledNs = nowNs;
         sampledBehindBytes = 0;
     }
 
-    void poll(long limit, long behindBytes, long nowNs) {
+    /** Returns false if what came does not join the log. */
+    boolean poll(long limit, long behindBytes, long nowNs) {
+        long before = replica.end();
         replica.terms.reserve(limit);
         upstream.poll(limit, nowNs);
-        if (replica.absorb(upstream.received()) == Chain.Link.BROKEN) {
+        boolean joins = replica.absorb(upstream.received()) != Chain.Link.BROKEN;
+        if (!joins) {
             upstream.distrust(replica.end(), nowNs);
         }
-        replica.commitCopy();
+        // The whole log has matched the leader's or come from a feed, and feeds send only what is committed.
+        replica.commitTo(replica.end());
+        if (replica.end() > before || limit <= before) {
+            progressNs = nowNs;
+            stalledAt = -1;
+        } else if (nowNs - progressNs >= STALLED_NS) {
+            stalledAt = before;
+        }
         if (sampledBehindBytes == 0 || nowNs - sampledNs >= SAMPLE_NS) {
             long gained = sampledBehindBytes - behindBytes;
             timeLeftNs = gained > 0 ? (long) ((double) behindBytes / gained * (nowNs - sampledNs)) : 0;
@@ -58,6 +102,7 @@ final class CatchUp {
                 upstream.rejection().ifPresent(why -> LOG.warn("A peer will not supply this node: {}", why.advice()));
             }
         }
+        return joins;
     }
 
     /** 0 if it is not catching up, or not gaining. */

@@ -11,6 +11,7 @@ import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Vote;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
+import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -76,7 +77,14 @@ final class Core implements Worker, Election.Member {
     private long vitalsDueNs = Long.MIN_VALUE;
     private int dataReceived;
 
-    Core(Context node, Network network, Peers peers, Parts parts, Storage storage, StartMode mode) {
+    Core(
+            Context node,
+            Network network,
+            Peers peers,
+            Parts parts,
+            Storage storage,
+            PeerArchives archives,
+            StartMode mode) {
         this.node = node;
         this.network = network;
         this.parts = parts;
@@ -84,7 +92,7 @@ final class Core implements Worker, Election.Member {
         this.peers = peers;
         this.wire = peers.wire;
         this.timeoutNs = node.settings().electionTimeoutNs();
-        this.catchUp = new CatchUp(node, replica, network);
+        this.catchUp = new CatchUp(node, replica, archives, network);
         this.inquiries = new Inquiries(node, peers, parts.vitals, replica.ledger);
         this.nowNs = node.nowNs();
         RandomGenerator random = node.host().random();

@@ -11,6 +11,7 @@ import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
+import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -29,13 +30,15 @@ final class EpochIndex implements LongToIntFunction {
     private final Epochs recent;
     private final Segments segments;
     private final TermBuffers terms;
+    private final LongSupplier commit;
     private final Memory memory;
     private final Geometry geometry;
 
     private volatile Older older = new Older(EpochTable.EMPTY, 0, -1);
     private volatile long damagedStride = -1;
 
-    EpochIndex(Epochs recent, Segments segments, TermBuffers terms, Memory memory) {
+    EpochIndex(Epochs recent, Segments segments, TermBuffers terms, LongSupplier commit, Memory memory) {
+        this.commit = commit;
         this.recent = recent;
         this.segments = segments;
         this.terms = terms;
@@ -61,7 +64,7 @@ final class EpochIndex implements LongToIntFunction {
                 return Shelf.UNKNOWN_EPOCH;
             }
             known = longer;
-            older = new Older(known, known.lastStartBefore(terms.commit()), resets);
+            older = new Older(known, known.lastStartBefore(commit.getAsLong()), resets);
         }
         return known.at(position);
     }
@@ -75,7 +78,7 @@ final class EpochIndex implements LongToIntFunction {
         long first = geometry.strideStart(known.start());
         int expectedCrc = 0;
         for (long stride = first; stride >= segments.oldest(); stride -= geometry.strideBytes()) {
-            int bytes = Math.clamp(terms.commit() - stride, 0, geometry.strideBytes());
+            int bytes = Math.clamp(commit.getAsLong() - stride, 0, geometry.strideBytes());
             if (stride == first && stride + bytes <= known.start()) {
                 break;
             }
@@ -105,7 +108,7 @@ final class EpochIndex implements LongToIntFunction {
     }
 
     private void onDamage(long stride) {
-        if (stride >= segments.oldest() && stride < Math.min(terms.floor(), terms.commit())) {
+        if (stride >= segments.oldest() && stride < Math.min(terms.floor(), commit.getAsLong())) {
             damagedStride = stride;
             segments.onDamage(stride);
         }

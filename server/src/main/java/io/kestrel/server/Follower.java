@@ -30,6 +30,8 @@ final class Follower {
     private static final int MAX_WINDOW_BYTES = 8 << 20;
     private static final int WANT_BYTES = 128 << 10;
     private static final long WANT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long FULL_PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
     private static final long NEVER = Long.MAX_VALUE;
 
     private enum Stage {
@@ -72,6 +74,11 @@ final class Follower {
     /** The last batch that did not verify. It is asked for again once in each heartbeat. */
     private long rejectedAt = -1;
 
+    /** No majority can take the leader's log without this node, which therefore goes past its budget. */
+    private boolean mayOverdraw;
+
+    private long fullSinceNs = NEVER;
+    private long warningDueNs = Long.MIN_VALUE;
     private boolean mayAskAgain;
     private boolean leaderIsAnchored;
     private boolean awaitsSeals;
@@ -93,7 +100,7 @@ final class Follower {
         this.epoch = election.epoch();
         this.replicatorAddress = node.cluster().replicatorAddress(leader, node.id());
         this.windowBytes = Math.min(MAX_WINDOW_BYTES, node.geometry().segmentBytes() / 2);
-        this.matching = new Matching(node, replica, peers, leader, epoch);
+        this.matching = new Matching(node, replica, peers, catchUp, leader, epoch);
         LOG.info("Node {} follows node {} in epoch {}", node.id(), leader, epoch);
     }
 
@@ -114,6 +121,8 @@ final class Follower {
         }
         leaderCommit = Math.max(leaderCommit, heartbeat.commit());
         leaderFloor = heartbeat.floor();
+        mayOverdraw = heartbeat.mayOverdraw() != 0;
+        warnIfFull(nowNs);
         reportOwed = true;
         wantOwed = true;
         matching.onHeartbeat();
@@ -149,9 +158,9 @@ final class Follower {
     }
 
     void onMatch(MatchDecoder match, long nowNs) {
-        if (stage == Stage.CATCHING_UP && matching.isOvertaken(match)) {
+        if (stage == Stage.CATCHING_UP && matching.isOvertaken(match, nowNs)) {
             enter(Stage.MATCHING, nowNs);
-        } else if (stage == Stage.MATCHING && matching.cutTo(match)) {
+        } else if (stage == Stage.MATCHING && matching.cutTo(match, nowNs)) {
             leaderIsAnchored = match.anchored() != 0;
             enter(Stage.LIVE, nowNs);
         }
@@ -198,6 +207,10 @@ final class Follower {
     private void absorb(long nowNs) {
         long before = replica.end();
         if (replica.absorb(inflow.received()) == Chain.Link.BROKEN) {
+            if (matching.isRefuted()) {
+                enter(Stage.MATCHING, nowNs);
+                return;
+            }
             reject(nowNs);
         }
         if (replica.end() > before) {
@@ -223,8 +236,9 @@ final class Follower {
     /** It goes on probing, to hear at once if the leader recycles what is needed next. */
     private void pull(long nowNs) {
         matching.probe();
-        catchUp.poll(limit(), behindBytes(), nowNs);
-        if (replica.end() >= leaderFloor && behindBytes() <= windowBytes / 2) {
+        if (!catchUp.poll(limit(), behindBytes(), nowNs) && matching.isRefuted()) {
+            enter(Stage.MATCHING, nowNs);
+        } else if (replica.end() >= leaderFloor && behindBytes() <= windowBytes / 2) {
             enter(Stage.LIVE, nowNs);
         }
     }
@@ -275,8 +289,21 @@ final class Follower {
             return replica.end();
         }
         long inMemory = Math.min(replica.end() + windowBytes, replica.terms.limit(replica.durable()));
-        offeredEnd = Math.min(inMemory, Math.max(offeredEnd, retention.copyEnd(behindBytes() > windowBytes)));
+        offeredEnd = Math.min(inMemory, Math.max(offeredEnd, mayOverdraw ? NEVER : retention.copyEnd()));
         return offeredEnd;
+    }
+
+    private void warnIfFull(long nowNs) {
+        boolean isFull = !mayOverdraw && behindBytes() > 0 && replica.end() >= retention.copyEnd();
+        fullSinceNs = isFull ? Math.min(fullSinceNs, nowNs) : NEVER;
+        if (isFull && nowNs - fullSinceNs >= FULL_PATIENCE_NS && nowNs >= warningDueNs) {
+            warningDueNs = nowNs + WARNING_GAP_NS;
+            LOG.warn(
+                    "Node {} has no room for the stream from position {} on, and waits; {}",
+                    node.id(),
+                    replica.end(),
+                    custody.heldEnd() < 0 ? "add space, or set cold_store" : "check that it reaches the cold tier");
+        }
     }
 
     private long received() {

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Backfill;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Spares;
@@ -18,6 +19,9 @@ final class Housekeeping implements Worker {
     private final Network network;
     private final DiskWriter writer;
     private final Retention retention;
+    /** Null with a cold tier. */
+    private final Backfill backfill;
+
     private final Spares spares;
     private final Scrubber scrubber;
     private final Witness witness;
@@ -31,6 +35,7 @@ final class Housekeeping implements Worker {
             Network network,
             DiskWriter writer,
             Retention retention,
+            Backfill backfill,
             Spares spares,
             Scrubber scrubber,
             Witness witness) {
@@ -39,6 +44,7 @@ final class Housekeeping implements Worker {
         this.network = network;
         this.writer = writer;
         this.retention = retention;
+        this.backfill = backfill;
         this.spares = spares;
         this.scrubber = scrubber;
     }
@@ -58,6 +64,9 @@ final class Housekeeping implements Worker {
         }
         if (nowNs >= reviewDueNs) {
             reviewDueNs = retention.review(durable, nowNs) ? nowNs : nowNs + REVIEW_NS;
+            if (backfill != null) {
+                backfill.advance(durable);
+            }
         }
         dueNs = Math.min(reviewDueNs, Math.min(spares.prepare(durable, nowNs), scrubber.poll(durable, nowNs)));
         return 0;

@@ -52,7 +52,7 @@ final class Keeping implements Retention.Custody {
         this.coldTierCheck = new ColdTierCheck(node, storage);
         this.notaryNetwork = resources.network();
         ReadGate gate = storage.scheduler.gate(ReadClass.RECLAIM, notaryNetwork);
-        StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry(), gate);
+        StreamReader reader = storage.ownReader(gate);
         this.sealer =
                 new Sealer(storage.segments, reader, node.host().memory(), node.counters(), notaryNetwork::giveWay);
         this.tier = store == null
@@ -88,6 +88,8 @@ final class Keeping implements Retention.Custody {
                     peers,
                     lease);
             workers.add(chore("disk-janitor", network -> new ColdTierJanitor(node, network, tiering)::advance));
+            workers.add(
+                    chore("disk-cold-expiry", network -> new ColdTierJanitor(node, network, tiering)::advanceExpiry));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
                 workers.add(chore("disk-cold-" + i, this::addColdReader));
                 workers.add(
@@ -116,17 +118,23 @@ final class Keeping implements Retention.Custody {
 
     @Override
     public long heldEnd() {
-        return tier == null ? -1 : tier.heldEnd();
+        return tier == null ? -1 : tier.heldEnd(storage.segments.resets());
     }
 
     @Override
     public long checkedEnd() {
-        return tier == null ? -1 : tier.checkedEnd();
+        return tier == null ? -1 : tier.checkedEnd(storage.segments.resets());
     }
 
     @Override
     public long storedEnd() {
         return tier == null ? -1 : Math.max(tier.storedEnd(), peers.storedEnd());
+    }
+
+    @Override
+    public long peersOldest() {
+        long oldest = peers.oldest();
+        return oldest == Long.MAX_VALUE ? -1 : oldest;
     }
 
     @Override

@@ -40,6 +40,7 @@ final class Leader {
     private final MajorityClock clock;
     private final Reign reign;
     private final Quorum quorum;
+    private final MajorityRoom room;
     private final Sequencer sequencer;
     private final Replicator[] replicators;
     private final Handover handover;
@@ -84,8 +85,14 @@ final class Leader {
         this.quorum = new Quorum(node.id(), node.cluster().size(), unanimous, nowNs + 2 * election.patienceNs());
         this.replicators = parts.replicators();
         this.handover = new Handover(node, parts, peers, quorum, epoch);
+        this.room = new MajorityRoom(node, quorum);
         this.sequencer = new Sequencer(
-                node, parts, reign, clock, successor -> handover.start(successor, "the operator asked", node.nowNs()));
+                node,
+                parts,
+                room,
+                reign,
+                clock,
+                successor -> handover.start(successor, "the operator asked", node.nowNs()));
         clock.compare(nowNs);
         LOG.info("Node {} leads epoch {} from position {}", node.id(), epoch, replica.end());
         announce(reign);
@@ -126,6 +133,7 @@ final class Leader {
         quorum.onSaved(sender, report.incarnation(), report.admissionsSaved());
         numberAdmission(sender);
         handover.onRoom(sender, report.roomEnd());
+        room.onReport(sender, report.roomEnd(), replica.end(), nowNs);
         clock.onPeerTime(sender, report.wallTimeNs(), nowNs);
         long queueNs = reportDelays[sender].queueNs(nowNs - report.timeNs(), nowNs);
         reportQueuesNs[sender] = reportQueuesNs[sender] < 0 ? queueNs : Math.min(reportQueuesNs[sender], queueNs);
@@ -140,12 +148,13 @@ final class Leader {
         long skippedEnd =
                 oldest + (long) ColdTier.WINDOW_SEGMENTS * node.geometry().segmentBytes();
         LogEnd shared = replica.ledger.epochs().through(probe.lastEpoch(), replica.end());
+        long knownFrom = Math.min(replica.ledger.epochs().table().start(), replica.end());
         peers.wire
                 .begin(new MatchEncoder())
                 .sender(node.id())
                 .epoch(reign.epoch)
                 .token(probe.token())
-                .sharedEnd(shared.position())
+                .sharedEnd(shared.epoch() == 0 ? knownFrom : shared.position())
                 .oldest(oldest)
                 .freshStart(oldest > 0 ? Math.clamp(custody.checkedEnd(), oldest, skippedEnd) : 0)
                 .sharedEpoch(shared.epoch())
@@ -235,6 +244,7 @@ final class Leader {
             replica.terms.markCurrentUntil(quorum.heardNs(nowNs) + SharedStream.leaseNs(node.settings()));
         }
         compareClocks(nowNs);
+        room.review(replica.end(), nowNs);
         node.counters().set(Counter.BOTTLENECK, sequencer.bottleneck(nowNs).ordinal());
         for (int peer = 0; peer < node.cluster().size(); peer++) {
             if (peer != node.id()) {
@@ -248,7 +258,8 @@ final class Leader {
                         .floor(replica.terms.floor())
                         .incarnation(quorum.incarnation(peer))
                         .admitAt(quorum.admitAt(peer))
-                        .reportQueueNs(reportQueuesNs[peer]);
+                        .reportQueueNs(reportQueuesNs[peer])
+                        .mayOverdraw(Wire.flag(room.mustOverdraw(peer, replica.end())));
                 reportQueuesNs[peer] = -1;
                 for (int admitted = 0; admitted < Admissions.MAX_NODES; admitted++) {
                     heartbeat.admissions(admitted, election.state().admissions().of(admitted));

@@ -9,13 +9,19 @@ final class Matching {
     private final Context node;
     private final Replica replica;
     private final Peers peers;
+    private final CatchUp catchUp;
     private final int leader;
     private final int epoch;
 
     private long token;
     private boolean probeOwed = true;
+    /** Where the log ended when it was taken to match without the leader's word; negative if it was not. */
+    private long assumedEnd = -1;
 
-    Matching(Context node, Replica replica, Peers peers, int leader, int epoch) {
+    private long refutedEnd = -1;
+
+    Matching(Context node, Replica replica, Peers peers, CatchUp catchUp, int leader, int epoch) {
+        this.catchUp = catchUp;
         this.node = node;
         this.replica = replica;
         this.peers = peers;
@@ -43,29 +49,52 @@ final class Matching {
     }
 
     /** Each round drops the epochs that the leader lacks. Returns true once both logs end in one that they share. */
-    boolean cutTo(MatchDecoder match) {
-        if (!replica.isSettled() || !take(match)) {
+    boolean cutTo(MatchDecoder match, long nowNs) {
+        if (!replica.isSettled() || match.token() != token) {
             return false;
         }
         LogEnd own = replica.ledger.epochs().through(match.sharedEpoch(), replica.end());
+        // The leader has forgotten the epochs in which this log ends, so only the checksum chain can show that the two
+        // join. What this node knows to be committed is in every leader's log.
+        boolean isForgotten = match.sharedEpoch() == 0
+                && replica.commit() <= match.sharedEnd()
+                && replica.commit() > replica.oldest()
+                && replica.commit() >= replica.terms.floor()
+                && replica.end() != refutedEnd;
+        own = isForgotten ? replica.committedEnd() : own;
         long shared = Math.min(own.position(), match.sharedEnd());
         boolean empty = replica.logEnd().equals(LogEnd.EMPTY);
-        boolean startsWell = replica.end() >= match.oldest() && replica.end() <= match.freshStart();
         // Recovery believes its first segment to be committed, which is wrong if the disk lost the writes to it.
         boolean wasMisled = !replica.hasStanding() && shared < replica.commit();
-        if (empty ? !startsWell : own.equals(LogEnd.EMPTY) || shared < match.oldest() || wasMisled) {
-            replica.restartAt(match.freshStart());
+        boolean isOfUse = !empty && !own.equals(LogEnd.EMPTY) && !wasMisled;
+        long start = isOfUse && shared >= match.oldest() ? match.oldest() : catchUp.freshStart(match, nowNs);
+        if (start == CatchUp.UNDECIDED) {
+            return false;
+        }
+        take(match);
+        long supplied = Math.min(start, match.oldest());
+        if (empty ? replica.end() < supplied || replica.end() > start : !isOfUse || shared < supplied) {
+            replica.restartAt(start);
         } else if (!empty && shared < replica.end()) {
             // The leader's end is a batch's end in this log too only if both mean the same epoch.
             replica.truncateTo(own.epoch() == match.sharedEpoch() ? shared : own.position());
             return false;
         }
+        assumedEnd = isForgotten ? replica.end() : -1;
         return true;
     }
 
-    /** Whether the leader has recycled what this log needs next. */
-    boolean isOvertaken(MatchDecoder match) {
-        return match.oldest() > replica.end() && take(match);
+    /** What came next does not join the log. Returns true if the match rested on that, and so must be made again. */
+    boolean isRefuted() {
+        boolean isRefuted = replica.end() == assumedEnd && !replica.logEnd().equals(LogEnd.EMPTY);
+        refutedEnd = isRefuted ? assumedEnd : refutedEnd;
+        probeOwed |= isRefuted;
+        return isRefuted;
+    }
+
+    /** Whether no peer has what this log needs next. */
+    boolean isOvertaken(MatchDecoder match, long nowNs) {
+        return match.oldest() > replica.end() && catchUp.freshStart(match, nowNs) > replica.end() && take(match);
     }
 
     private boolean take(MatchDecoder match) {

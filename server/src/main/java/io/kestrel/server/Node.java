@@ -1,8 +1,10 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Backfill;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.Inspector;
+import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Spares;
@@ -182,7 +184,7 @@ public final class Node implements AutoCloseable {
                 keeping,
                 keeping.coldTierCheck,
                 vitals);
-        core = new Core(node, coreNetwork, peers, parts, storage, mode);
+        core = new Core(node, coreNetwork, peers, parts, storage, archives, mode);
         workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), core));
         Collections.addAll(workers, feeds);
     }
@@ -196,7 +198,7 @@ public final class Node implements AutoCloseable {
                 settings.diskBudgetBytes(),
                 settings.expireBySize() && keeping.coldReaders == null,
                 settings.spareSegments());
-        StreamReader reader = new StreamReader(storage.terms, storage.segments, node.geometry());
+        StreamReader reader = storage.ownReader(ReadGate.OPEN);
         Retention retention = new Retention(
                 storage.segments, policy, keeping, reader, host.memory(), archives::majorityTimeNs, counters);
         retention.review(writer.durable(), node.nowNs());
@@ -221,9 +223,13 @@ public final class Node implements AutoCloseable {
                 () -> node.peerUpstream(network),
                 storage.segments,
                 storage.terms,
+                reader,
                 inspector,
                 writer::rewriteTail);
-        workers.add(new Housekeeping(host.clock(), network, writer, retention, spares, scrubber, storage.witness));
+        Backfill backfill =
+                storage.store != null ? null : new Backfill(storage.segments, retention, reader, archives::anyHas);
+        workers.add(new Housekeeping(
+                host.clock(), network, writer, retention, backfill, spares, scrubber, storage.witness));
         return retention;
     }
 

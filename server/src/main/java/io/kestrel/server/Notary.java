@@ -46,7 +46,7 @@ final class Notary implements Worker {
             ColdTier tier) {
         /** For any thread: this node has all before this, and a majority has sealed it alike. */
         long agreedEnd() {
-            long here = Math.min(writer.durable(), storage.terms.commit());
+            long here = Math.min(writer.durable(), storage.knownCommit());
             return Math.min(storage.segments.geometry().segmentStart(here), agreement.agreedEnd());
         }
     }

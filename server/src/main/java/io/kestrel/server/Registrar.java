@@ -39,6 +39,7 @@ final class Registrar {
     private final TermBuffers buffers;
     private final Recalls recalls;
     private final Retention retention;
+    private final MajorityRoom majority;
     private final RoomThrottle throttle;
     private final Counters counters;
     private final StepDown stepDown;
@@ -62,7 +63,8 @@ final class Registrar {
     private int sequenced;
     private long value;
 
-    Registrar(Context node, Core.Parts parts, Appender appender, int epoch, StepDown stepDown) {
+    Registrar(Context node, Core.Parts parts, MajorityRoom majority, Appender appender, int epoch, StepDown stepDown) {
+        this.majority = majority;
         this.replica = parts.replica();
         this.ledger = replica.ledger;
         this.buffers = replica.terms;
@@ -86,8 +88,14 @@ final class Registrar {
         checkedStride = -1;
         roomMeasuredNs = retention.measuredNs();
         Retention.Room room = retention.room();
-        roomEnd = room.isBeingFreed() ? Long.MAX_VALUE : room.end();
-        return throttle.limit(room, appender.position(), nowNs);
+        long limit = throttle.limit(room, appender.position(), nowNs);
+        if (room.isBeingFreed()) {
+            roomEnd = Long.MAX_VALUE;
+            return Math.min(limit, majority.end());
+        }
+        boolean awaitsFollowers = majority.end() < room.end() && !majority.isExhausted();
+        roomEnd = awaitsFollowers ? room.end() : Math.min(room.end(), majority.end());
+        return awaitsFollowers ? majority.end() : limit;
     }
 
     /** How many messages it has appended in this batch. */

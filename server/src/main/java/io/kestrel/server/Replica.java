@@ -168,6 +168,7 @@ final class Replica {
     void loseStanding() {
         standing = false;
         storage.witness.discard();
+        storage.setKnownCommit(0);
         published = 0;
         terms.markCurrentUntil(Long.MIN_VALUE);
         terms.publish(0);
@@ -227,6 +228,7 @@ final class Replica {
     /** The position must be a batch's end, in a log that is known to match the leader's. */
     void commitTo(long position) {
         ledger.onCommit(Math.min(position, end()));
+        storage.setKnownCommit(ledger.epochs().last() == 0 ? 0 : commit());
         // A fresh copy knows of no revocation until it has its first checkpoint.
         if (standing && commit() > published && ledger.epochs().last() != 0) {
             published = commit();
@@ -234,12 +236,6 @@ final class Replica {
             terms.publish(published);
             onPublished.run();
         }
-    }
-
-    /** The whole log has come from a peer's feed, or matched the leader's, so all of it is committed. */
-    void commitCopy() {
-        commitTo(end());
-        storage.setCopiedEnd(commit());
     }
 
     void truncateTo(long position) {
@@ -266,13 +262,13 @@ final class Replica {
     }
 
     /**
-     * Drops the log, to copy it afresh from that segment. Standing is kept: a node that has it does this only when the
+     * Sets the log aside, to copy it afresh from that segment. Standing is kept: a node that has it does this only when the
      * log ends or diverges before a committed position, which a majority must therefore hold without this node.
      */
     void restartAt(long segment) {
         LOG.info("Copying the log afresh from position {}", segment);
         counters.increment(Counter.RESETS);
-        storage.setCopiedEnd(0);
+        storage.setKnownCommit(0);
         terms.restartAt(segment);
         published = 0;
         chain.startAt(segment);

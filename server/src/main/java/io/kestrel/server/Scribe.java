@@ -29,6 +29,6 @@ record Scribe(DiskWriter writer, Witness witness, Network network) implements Wo
 
     @Override
     public long patienceNs() {
-        return TimeUnit.SECONDS.toNanos(1);
+        return writer.awaitsRoom() ? TimeUnit.MILLISECONDS.toNanos(10) : TimeUnit.SECONDS.toNanos(1);
     }
 }

@@ -91,7 +91,13 @@ final class Sequencer {
     @SuppressWarnings("UnusedVariable")
     private int prefetched;
 
-    Sequencer(Context node, Core.Parts parts, Reign reign, EpochNanoClock stamps, Registrar.StepDown stepDown) {
+    Sequencer(
+            Context node,
+            Core.Parts parts,
+            MajorityRoom room,
+            Reign reign,
+            EpochNanoClock stamps,
+            Registrar.StepDown stepDown) {
         this.history = parts.replica().history();
         this.geometry = node.geometry();
         this.replica = parts.replica();
@@ -103,7 +109,7 @@ final class Sequencer {
         this.epoch = reign.epoch;
         this.queue = new FairQueue(node.settings().keyBytesPerSecond(), geometry.maxPayloadBytes(), node.nowNs());
         this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, stamps, epoch);
-        this.registrar = new Registrar(node, parts, appender, epoch, stepDown);
+        this.registrar = new Registrar(node, parts, room, appender, epoch, stepDown);
         this.maxUncommittedBytes = geometry.segmentBytes() / 2;
 
         this.slackBytes = 3 * geometry.strideBytes();

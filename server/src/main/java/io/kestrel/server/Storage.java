@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Recovery;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Slots;
@@ -24,6 +25,7 @@ import io.kestrel.log.TermBuffers;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.transport.Network;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,12 +48,12 @@ final class Storage implements Recovery.Listener, AutoCloseable {
 
     private final Context node;
     private final SharedStream stream;
+    private final AtomicLong knownCommit = new AtomicLong();
 
     private HardState state;
     private boolean witnessed;
     private boolean vouchedFor;
     private long knownEnd;
-    private volatile long copiedEnd;
     private volatile History history = History.ORIGINAL;
 
     /** The store, which may be null, is touched only to accept a loss. */
@@ -68,7 +70,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         this.stream = new SharedStream(memory, node.settings(), node.cluster().feedAddress(node.id()));
         this.terms = stream.terms;
         this.scheduler = new DiskScheduler(node.host().clock(), node.settings(), terms::commit, node.counters());
-        segments.checkEpochsWith(new EpochIndex(ledger.epochs(), segments, terms, memory));
+        segments.checkEpochsWith(new EpochIndex(ledger.epochs(), segments, terms, this::knownCommit, memory));
         try {
             open(mode);
         } catch (RuntimeException e) {
@@ -106,18 +108,23 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         return history;
     }
 
-    /** For any thread: the published commit position, or the end of what a catch-up has copied if that is further. */
+    /** For any thread: how far the log is committed, as a node knows even while it recovers once it has matched a leader's. */
     long knownCommit() {
-        return Math.max(terms.commit(), copiedEnd);
+        return knownCommit.getAcquire();
     }
 
-    void setCopiedEnd(long end) {
-        copiedEnd = end;
+    void setKnownCommit(long commit) {
+        knownCommit.setRelease(commit);
+    }
+
+    /** For the node's care of its own disk, which must not wait for standing: it may need room to gain that. */
+    StreamReader ownReader(ReadGate gate) {
+        return new StreamReader(terms, segments, node.geometry(), gate, this::knownCommit);
     }
 
     /** For a thread whose work frees room, and which may sleep until the disk is its to read. */
     StreamReader reclaimReader(Network network) {
-        return new StreamReader(terms, segments, node.geometry(), scheduler.blockingGate(ReadClass.RECLAIM, network));
+        return ownReader(scheduler.blockingGate(ReadClass.RECLAIM, network));
     }
 
     void setHistory(History saved) {

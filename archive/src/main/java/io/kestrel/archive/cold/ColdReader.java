@@ -74,7 +74,12 @@ public final class ColdReader {
     /** As {@link #index}, but only if the object is still there too, at its full length. */
     public Index stored(long segment) {
         Index index = index(segment);
-        return index != null && store.get(index.objectName(), index.objectBytes() - 1, buffer, 2) == 1 ? index : null;
+        return hasObject(index) ? index : null;
+    }
+
+    /** Whether the object that this index names is there, at its full length. The index may be null. */
+    public boolean hasObject(Index index) {
+        return index != null && store.get(index.objectName(), index.objectBytes() - 1, buffer, 2) == 1;
     }
 
     /** Fills the buffer with a whole stride. False if it is missing, or is not what was uploaded. */

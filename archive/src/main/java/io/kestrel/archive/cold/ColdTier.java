@@ -18,9 +18,6 @@ public final class ColdTier {
     private static final Logger LOG = LoggerFactory.getLogger(ColdTier.class);
     private static final long COMPLAINT_GAP_NS = TimeUnit.MINUTES.toNanos(1);
 
-    /** Less than a window of segments lasts at peak, and less than publishers wait for a store that fails. */
-    private static final long OUTAGE_NS = TimeUnit.MILLISECONDS.toNanos(2500);
-
     private final int segmentBytes;
     private final Counters counters;
     private final NanoClock clock;
@@ -33,7 +30,7 @@ public final class ColdTier {
     private volatile long storedEnd = -1;
     private volatile long checkedEnd;
     private volatile long recheckedEnd;
-    private volatile long outFromNs = Long.MAX_VALUE;
+    private volatile int checkedResets;
     private volatile long complaintDueNs = Long.MIN_VALUE;
 
     public ColdTier(Geometry geometry, Counters counters, NanoClock clock) {
@@ -83,28 +80,23 @@ public final class ColdTier {
     }
 
     /**
-     * This node may recycle its segments before this. That takes a second look at the store's copy, in case it has been
-     * lost, unless the store is out: a full disk is the normal state, so every outage would then stop the publishers.
+     * This node may recycle its segments before this, as it has looked at the store's copy once more when each fell due.
+     * The checks count only for the log that they were made of: see {@link io.kestrel.archive.Segments#resets}.
      */
-    public long heldEnd() {
-        return clock.nanoTime() >= outFromNs ? checkedEnd : recheckedEnd;
+    public long heldEnd(int resets) {
+        return resets == checkedResets ? recheckedEnd : 0;
     }
 
     /** This node has itself found the store's copy of its segments before this. */
-    public long checkedEnd() {
-        return checkedEnd;
+    public long checkedEnd(int resets) {
+        return resets == checkedResets ? checkedEnd : 0;
     }
 
-    public long recheckedEnd() {
-        return recheckedEnd;
-    }
-
-    /** The store has answered a check, or none is owed. */
-    public void onChecked(long once, long twice) {
+    public void onChecked(long once, long twice, int resets) {
         // In this order, or a segment could be seen as held but unchecked, and so be recorded as expired when it goes.
         checkedEnd = once;
         recheckedEnd = twice;
-        outFromNs = clock.nanoTime() + OUTAGE_NS;
+        checkedResets = resets;
     }
 
     /** Goes forward past what needs no upload, or back to something that is missing after all. */

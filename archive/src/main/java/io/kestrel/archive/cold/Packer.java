@@ -12,8 +12,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Puts segments into the store. It belongs to one thread, and takes its large buffer only when first used. */
 public final class Packer {
+    /** Added to a node's ID for the other of the two names under which it may upload a segment. */
+    private static final int SECOND_NAME = 100;
+
     private final Store store;
-    private final StreamReader reader;
     private final Geometry geometry;
     private final Memory memory;
     private final int node;
@@ -26,12 +28,11 @@ public final class Packer {
 
     private UnsafeBuffer object;
 
-    public Packer(Store store, StreamReader reader, Memory memory, int node, Runnable giveWay) {
+    public Packer(Store store, Geometry geometry, Memory memory, int node, Runnable giveWay) {
         this.giveWay = giveWay;
         this.hasher = new Hasher(giveWay);
         this.store = store;
-        this.reader = reader;
-        this.geometry = reader.geometry();
+        this.geometry = geometry;
         this.memory = memory;
         this.node = node;
         this.pieces = geometry.segmentBytes() / geometry.strideBytes();
@@ -53,8 +54,13 @@ public final class Packer {
         store.put(Index.name(index.imprint().segment()), object, index.write(object, codec));
     }
 
-    /** Compresses the segment into this packer's buffer. */
-    public Index pack(Imprint imprint) {
+    /**
+     * Compresses the segment into this packer's buffer.
+     *
+     * @param existing the index that the store has for it, though the object is lost; or null. That index would vouch for
+     *     an object of the same name before it had been read back, so this one gets another.
+     */
+    public Index pack(Imprint imprint, Index existing, StreamReader reader) {
         if (object == null) {
             object = memory.allocate(pieces * Codec.bound(geometry.strideBytes()));
         }
@@ -74,7 +80,12 @@ public final class Packer {
         for (int offset = 0; offset < stride.capacity(); offset += batch.length()) {
             batch.wrap(stride, offset);
         }
-        return new Index(imprint, node, batch.timeNs(), ends, checksums);
+        return new Index(
+                imprint,
+                existing != null && existing.uploader() == node ? node + SECOND_NAME : node,
+                batch.timeNs(),
+                ends,
+                checksums);
     }
 
     private boolean readsBack(Index index) {

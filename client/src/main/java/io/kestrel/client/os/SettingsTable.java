@@ -80,7 +80,10 @@ final class SettingsTable {
         require(
                 (long) settings.terms() * settings.segmentBytes() <= GIB,
                 "terms times segment is more than 1GiB; lower one of them.");
-        int leastSegments = settings.spareSegments() + 2;
+        // Nothing can expire until the log has reached its sixth segment, as a node always keeps four full ones.
+        int leastSegments = Math.max(
+                settings.spareSegments() + 2,
+                settings.expireBySize() && !settings.cold().exists() ? 0 : 6);
         require(
                 settings.diskBudgetBytes() / settings.segmentBytes() >= leastSegments,
                 "disk_budget must hold " + leastSegments + " segments; raise it, or lower segment or spare_segments.");

@@ -60,6 +60,7 @@ public final class Scrubber {
             Supplier<Upstream> peers,
             Segments segments,
             TermBuffers terms,
+            StreamReader reader,
             Inspector inspector,
             Runnable rewriteTail) {
         this.counters = counters;
@@ -70,7 +71,7 @@ public final class Scrubber {
         this.terms = terms;
         this.inspector = inspector;
         this.geometry = segments.geometry();
-        this.reader = new StreamReader(terms, segments, geometry);
+        this.reader = reader;
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.scrubbed = host.memory().allocate(geometry.strideBytes());
         this.scrubGapNs = bytesPerSecond == 0 ? 0 : (long) (1e9 * geometry.strideBytes() / bytesPerSecond);
@@ -99,7 +100,7 @@ public final class Scrubber {
         scrubDueNs = nowNs + scrubGapNs;
         scrubAt = Math.max(scrubAt, segments.oldest());
         int resetsBefore = segments.resets();
-        long end = Math.min(durable, terms.commit());
+        long end = Math.min(durable, reader.commit());
         if (scrubAt + geometry.strideBytes() > end) {
             if (end > 0 && nowNs - roundStartedNs >= MIN_ROUND_STRIDES * scrubGapNs && enter(nowNs)) {
                 scrubTail(end);
@@ -131,7 +132,7 @@ public final class Scrubber {
     private void scrubMemory(long nowNs) {
         if (nowNs >= memoryDueNs) {
             memoryDueNs = nowNs + MEMORY_GAP_NS;
-            boolean isInMemory = memoryAt >= terms.floor() && memoryAt < terms.commit();
+            boolean isInMemory = memoryAt >= terms.floor() && memoryAt < reader.commit();
             memoryAt = isInMemory ? memoryAt : terms.floor();
             reader.read(memoryAt, scrubbed);
             memoryAt += geometry.strideBytes();
@@ -174,22 +175,18 @@ public final class Scrubber {
                 upstream.distrust(stride, nowNs);
                 return;
             }
-            if (stride + geometry.strideBytes() <= terms.commit()) {
+            if (stride + geometry.strideBytes() <= reader.commit()) {
                 segments.repair(stride, ring.buffer(), resets);
             } else {
                 segments.damaged().remove(stride);
             }
-        } else if (upstream.expiredBefore() > stride && segments.oldest() <= stride && stride < terms.floor()) {
-            long kept = geometry.segmentStart(Math.min(upstream.expiredBefore(), terms.floor()));
-            LOG.warn("No node keeps position {} any more, so this one gives up all before {} too", stride, kept);
-            segments.expireBefore(kept, resets);
         } else if (nowNs < deadlineNs && segments.damaged().contains(stride)) {
             return;
         }
         fetchNext(nowNs);
     }
 
-    /** In rotation, so that a stride which no peer can supply does not hold up the rest. */
+    /** In rotation. A stride that no peer can supply stays damaged until one can, or until it expires like any other. */
     private void fetchNext(long nowNs) {
         segments.damaged().headSet(segments.oldest()).clear();
         Long next = segments.damaged().higher(stride);

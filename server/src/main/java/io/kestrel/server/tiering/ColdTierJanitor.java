@@ -4,27 +4,36 @@ import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
 import io.kestrel.archive.Imprint;
+import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.SetAside;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.log.Batch;
+import io.kestrel.log.Counter;
 import io.kestrel.log.Memory;
 import io.kestrel.server.Context;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The thread for the cold tier's upkeep: finding where it starts and ends, vouching for each segment
- * before its local copy goes, expiry, and repairing the local disk from it.
+ * The cold tier's upkeep. One thread calls {@link #advance}, to vouch for each segment before its local copy goes and to
+ * repair the local disk. Another, with a janitor of its own, calls {@link #advanceExpiry}, so that room never waits for a deletion.
  */
 public final class ColdTierJanitor {
+    private static final Logger LOG = LoggerFactory.getLogger(ColdTierJanitor.class);
+    private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
     private static final long MAX_REVIEW_GAP_NS = TimeUnit.SECONDS.toNanos(10);
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
     private static final int NAMES_PER_SWEEP = 128;
@@ -42,14 +51,21 @@ public final class ColdTierJanitor {
     private final UnsafeBuffer stride;
     private final int segmentBytes;
 
-    private long dueNs = Long.MIN_VALUE;
+    private final Packer packer;
+    private final Job expiring = new Job(this::review);
+    private final Job vouching = new Job(() -> locateEnd() && vouch());
+    private final Job releasing = new Job(this::releaseSetAside);
+    private final Job repairing = new Job(this::repair);
+
     private long reviewDueNs = Long.MIN_VALUE;
-    private long repairDueNs = Long.MIN_VALUE;
+    private long warningDueNs = Long.MIN_VALUE;
     private long reviewedExpiry;
     /** All before this is too old to keep, though the store may still have some of it. */
     private long agedEnd;
 
     private long repaired = -1;
+    private int locatedResets;
+    private String lastAside = "";
 
     public ColdTierJanitor(Context node, Network network, Tiering parts) {
         Memory memory = node.host().memory();
@@ -62,6 +78,7 @@ public final class ColdTierJanitor {
         this.cold = new ColdReader(store, node.geometry(), memory);
         this.catalog = segments.catalog(memory);
         this.reader = parts.readers().apply(network);
+        this.packer = new Packer(store, node.geometry(), memory, node.id(), network::giveWay);
         this.hasher = new Hasher(network::giveWay);
         this.stride = memory.allocate(node.geometry().strideBytes());
         this.segmentBytes = node.geometry().segmentBytes();
@@ -69,18 +86,39 @@ public final class ColdTierJanitor {
 
     /** Takes a step, and returns whether there was one. */
     public boolean advance() {
-        if (node.nowNs() < dueNs) {
-            return false;
+        boolean knowsCommit = reader.commit() > 0;
+        boolean vouched = knowsCommit && vouching.run();
+        boolean released = knowsCommit && releasing.run();
+        return repairing.run() || vouched || released;
+    }
+
+    /** Takes a step in finding where the store starts and in deleting what is too old. Returns whether there was one. */
+    public boolean advanceExpiry() {
+        return expiring.run();
+    }
+
+    /** A job that backs off by itself when it fails, and so holds up no other. */
+    private final class Job {
+        private final BooleanSupplier step;
+        private long dueNs = Long.MIN_VALUE;
+
+        Job(BooleanSupplier step) {
+            this.step = step;
         }
-        try {
-            boolean reviewed = review();
-            boolean vouched = reader.commit() > 0 && locateEnd() && vouch();
-            return repair() || reviewed || vouched;
-        } catch (UncheckedIOException e) {
-            tier.onFailure(e.getMessage());
-            tier.doubtStart();
-            dueNs = retryNs();
-            return false;
+
+        boolean run() {
+            try {
+                return node.nowNs() >= dueNs && step.getAsBoolean();
+            } catch (UncheckedIOException e) {
+                tier.onFailure(e.getMessage());
+                tier.doubtStart();
+                backOff();
+                return false;
+            }
+        }
+
+        void backOff() {
+            dueNs = node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
         }
     }
 
@@ -136,7 +174,8 @@ public final class ColdTierJanitor {
             return false;
         }
 
-        int deleted = 0;
+        boolean deleted = false;
+        int tried = 0;
         for (int i = 0; i < names.size() && Index.segmentOf(names.get(i)) < limit; i++) {
             long segment = Index.segmentOf(names.get(i));
             Index index = Index.isName(names.get(i)) ? cold.index(segment) : null;
@@ -146,17 +185,32 @@ public final class ColdTierJanitor {
             if (index != null) {
                 segments.expiry().extendTo(segment + segmentBytes);
             }
-            for (; index != null && segment < reviewedExpiry && deleted <= i; deleted++) {
-                store.delete(names.get(deleted));
+            for (; index != null && segment < reviewedExpiry && tried <= i; tried++) {
+                deleted |= delete(names.get(tried));
             }
         }
-        return deleted > 0;
+        return deleted;
+    }
+
+    /** An object that the store will not delete, as under a legal hold, is passed over. That is no outage. */
+    private boolean delete(String name) {
+        try {
+            store.delete(name);
+            return true;
+        } catch (UncheckedIOException e) {
+            if (node.nowNs() >= warningDueNs) {
+                warningDueNs = node.nowNs() + WARNING_GAP_NS;
+                LOG.warn("{} has expired, but stays in the cold tier for now: {}", name, e.getMessage());
+            }
+            return false;
+        }
     }
 
     /** Bisects once after a start, and steps back for the holes that parallel uploads may have left. */
     private boolean locateEnd() {
+        int resets = segments.resets();
         long oldest = segments.oldest();
-        if (tier.storedEnd() >= oldest) {
+        if (tier.storedEnd() >= oldest && resets == locatedResets) {
             return true;
         }
         long low = oldest;
@@ -168,23 +222,25 @@ public final class ColdTierJanitor {
             high = stored ? high : middle;
         }
         tier.setStoredEnd(Math.max(oldest, low - windowBytes()));
+        locatedResets = resets;
         return true;
     }
 
-    /** Each segment is looked for twice: when it arrives, and a window's worth of the stream before its room is needed. */
+    /** Each segment is looked for twice: when it arrives, and just before this node's copy goes. */
     private boolean vouch() {
+        int resets = segments.resets();
         long oldest = segments.oldest();
-        long checked = Math.max(tier.checkedEnd(), oldest);
-        long dueEnd = Math.min(oldest, retention.fullFrom()) + windowBytes();
-        long rechecked = Math.clamp(Math.min(tier.recheckedEnd(), dueEnd), oldest, checked);
+        long checked = Math.max(tier.checkedEnd(resets), oldest);
+        long dueEnd = retention.dueEnd();
+        long rechecked = Math.clamp(Math.min(tier.heldEnd(resets), dueEnd), oldest, checked);
         long segment = rechecked < Math.min(checked, dueEnd) ? rechecked : checked;
         if (segment >= tier.storedEnd()) {
-            tier.onChecked(checked, rechecked);
+            tier.onChecked(checked, rechecked, resets);
             return false;
         }
         boolean sound = isSoundInStore(segment);
         long end = sound ? segment + segmentBytes : segment;
-        tier.onChecked(sound ? Math.max(checked, end) : end, segment < dueEnd ? end : rechecked);
+        tier.onChecked(sound ? Math.max(checked, end) : end, segment < dueEnd ? end : rechecked, resets);
         return sound;
     }
 
@@ -196,24 +252,24 @@ public final class ColdTierJanitor {
         }
         Imprint ours = catalog.get(segment);
         if (ours == null
-                ? !hasDigest(segment, index.imprint().digest())
+                ? !hasDigest(reader, segment, index.imprint().digest())
                 : !index.imprint().equals(ours)) {
             parts.sealer().doubt(segment);
             if (ours != null) {
                 tier.onFailure(
                         Index.name(segment) + " has another hash than this node's segment; run `kestrel verify`");
             }
-            dueNs = retryNs();
+            vouching.backOff();
             return false;
         }
         return true;
     }
 
     /** Nodes that were wiped have no imprints from before their copies began, so there may be no peer to ask for one. */
-    private boolean hasDigest(long segment, Hash digest) {
+    private boolean hasDigest(StreamReader from, long segment, Hash digest) {
         hasher.reset();
         for (long at = segment; at < segment + segmentBytes; at += stride.capacity()) {
-            if (reader.read(at, stride) != stride.capacity()) {
+            if (from.read(at, stride) != stride.capacity()) {
                 return false;
             }
             hasher.add(stride, stride.capacity());
@@ -221,47 +277,76 @@ public final class ColdTierJanitor {
         return hasher.finish().equals(digest);
     }
 
+    /** A file that was set aside goes once the store has its segment. If the store lacks that, the file is uploaded. */
+    private boolean releaseSetAside() {
+        String name = segments.aside().after(lastAside);
+        if (name == null) {
+            return false;
+        }
+        boolean isNewRound = name.compareTo(lastAside) <= 0;
+        lastAside = isNewRound ? "" : name;
+        if (isNewRound) {
+            releasing.backOff();
+            return false;
+        }
+        long segment = SetAside.segmentOf(name);
+        Imprint ours = catalog.get(segment);
+        Index index = cold.index(segment);
+        if (cold.hasObject(index)) {
+            if (ours == null || ours.equals(index.imprint())) {
+                segments.aside().release(name);
+            } else {
+                parts.sealer().doubt(segment);
+            }
+        } else if (segment < segments.oldest() && segment < parts.agreedEnd().getAsLong()) {
+            if (ours == null) {
+                parts.sealer().doubt(segment);
+            } else {
+                upload(name, ours, index);
+            }
+        }
+        return true;
+    }
+
+    /** The file may be short or damaged. A peer may yet upload that segment, and the store is not to blame. */
+    private void upload(String aside, Imprint imprint, Index existing) {
+        StreamReader file = new StreamReader(
+                parts.terms(), segments.aside().shelf(aside), node.geometry(), ReadGate.OPEN, reader::commit);
+        if (hasDigest(file, imprint.segment(), imprint.digest())) {
+            packer.store(packer.pack(imprint, existing, file), () -> {});
+            node.counters().increment(Counter.SEGMENTS_OFFLOADED);
+        }
+    }
+
     /** It races the repair from peers, and whichever comes first will do. */
     private boolean repair() {
-        if (segments.damaged().isEmpty() || node.nowNs() < repairDueNs) {
+        if (segments.damaged().isEmpty()) {
             return false;
         }
         int resets = segments.resets();
-        Long next = segments.damaged().higher(repaired);
+        // Files that are missing from the log's start are not worth fetching: a node that has lost the record of its
+        // start would fetch the whole cold tier, only to recycle it.
+        Long next = segments.damaged()
+                .higher(Math.max(
+                        repaired, Math.min(segments.firstFile(), parts.peers().oldest()) - 1));
         if (next == null || next + stride.capacity() > reader.commit()) {
             repaired = -1;
-            repairDueNs = retryNs();
+            repairing.backOff();
             return false;
-        }
-        if (giveUpWhatHasGoneCold(next, resets)) {
-            return true;
         }
         repaired = next;
         long segment = node.geometry().segmentStart(next);
         Index index = cold.index(segment);
-        boolean trusted = index != null && index.imprint().equals(catalog.get(segment));
+        // The damage may be why this node has no imprint of its own.
+        Imprint ours = catalog.get(segment);
+        boolean trusted = index != null && (ours == null || ours.equals(index.imprint()));
         if (trusted && cold.read(next, stride) && reader.verifies(next, stride, stride.capacity())) {
             segments.repair(next, stride, resets);
         }
         return true;
     }
 
-    /** A node that has lost the record of its start would otherwise fetch the whole cold tier, only to recycle it. */
-    private boolean giveUpWhatHasGoneCold(long damaged, int resets) {
-        long onPeers = parts.peers().oldest();
-        long kept = node.geometry().segmentStart(Math.min(onPeers, parts.terms().floor()));
-        boolean gone = onPeers != Long.MAX_VALUE && damaged < kept && cold.stored(kept - segmentBytes) != null;
-        if (gone) {
-            segments.expireBefore(kept, resets);
-        }
-        return gone;
-    }
-
     private long windowBytes() {
         return (long) ColdTier.WINDOW_SEGMENTS * segmentBytes;
-    }
-
-    private long retryNs() {
-        return node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
     }
 }

@@ -4,6 +4,7 @@ import io.kestrel.server.Account;
 import io.kestrel.server.Context;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** What the peers last said of their archives, and the time that a majority's clocks agree on. For any thread. */
 public final class PeerArchives {
@@ -55,8 +56,33 @@ public final class PeerArchives {
         return agreedNs == Long.MIN_VALUE ? 0 : agreedNs + node.settings().retentionNs();
     }
 
-    /** No peer that answers has anything before this on its disk. */
-    long oldest() {
+    public boolean allAnswer() {
+        return IntStream.range(0, accounts.length).allMatch(id -> id == node.id() || live(id) != null);
+    }
+
+    /** Whether a peer that answers has that segment on its disk. */
+    public boolean anyHas(long segment) {
+        long end = segment + node.geometry().segmentBytes();
+        return furthest(peer -> peer.oldest() <= segment && peer.commit() >= end ? 1 : 0) > 0;
+    }
+
+    /**
+     * Where a copy of the log should start so as to miss nothing: the first position, up to {@code latest}, that a peer
+     * has and has not found in the store. Only a peer whose log reaches {@code leaderOldest} can lead a copy there.
+     */
+    public long firstUnstored(long leaderOldest, long latest) {
+        long first = latest;
+        for (int id = 0; id < accounts.length; id++) {
+            Account peer = live(id);
+            if (peer != null && peer.commit() >= leaderOldest) {
+                first = Math.min(first, Math.max(peer.oldest(), peer.storedEnd()));
+            }
+        }
+        return first;
+    }
+
+    /** No peer that answers has anything before this on its disk; {@link Long#MAX_VALUE} if none answers. */
+    public long oldest() {
         long oldest = Long.MAX_VALUE;
         for (int id = 0; id < accounts.length; id++) {
             Account peer = live(id);

@@ -26,6 +26,7 @@ public final class Uploader {
     private final UploadWindow window;
     private final ColdTier tier;
     private final ColdReader cold;
+    private final StreamReader reader;
     private final Packer packer;
     private final Catalog catalog;
     private final LongPredicate isWanted;
@@ -43,8 +44,8 @@ public final class Uploader {
         this.window = window;
         this.tier = parts.tier();
         this.cold = new ColdReader(parts.store(), node.geometry(), memory);
-        StreamReader reader = parts.readers().apply(network);
-        this.packer = new Packer(parts.store(), reader, memory, node.id(), network::giveWay);
+        this.reader = parts.readers().apply(network);
+        this.packer = new Packer(parts.store(), node.geometry(), memory, node.id(), network::giveWay);
         this.catalog = parts.segments().catalog(memory);
         this.isWanted =
                 segment -> segment < storedByPeers || (parts.lease().mayUpload() && window.mayStart(node.nowNs()));
@@ -64,8 +65,9 @@ public final class Uploader {
         boolean stored = false;
 
         try {
-            stored = segment < parts.segments().oldest() || cold.stored(segment) != null;
-            stored = stored || upload(segment);
+            boolean isHere = segment >= parts.segments().oldest();
+            Index existing = isHere ? cold.index(segment) : null;
+            stored = !isHere || cold.hasObject(existing) || upload(segment, existing);
         } catch (UncheckedIOException e) {
             tier.onFailure(e.getMessage());
             parts.lease().onUpload(false);
@@ -97,7 +99,7 @@ public final class Uploader {
     }
 
     /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */
-    private boolean upload(long segment) {
+    private boolean upload(long segment, Index existing) {
         if (segment >= parts.agreedEnd().getAsLong()) {
             return false;
         }
@@ -106,8 +108,7 @@ public final class Uploader {
             parts.sealer().doubt(segment);
             return false;
         }
-        Index index = packer.pack(imprint);
-
+        Index index = packer.pack(imprint, existing, reader);
         packer.store(index, this::endWrite);
         parts.lease().onUpload(true);
         node.counters().increment(Counter.SEGMENTS_OFFLOADED);

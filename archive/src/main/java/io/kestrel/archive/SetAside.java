@@ -1,0 +1,132 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.Geometry;
+import java.io.UncheckedIOException;
+import java.util.HexFormat;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The segment files that were left over when the log had to start again elsewhere. They are no part of the log, but may be
+ * the last copies of committed bytes, so each stays until there is proof that it may go. A segment can be set aside more
+ * than once, so a file is known by its name, and names sort by position. For any thread.
+ */
+public final class SetAside {
+    private static final int POSITION_DIGITS = 16;
+
+    private final Disk disk;
+    private final Geometry geometry;
+    private final NavigableSet<String> names = new ConcurrentSkipListSet<>();
+
+    SetAside(Disk disk, Geometry geometry) {
+        this.disk = disk;
+        this.geometry = geometry;
+    }
+
+    public static long segmentOf(String name) {
+        return HexFormat.fromHexDigitsToLong(name, 0, POSITION_DIGITS);
+    }
+
+    public boolean isEmpty() {
+        return names.isEmpty();
+    }
+
+    /** In rotation: the file after that one, or else the first. Null if there is none. */
+    public String after(String name) {
+        String next = names.higher(name);
+        return next != null ? next : names.ceiling("");
+    }
+
+    /** Only on proof: see {@link Retention}. */
+    public synchronized void release(String name) {
+        disk.delete(name);
+        names.remove(name);
+    }
+
+    /** One file as a shelf, whose bytes are not verified. */
+    public Shelf shelf(String name) {
+        long segment = segmentOf(name);
+        return new Shelf() {
+            @Override
+            public long oldest() {
+                return segment;
+            }
+
+            @Override
+            public boolean read(long stride, UnsafeBuffer into, int pieceBytes) {
+                try (Disk.File file = disk.open(name)) {
+                    return file != null && file.read(stride - segment, into, 0, into.capacity()) == into.capacity();
+                } catch (UncheckedIOException e) {
+                    return false;
+                }
+            }
+
+            @Override
+            public void onDamage(long stride) {}
+        };
+    }
+
+    /** The first file of that segment or a later one, or null. */
+    String firstFrom(long segment) {
+        return names.ceiling(prefix(segment));
+    }
+
+    boolean has(long segment) {
+        String name = firstFrom(segment);
+        return name != null && segmentOf(name) == segment;
+    }
+
+    /** Null if there is none. */
+    String last() {
+        return names.lower("~");
+    }
+
+    /** The size of the files of segments before that one. */
+    long bytesBefore(long segment) {
+        return (long) names.headSet(prefix(segment)).size() * geometry.segmentBytes();
+    }
+
+    /** Takes note of a file that was found in the folder, if it is one of these. */
+    void onListed(String name) {
+        if (name.matches("[0-7]\\p{XDigit}{15}\\.\\d+\\.aside")) {
+            names.add(name);
+        }
+    }
+
+    /** The caller syncs the folder. */
+    synchronized void add(long segment) {
+        String name;
+        int copy = 0;
+        do {
+            name = prefix(segment) + "." + copy++ + ".aside";
+        } while (names.contains(name));
+        disk.rename(Segments.name(segment), name);
+        names.add(name);
+    }
+
+    /** Gives a file of that segment its old name back, if there is one. The caller syncs the folder. */
+    synchronized boolean restore(long segment) {
+        String name = firstFrom(segment);
+        boolean found = has(segment) && isPresent(name);
+        if (found) {
+            disk.rename(name, Segments.name(segment));
+            names.remove(name);
+        }
+        return found;
+    }
+
+    /** An operator who needs the room may have moved the file away, and it is then forgotten. */
+    boolean isPresent(String name) {
+        try (Disk.File file = disk.open(name)) {
+            if (file == null) {
+                names.remove(name);
+            }
+            return file != null;
+        }
+    }
+
+    private static String prefix(long segment) {
+        return HexFormat.of().toHexDigits(segment);
+    }
+}
