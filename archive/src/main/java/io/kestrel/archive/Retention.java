@@ -26,7 +26,7 @@ public final class Retention {
     static final int SEGMENTS_ALWAYS_KEPT = 4;
 
     /** With a cold tier, one part in this many of the disk is kept free. The stream lives on that while the store is down. */
-    private static final int RESERVE_DIVISOR = 4;
+    private static final int RESERVE_DIVISOR = 3;
 
     /** Room is short below this many segments, or below half the disk if that is less. */
     private static final int WATERMARK_SEGMENTS = 32;
@@ -197,7 +197,7 @@ public final class Retention {
         return !policy.expireBySize() && !startedLongAgo(segments.oldest());
     }
 
-    /** Whether a quarter of the disk would still be free with one more segment on it. */
+    /** Whether a third of the disk would still be free with one more segment on it. */
     boolean hasRoomToSpare(long durable) {
         return copyEnd() - durable > capacityBytes / RESERVE_DIVISOR + bytes(1);
     }

@@ -228,7 +228,7 @@ final class Replica {
     /** The position must be a batch's end, in a log that is known to match the leader's. */
     void commitTo(long position) {
         ledger.onCommit(Math.min(position, end()));
-        storage.setKnownCommit(ledger.epochs().last() == 0 ? 0 : commit());
+        storage.setKnownCommit(commit());
         // A fresh copy knows of no revocation until it has its first checkpoint.
         if (standing && commit() > published && ledger.epochs().last() != 0) {
             published = commit();

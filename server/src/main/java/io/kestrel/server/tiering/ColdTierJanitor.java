@@ -86,9 +86,8 @@ public final class ColdTierJanitor {
 
     /** Takes a step, and returns whether there was one. */
     public boolean advance() {
-        boolean knowsCommit = reader.commit() > 0;
-        boolean vouched = knowsCommit && vouching.run();
-        boolean released = knowsCommit && releasing.run();
+        boolean vouched = reader.commit() > 0 && vouching.run();
+        boolean released = releasing.run();
         return repairing.run() || vouched || released;
     }
 
