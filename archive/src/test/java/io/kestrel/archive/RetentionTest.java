@@ -114,8 +114,8 @@ class RetentionTest {
         assertThat(retention.room().end()).isLessThan(archive.end());
 
         custody = new Custody(9L * SEGMENT, 9L * SEGMENT, 9L * SEGMENT);
-        retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
-        assertThat(archive.segments.oldest()).isEqualTo(3L * SEGMENT);
+        retention = review(new Retention.Policy(NEVER, 10L * SEGMENT, false, 1));
+        assertThat(archive.segments.oldest()).as("three of ten are kept free").isEqualTo(4L * SEGMENT);
         assertThat(retention.room().end()).isGreaterThan(archive.end());
     }
 
@@ -188,17 +188,17 @@ class RetentionTest {
     }
 
     @Test
-    void followerWaitsAtItsBudgetOnlyWhileItsOwnChecksAreMakingRoom() {
+    void followerWaitsAtItsBudgetHoweverLongItsChecksStall() {
         custody = new Custody(9L * SEGMENT, 0, 0);
         Retention retention = review(new Retention.Policy(NEVER, 10L * SEGMENT, false, 1));
-        assertThat(retention.copyEnd()).isEqualTo(NEVER);
+        assertThat(retention.copyEnd()).isEqualTo(10L * SEGMENT);
 
         custody.storedEnd = 5L * SEGMENT;
         retention.review(archive.writer.durable(), SECOND);
         assertThat(retention.copyEnd()).isEqualTo(10L * SEGMENT);
 
-        retention.review(archive.writer.durable(), 3 * SECOND);
-        assertThat(retention.copyEnd()).isEqualTo(NEVER);
+        retention.review(archive.writer.durable(), 3600 * SECOND);
+        assertThat(retention.copyEnd()).isEqualTo(10L * SEGMENT);
     }
 
     private void fail(Retention retention, long nowNs) {

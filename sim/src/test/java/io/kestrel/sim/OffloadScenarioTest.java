@@ -154,14 +154,19 @@ class OffloadScenarioTest {
     }
 
     @Test
-    void allThatTheStoreHoldsIsRoomWhileItIsDown() {
+    void aThirdOfTheDiskIsRoomWhileTheStoreIsDownAndNothingIsRecycledUnseen() {
         fillDisksOf(64);
+        stage.awaitSegments(10);
+        long oldest = stage.leader().state().oldest();
+        long lost = oldest + 2L * stage.venue.plan.settings().segmentBytes();
         stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 60 * SECOND);
+        assertThat(stage.venue.bucket.objects().remove(Index.name(lost))).isNotNull();
 
-        stage.awaitSegments(25);
-        stage.awaitSegments(25);
-
+        stage.awaitSegments(21);
         assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
+        stage.venue.await("a publish is refused", 10 * SECOND, () -> stage.world.count(Mark.REFUSED_AS_FULL) > 0);
+
+        assertThat(stage.venue.members).allMatch(member -> member.state().oldest() <= lost);
         stage.finish();
     }
 

@@ -3,6 +3,7 @@ package io.kestrel.sim;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
@@ -64,6 +65,36 @@ final class Tools {
                 Map.of());
         return new Plan(
                 p.nodes(), p.relays(), p.retention(), t, p.networkLatencyNs(), p.diskLatencyNs(), p.interleaving());
+    }
+
+    /** Only this member's cluster file changes. */
+    static void restartWithBudget(Venue venue, Member member, long segments, boolean expireBySize) {
+        Cluster cluster = venue.cluster;
+        Settings s = cluster.settings();
+        Settings own = new Settings(
+                s.segmentBytes(),
+                s.terms(),
+                s.mtu(),
+                s.electionTimeoutNs(),
+                s.lanes(),
+                s.spinNs(),
+                s.sessionWindowBytes(),
+                s.maxSessions(),
+                s.retentionNs(),
+                segments * s.segmentBytes(),
+                expireBySize,
+                s.spareSegments(),
+                s.replayBytesPerSecond(),
+                s.scrubBytesPerSecond(),
+                s.cold(),
+                s.sharedMemory(),
+                s.impairment(),
+                s.behindAfterNs(),
+                s.catchUpPriority(),
+                Map.of());
+        member.ownCluster = new Cluster(cluster.id(), cluster.nodes(), cluster.relays(), own);
+        member.kill();
+        member.start();
     }
 
     /** Publishes {@code count} messages, and keeps the acknowledged position of each. */

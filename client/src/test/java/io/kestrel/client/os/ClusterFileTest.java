@@ -71,6 +71,7 @@ class ClusterFileTest {
             loss = 2                  | is not a share
             expire_by_size = "yes"    | true or false
             disk_budget = "100MB"     | disk_budget must hold
+            disk_budget = "320MiB"    | disk_budget must hold 6 segments
             mtu = = 1                 | not valid TOML
             [setings]                 | 'setings' is unknown
             """)

@@ -32,6 +32,7 @@ public final class Bucket {
     private final Set<Task> callers = new LinkedHashSet<>();
 
     private Predicate<Machine> affected = machine -> false;
+    private Predicate<String> isHeld = name -> false;
     private double failures;
     private long slownessNs;
     private double damagedUploads;
@@ -61,6 +62,11 @@ public final class Bucket {
     public void limitBandwidth(long newBytesPerSecond, Sharing newSharing) {
         bytesPerSecond = newBytesPerSecond;
         sharing = newSharing;
+    }
+
+    /** Objects of those names can never be deleted. */
+    public void hold(Predicate<String> names) {
+        isHeld = names;
     }
 
     public void heal() {
@@ -132,6 +138,9 @@ public final class Bucket {
         @Override
         public void delete(String name) {
             step();
+            if (isHeld.test(name)) {
+                throw new UncheckedIOException("it is under a legal hold", new IOException());
+            }
             objects.remove(name);
             world.note("expires %s", name);
             world.mark(Mark.EXPIRED_IN_STORE);

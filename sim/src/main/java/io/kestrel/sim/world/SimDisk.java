@@ -46,7 +46,10 @@ final class SimDisk implements Disk {
     public File create(String name, long bytes) {
         delete(name);
         if (bytes > freeBytes()) {
-            throw failure("No space left on device");
+            // A node may stop for a failure of its drive, but a drive that has no space for a segment has not failed.
+            throw name.endsWith(".segment")
+                    ? new UncheckedIOException(new IOException("No space left on device"))
+                    : failure("No space left on device");
         }
         Inode inode = new Inode(new byte[Math.toIntExact(bytes)]);
         folder.name(inode, name);

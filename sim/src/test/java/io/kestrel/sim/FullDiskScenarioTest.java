@@ -1,0 +1,144 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.cold.Index;
+import io.kestrel.log.Counter;
+import io.kestrel.sim.check.Holder;
+import io.kestrel.sim.world.Mark;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** The disks themselves are small, with no budget to stop short of their ends. A node that dies of that fails the run. */
+class FullDiskScenarioTest {
+    private static final long DAY_NS = TimeUnit.DAYS.toNanos(1);
+    private static final long LONG = 1000 * SECOND;
+    private static final int SEGMENT = 16 << 10;
+    private static final int DISK_SEGMENTS = 32;
+
+    private Stage stage;
+
+    @Test
+    void rebootedFollowerMakesRoomBeforeItHasStanding() {
+        fillColdDisks();
+        Member rebooted = stage.followers().getLast();
+        rebooted.losePower();
+        stage.awaitSegments(15);
+        stage.gateway.finish();
+
+        rebooted.start();
+
+        stage.await("it is back", rebooted::hasStanding);
+        assertThat(rebooted.count(Counter.RESETS)).isZero();
+        stage.finish();
+    }
+
+    @Test
+    void followerThatCannotReachTheStoreWaitsWhileTheOthersGoOn() {
+        fillColdDisks();
+        Member waiting = stage.followers().getLast();
+        stage.faults.troubleStore(List.of(waiting.machine), 1, 0, LONG);
+
+        stage.awaitSegments(40);
+        stage.awaitSegments(40);
+
+        assertThat(waiting.isRunning()).isTrue();
+        stage.finish();
+    }
+
+    @Test
+    void leaderTakesMessagesOnlyIntoRoomThatAMajorityHas() {
+        stage = new Stage(Plan.plain(3, SEGMENT));
+        stage.followers().forEach(member -> stage.faults.fillDisk(member, 8L * SEGMENT, LONG));
+
+        stage.venue.await("a publish is refused", 10 * SECOND, () -> stage.world.count(Mark.REFUSED_AS_FULL) > 0);
+
+        stage.world.runFor(100 * MS);
+        assertThat(stage.venue.members).allMatch(Member::isRunning);
+        assertThat(stage.leader().state().commit())
+                .isEqualTo(stage.leader().state().durable());
+        stage.finish();
+    }
+
+    @Test
+    void followerGoesPastItsBudgetOnlyToCommitWhatNoMajorityCouldWithoutIt() {
+        stage = new Stage(Plan.plain(3, SEGMENT));
+        Member small = stage.followers().getFirst();
+        Member other = stage.followers().getLast();
+        Tools.restartWithBudget(stage.venue, small, 8, false);
+        stage.awaitSegments(12);
+        assertThat(small.state().durable()).isEqualTo(8L * SEGMENT);
+
+        other.kill();
+
+        stage.venue.await("a publish is refused", 10 * SECOND, () -> stage.world.count(Mark.REFUSED_AS_FULL) > 0);
+        assertThat(stage.leader().state().commit()).isGreaterThan(12L * SEGMENT).isLessThan(14L * SEGMENT);
+    }
+
+    @Test
+    void followerWhoseDiskSomethingElseFillsWaitsForSpace() {
+        stage = new Stage(Plan.plain(3, SEGMENT));
+        Member full = stage.followers().getFirst();
+        stage.awaitSegments(2);
+        stage.faults.fillDisk(full, 0, LONG);
+
+        stage.awaitSegments(10);
+
+        assertThat(full.isRunning()).isTrue();
+        stage.finish();
+    }
+
+    @Test
+    void writerThatOutrunsHousekeepingWaitsForIt() {
+        fillColdDisks();
+        stage.venue.members.forEach(
+                member -> Tools.task(member, "disk-housekeeping").hold(3 * SECOND));
+
+        stage.world.runFor(3 * SECOND);
+
+        assertThat(stage.venue.members).allMatch(Member::isRunning);
+        stage.awaitSegments(10);
+        stage.finish();
+    }
+
+    @Test
+    void objectThatCannotBeDeletedStopsNeitherRecyclingNorExpiry() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
+        stage.venue.bucket.hold(name -> Index.segmentOf(name) == SEGMENT);
+        stage.awaitSegments(30);
+        stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(31 * DAY_NS));
+
+        stage.venue.await(
+                "what follows it is deleted",
+                15 * SECOND,
+                () -> !stage.venue.bucket.objects().containsKey(Index.name(10L * SEGMENT)));
+
+        stage.awaitSegments(40);
+        assertThat(stage.venue.bucket.objects()).containsKey(Index.name(SEGMENT));
+        assertThat(stage.venue.members)
+                .allMatch(member -> stage.venue.chronicle.end() - member.state().oldest() <= 16L * SEGMENT);
+    }
+
+    @Test
+    void expiredFileThatHasGoneMissingStopsNothing() {
+        stage = new Stage(Tools.withoutScrub(Plan.cold(3, Plan.Retention.GO_COLD)));
+        stage.awaitSegments(6);
+        Member member = stage.followers().getFirst();
+        member.willBeDamaged(SEGMENT, false);
+        member.drive.folder().lose(Holder.segmentName(0));
+
+        stage.awaitSegments(30);
+
+        assertThat(member.isRunning()).isTrue();
+        stage.finish();
+    }
+
+    private void fillColdDisks() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD, 30 * DAY_NS, 1 << 20));
+        stage.venue.members.forEach(member -> member.drive.fill((long) (DISK_SEGMENTS - 3) * SEGMENT));
+        stage.awaitSegments(DISK_SEGMENTS + 8);
+    }
+}
