@@ -117,6 +117,11 @@ public final class Retention {
     private long firstFailureNs = NEVER;
     private long lastFailureNs;
     private long usableBytes;
+    /**
+     * A node with a cold tier whose budget has been lowered may go on using this much, which shrinks as it recycles.
+     * Otherwise it would take nothing until it had looked for all its surplus in the store, which can take minutes.
+     */
+    private long graceBytes;
 
     public Retention(
             Segments segments,
@@ -134,6 +139,12 @@ public final class Retention {
         this.wallClock = wallClock;
         this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
+        boolean isFarAboveBudget = segments.fileBytes() - bytes(1 + policy.spareSegments()) > policy.budgetBytes();
+        this.graceBytes = isFarAboveBudget && custody.heldEnd() >= 0 ? segments.fileBytes() : 0;
+        if (custody.checkedEnd() < 0 && !segments.expiry().hasFile()) {
+            // Without a cold tier, an earlier build recorded expiry only by moving the log's start.
+            segments.expiry().extendTo(segments.oldest());
+        }
     }
 
     /** For any thread. */
@@ -171,8 +182,8 @@ public final class Retention {
         segments.skipMissingBefore(Math.min(mayGoEnd, custody.peersOldest()), resets);
         measureRoom(durable, nowNs);
         long next = segments.oldest() + geometry.segmentBytes();
-        long filesEnd = geometry.segmentStart(durable) + bytes(1 + policy.spareSegments());
-        long keptBytes = capacityBytes - geometry.segmentStart(capacityBytes / RESERVE_DIVISOR);
+        long filesEnd = filesEnd(durable);
+        long keptBytes = geometry.segmentStart(usableBytes) - geometry.segmentStart(usableBytes / RESERVE_DIVISOR);
         dueEnd = Math.min(filesEnd - keptBytes, Math.min(mayGoEnd, custody.sealedEnd()));
         // Such damage may also be what keeps the segment from being sealed.
         boolean isBeyondRepair = segments.damaged().lower(custody.peersOldest()) != null;
@@ -182,7 +193,7 @@ public final class Retention {
         boolean expires = next <= mayGoEnd
                 && (next <= custody.sealedEnd() || isBeyondRepair)
                 && (makesRoom || startedLongAgo(next));
-        if (expires && custody.checkedEnd() >= 0 && next > custody.checkedEnd()) {
+        if (expires && next > custody.checkedEnd()) {
             segments.expiry().extendTo(next);
         }
         segments.expiry().record();
@@ -289,11 +300,12 @@ public final class Retention {
         // not.
         long asideBytes = segments.aside().bytesBefore(segments.oldest());
         long replacedBytes = segments.aside().bytesBefore(NEVER) - asideBytes;
-        long reachable = segments.fileBytes()
-                + replacedBytes
-                + Math.max(0, segments.disk().freeBytes() - bytes(1));
+        // One segment's worth stays free for the small files. If they have eaten into that, the log must shrink.
+        long reachable = Math.max(
+                0, segments.fileBytes() + replacedBytes + segments.disk().freeBytes() - bytes(1));
         usableBytes = policy.expireBySize() ? reachable : Math.clamp(policy.budgetBytes() - asideBytes, 0, reachable);
-        capacityBytes = geometry.segmentStart(usableBytes);
+        graceBytes = Math.min(graceBytes, filesEnd(durable) - segments.oldest());
+        capacityBytes = geometry.segmentStart(Math.max(usableBytes, Math.min(graceBytes, reachable) - asideBytes));
         // What has just been found in the store is as good as gone, so a late review refuses nothing.
         long needed = Math.max(segments.oldest(), custody.heldEnd());
         long end = needed + capacityBytes - geometry.segmentBytes() / 2;
@@ -347,6 +359,11 @@ public final class Retention {
     private boolean isSealingABacklog(long durable, long nowNs) {
         long sealedEnd = custody.sealedEnd();
         return sealing.stalledNs(sealedEnd, nowNs) < STALL_NS && durable - sealedEnd > bytes(SEGMENTS_ALWAYS_KEPT);
+    }
+
+    /** The end of the last spare. */
+    private long filesEnd(long durable) {
+        return geometry.segmentStart(durable) + bytes(1 + policy.spareSegments());
     }
 
     private long bytes(int segmentCount) {

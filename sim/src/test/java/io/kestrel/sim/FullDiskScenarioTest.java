@@ -136,6 +136,39 @@ class FullDiskScenarioTest {
         stage.finish();
     }
 
+    /** A file of seals takes a quarter of one of these segments, and there is another for every 32. */
+    @Test
+    void filesOfSealsGetTheirSpaceFromTheLog() {
+        fillColdDisks();
+
+        for (int i = 0; i < 10; i++) {
+            stage.awaitSegments(30);
+        }
+
+        assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
+        stage.finish();
+    }
+
+    @Test
+    void followersWhoseBudgetsAreLoweredGoOnWhileTheyRecycleTheSurplus() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD, 30 * DAY_NS, 300));
+        for (int i = 0; i < 5; i++) {
+            stage.awaitSegments(30);
+        }
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 0, 10 * MS, LONG);
+
+        stage.followers().forEach(member -> Tools.restartWithBudget(stage.venue, member, 20, false));
+
+        for (int spell = 0; spell < 4; spell++) {
+            assertThat(stage.committedDuring(400 * MS)).isGreaterThan(SEGMENT);
+        }
+        stage.await(
+                "they are within their budgets",
+                () -> stage.followers().stream()
+                        .allMatch(member ->
+                                member.state().durable() - member.state().oldest() <= 20L * SEGMENT));
+    }
+
     private void fillColdDisks() {
         stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD, 30 * DAY_NS, 1 << 20));
         stage.venue.members.forEach(member -> member.drive.fill((long) (DISK_SEGMENTS - 3) * SEGMENT));
