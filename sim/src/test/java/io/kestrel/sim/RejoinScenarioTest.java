@@ -138,7 +138,7 @@ class RejoinScenarioTest {
     }
 
     @Test
-    void copyThatRecyclingOvertakesStartsAfreshOnTheLeadersWordAlone() {
+    void copyThatRecyclingOvertakesOnEveryPeerStartsAfreshThoughNoFeedAnswers() {
         stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
         stage.awaitSegments(40);
         Member behind = stage.followers().getFirst();
