@@ -321,14 +321,6 @@ public final class Segments implements Shelf {
         }
     }
 
-    synchronized void deleteAll(List<Long> segments) {
-        for (long segment : segments) {
-            disk.delete(name(segment));
-            files.remove(segment);
-        }
-        disk.syncFolder();
-    }
-
     /** A writer that has outrun its spares takes an expired file, so that the disk does not hold both that and a new one. */
     synchronized Disk.File openOrCreate(long segment) {
         if (files.ceiling(segment) == null) {

@@ -8,6 +8,7 @@ import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Quorum;
+import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Counter;
 import io.kestrel.server.egress.BaseDelay;
@@ -88,7 +89,12 @@ final class Leader {
         this.handover = new Handover(node, parts, peers, quorum, epoch);
         this.room = new MajorityRoom(node, quorum);
         this.sequencer = new Sequencer(
-                node, parts, room, reign, clock, successor -> handover.start(successor, "the operator asked", node.nowNs()));
+                node,
+                parts,
+                room,
+                reign,
+                clock,
+                successor -> handover.start(successor, "the operator asked", node.nowNs()));
         this.leadsSinceNs = nowNs;
         clock.compare();
         LOG.info("Node {} leads epoch {} from position {}", node.id(), epoch, replica.end());
@@ -128,6 +134,7 @@ final class Leader {
                 && report.admission() >= election.state().admissions().of(sender);
         quorum.onReport(sender, report.incarnation(), standing, report.durable(), report.echoNs(), nowNs);
         quorum.onSaved(sender, report.incarnation(), report.admissionsSaved());
+        numberVouched(sender, report.incarnation(), Vouching.of(report.vouching()), report.admission());
         numberAdmission(sender);
         handover.onRoom(sender, report.roomEnd());
         room.onReport(sender, report.roomEnd(), replica.end(), nowNs);
@@ -194,6 +201,16 @@ final class Leader {
         }
     }
 
+    /** A node keeps the number that it was given since it was vouched for, unless this leader does not know of it. */
+    private void numberVouched(int peer, long incarnation, Vouching vouching, long itsNumber) {
+        if (vouching != Vouching.NONE && quorum.onVouchedFor(peer, incarnation)) {
+            long known = election.state().admissions().of(peer);
+            boolean needsNew = vouching == Vouching.UNNUMBERED || itsNumber > known;
+            quorum.onNumbered(peer, needsNew ? election.admit(peer) : itsNumber);
+            seekConfirmation();
+        }
+    }
+
     private int advanceCommit(long nowNs) {
         if (election.isSaved()) {
             quorum.onSaved(node.id(), 0, election.state().admissions().latest());
@@ -205,6 +222,11 @@ final class Leader {
         }
         quorum.onOwnProgress(replica.hasStanding(), replica.durable());
         numberAdmission(node.id());
+        if (election.vouching() != Vouching.NONE) {
+            Admissions admissions = election.state().admissions();
+            numberVouched(node.id(), 0, election.vouching(), admissions.of(node.id()));
+            election.onOwnNumber(admissions, quorum.admitAt(node.id()) != Quorum.UNSET);
+        }
         long previous = reign.commit();
         long commit = quorum.commit();
         if (commit == previous) {

@@ -4,6 +4,7 @@ import io.kestrel.archive.Shelf;
 import io.kestrel.client.NodeState;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Election;
+import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
@@ -47,6 +48,8 @@ final class Vitals {
         durable = history.positionOf(replica.durable());
         behindBytes = newBehindBytes;
         catchUpNs = newCatchUpNs;
+        node.counters().set(Counter.VOUCHED_UNCONFIRMED, election.vouching() == Vouching.NONE ? 0 : 1);
+        node.counters().set(Counter.CUT_OFF_BYTES, Math.max(0, replica.cut().statedCommit() - replica.durable()));
     }
 
     boolean leads() {

@@ -123,6 +123,24 @@ class FullDiskScenarioTest {
     }
 
     @Test
+    void backlogOfDeletionsKeepsNoNodeFromRecycling() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
+        for (int i = 0; i < 8; i++) {
+            stage.awaitSegments(30);
+        }
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 0, 8 * MS, LONG);
+        stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(31 * DAY_NS));
+
+        for (int i = 0; i < 8; i++) {
+            stage.awaitSegments(10);
+            long end = stage.venue.chronicle.end();
+            assertThat(stage.venue.members)
+                    .allMatch(member -> end - member.state().oldest() <= 16L * SEGMENT);
+        }
+        assertThat(stage.world.count(Mark.EXPIRED_IN_STORE)).isGreaterThan(200);
+    }
+
+    @Test
     void expiredFileThatHasGoneMissingStopsNothing() {
         stage = new Stage(Tools.withoutScrub(Plan.cold(3, Plan.Retention.GO_COLD)));
         stage.awaitSegments(6);
