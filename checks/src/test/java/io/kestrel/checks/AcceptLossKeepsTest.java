@@ -130,6 +130,46 @@ class AcceptLossKeepsTest extends LossScenario {
         requireKept(writer.acknowledged.headMap(storedEnd));
     }
 
+    @Test
+    void segmentThatOnlyAPeerOfTheNodeWithTheFlagHasGoesBackToTheColdTier() {
+        begin(1, true);
+        writer.publish(200);
+        cluster.world.runFor(SECOND);
+        Folder behind = site(1).backUp();
+        writer.publish(3000);
+        cluster.world.runFor(SECOND);
+        long storedEnd = storedEnd();
+        cluster.sites.forEach(Site::wipe);
+        cluster.bucket.objects().keySet().removeIf(name -> Index.segmentOf(name) == 2 * SEGMENT_BYTES);
+        site(1).comeBackWith(behind);
+        site(1).start();
+        site(2).start();
+
+        flag(0);
+
+        cluster.await("it is stored", () -> cluster.bucket.objects().containsKey(Index.name(2 * SEGMENT_BYTES)));
+        requireKept(writer.acknowledged.headMap(storedEnd));
+    }
+
+    @Test
+    void onlyCopyGoesOnFromItsFirstFileIfItsRecordOfItsStartIsOlder() {
+        begin(1, false);
+        writer.publish(500);
+        cluster.world.runFor(SECOND);
+        Folder copy = site(0).backUp();
+        copy.lose(Segments.name(0));
+        copy.lose(Segments.name(SEGMENT_BYTES));
+        cluster.sites.forEach(Site::wipe);
+        site(0).comeBackWith(copy);
+        site(1).start();
+        site(2).start();
+
+        flag(0);
+
+        cluster.await("the others have a copy", () -> site(1).state().commit() > writer.acknowledged.lastKey());
+        requireKept(writer.acknowledged.tailMap(2L * SEGMENT_BYTES));
+    }
+
     private long storedEnd() {
         return cluster.bucket.objects().keySet().stream().filter(Index::isName).count() * SEGMENT_BYTES;
     }

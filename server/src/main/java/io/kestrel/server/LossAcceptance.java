@@ -336,6 +336,15 @@ final class LossAcceptance {
                 && !replica.history().isBegunBy(replica.commit());
         damagedSinceNs = blocks ? Math.min(damagedSinceNs, nowNs) : NOT_YET;
         if (blocks && nowNs - damagedSinceNs > WAIT_FOR_REPAIR_NS) {
+            long firstFile = segments.firstFile();
+            if (damaged < firstFile && firstFile < replica.end()) {
+                LOG.warn(
+                        "The only copy of the stream has no file before {}, though its file named start says otherwise; going on from there",
+                        Segments.name(firstFile));
+                replica.skipMissingStart();
+                damagedSinceNs = NOT_YET;
+                return;
+            }
             throw new KestrelException(
                     "The only copy of the stream is damaged in "
                             + Segments.name(node.geometry().segmentStart(damaged))
