@@ -23,6 +23,7 @@ class WokenLeaderTest {
     void reportThatWaitedOutALeadersPauseDoesNotSetItsStampsBack() {
         // The next leader never hears the third clock, which would otherwise outvote the late report.
         rig.programs[rig.leader()].kill();
+        rig.await("another leads", () -> rig.leader() >= 0);
         Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
         int leader = rig.leader();
         Program reader = rig.outside.start("subscriber");
