@@ -10,6 +10,7 @@
       <type name="version" primitiveType="uint16"/>
     </composite>
     <type name="perNode" primitiveType="int64" length="5"/>
+    <type name="bitsPerNode" primitiveType="int32" length="5"/>
   </types>
 
   <!-- The handshake, with a lane or a feed. No answer is longer than the Hello that caused it. -->
@@ -110,7 +111,14 @@
     <field name="committedNs" id="7" type="int64"/>
   </sbe:message>
 
-  <!-- Between nodes. Each starts with the sender and its epoch. -->
+  <!-- Between nodes. Each starts with the sender, most with its epoch next, and each has a trailer before its tag. -->
+  <sbe:message name="Greeting" id="29" description="Under a key that all nodes share, whatever their cluster files. Followed by a digest of each setting">
+    <field name="sender" id="1" type="int32"/>
+    <field name="segmentBytes" id="2" type="int32"/>
+    <field name="members" id="3" type="int64"/>
+    <field name="challenge" id="4" type="int64"/>
+    <field name="step" id="5" type="int8"/>
+  </sbe:message>
   <sbe:message name="Replicate" id="30" description="Followed by bytes of the stream">
     <field name="sender" id="1" type="int32"/>
     <field name="epoch" id="2" type="int32"/>
@@ -193,10 +201,9 @@
     <field name="epoch" id="2" type="int32"/>
     <field name="successor" id="3" type="int32"/>
   </sbe:message>
-  <sbe:message name="Announcement" id="39" description="Under a key that all nodes share, whatever their lists of members and their histories. Followed by the sender's history">
+  <sbe:message name="Announcement" id="39" description="Under a key that does not depend on the history. Followed by the sender's history">
     <field name="sender" id="1" type="int32"/>
     <field name="lastEpoch" id="2" type="int32"/>
-    <field name="members" id="3" type="int64"/>
     <field name="nonce" id="4" type="int64"/>
     <field name="timeNs" id="5" type="int64"/>
     <field name="logEnd" id="6" type="int64"/>
@@ -237,6 +244,7 @@
     <field name="disk" id="12" type="int8"/>
     <field name="members" id="13" type="int64"/>
     <field name="history" id="14" type="int64"/>
+    <field name="differences" id="15" type="bitsPerNode" description="By peer, the settings in which it differs from this node"/>
   </sbe:message>
 
   <!-- With a node's notary, without a session. The Query is padded to the size of its answer. -->

@@ -2,7 +2,10 @@ package io.kestrel.client;
 
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
+import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * What one node says of itself.
@@ -15,6 +18,7 @@ import java.util.Map;
  *     acknowledged before then
  * @param members the {@link Cluster#membersChecksum} of its cluster file
  * @param history the position at which its history starts; 0 unless a loss has been accepted
+ * @param differences by node ID, the settings in which each peer that it hears differs from it
  */
 public record NodeState(
         int node,
@@ -30,7 +34,13 @@ public record NodeState(
         DiskState disk,
         long members,
         long history,
+        List<List<Setting>> differences,
         Map<Counter, Long> counters) {
+    /** From a bit for each setting, by node. */
+    public static List<List<Setting>> differences(int nodes, IntUnaryOperator bits) {
+        return IntStream.range(0, nodes).map(bits).mapToObj(Setting::fromBits).toList();
+    }
+
     /** The order is part of the wire format. */
     public enum Role {
         LEADER,

@@ -116,6 +116,7 @@ public final class Survey implements AutoCloseable {
                 DiskState.of(decoder.disk()),
                 decoder.members(),
                 decoder.history(),
+                NodeState.differences(states.length, decoder::differences),
                 counters);
         states[state.node()] = state;
         if (state.confirmed() && (confirmed == null || state.epoch() >= confirmed.epoch())) {

@@ -14,8 +14,9 @@ import io.kestrel.transport.wire.QueryEncoder;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
 
-/** Asks nodes for their {@link Account}s. An answer counts only if it is to a later query than that node's last. */
+/** Asks nodes for their {@link Account}s. An answer counts only if it is to a later query than that node's last, and to a recent one. */
 public final class Accounts {
     private final Cluster cluster;
     private final Key key;
@@ -28,18 +29,35 @@ public final class Accounts {
     private final AccountDecoder account = new AccountDecoder();
     private final long[] answered;
 
+    private final NanoClock clock;
+    private final long lifeNs;
+
     private long nonce;
+    /** Queries up to this one expire at that time. */
+    private long expiringNonce;
+
+    private long expiryNs;
 
     public Accounts(Host host, Network network, Cluster cluster, Key key, Consumer<Account> listener) {
         this.cluster = cluster;
         this.key = key;
-        this.seal = new Seal(key.write());
+        this.seal = seal(key, cluster);
         this.socket = network.open(0);
         this.wire = new Wire(cluster.settings().datagramBytes());
         this.listener = listener;
         this.nonce = host.random().nextLong() >>> 2;
         this.answered = new long[cluster.size()];
         Arrays.fill(answered, nonce);
+        this.clock = host.clock();
+        this.lifeNs = Challenges.lifeNs(cluster.settings().electionTimeoutNs());
+        this.expiringNonce = nonce;
+        this.expiryNs = clock.nanoTime() + lifeNs;
+    }
+
+    /** The nodes' own depends on {@code segment}, so that none takes in the seals of segments of another size. */
+    static Seal seal(Key key, Cluster cluster) {
+        boolean isNode = key.grant().role() == Grant.Role.NODE;
+        return new Seal(isNode ? key.write().derive("accounts", cluster.settings().segmentBytes()) : key.write());
     }
 
     /** Asks every node but one, which may be -1. Nothing is sent again. */
@@ -62,6 +80,11 @@ public final class Accounts {
     }
 
     public void poll() {
+        if (clock.nanoTime() >= expiryNs) {
+            Arrays.setAll(answered, node -> Math.max(answered[node], expiringNonce));
+            expiringNonce = nonce;
+            expiryNs = clock.nanoTime() + lifeNs;
+        }
         socket.receive(receiver);
     }
 

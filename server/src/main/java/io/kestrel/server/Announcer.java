@@ -18,38 +18,28 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends and receives {@link Announcement}s. All other datagrams between nodes are under a key that depends on the list
- * of members and on the history, so nodes that differ in either cannot work together. These are how they learn why.
+ * Sends and receives {@link Announcement}s. The messages of elections and of replication are under a key that depends on the
+ * history, so nodes of different histories cannot work together. These are how they learn why.
  */
 final class Announcer {
-    private static final Logger LOG = LoggerFactory.getLogger(Announcer.class);
     private static final int TIMEOUTS_APART_WITH_LEADER = 8;
     private static final int TIMEOUTS_UNTIL_ABSENT = 20;
-    private static final long COMPLAINT_GAP_NS = TimeUnit.SECONDS.toNanos(10);
 
-    /** @param echo the nonce of this node that the sender had heard, which shows that this is no replay */
+    /** @param echo the nonce of this node that the sender had heard, which shows that it has heard this node as it is now */
     private record Heard(Announcement announcement, long sentNs, long echo, long atNs) {}
 
     private final Context node;
     private final Peers peers;
-    private final Seal seal;
-    private final long members;
     private final long timeoutNs;
     private final Heard[] heard;
     private final AnnouncementEncoder out = new AnnouncementEncoder();
     private final AnnouncementDecoder in = new AnnouncementDecoder();
 
     private long sentNs = Long.MIN_VALUE;
-    private long complaintDueNs = Long.MIN_VALUE;
-    /** A node that is on no list of ours, and would otherwise never hear why it is ignored; or 0. */
-    private long stranger;
 
     Announcer(Context node, Peers peers) {
         this.node = node;
         this.peers = peers;
-        this.seal = new Seal(
-                node.key().root().derive("announcements", node.cluster().id()));
-        this.members = node.cluster().membersChecksum();
         this.timeoutNs = node.settings().electionTimeoutNs();
         this.heard = new Heard[node.cluster().size()];
     }
@@ -68,7 +58,6 @@ final class Announcer {
         wire.begin(out)
                 .sender(node.id())
                 .lastEpoch(own.log().epoch())
-                .members(members)
                 .nonce(own.nonce())
                 .timeNs(nowNs)
                 .logEnd(own.log().position())
@@ -88,30 +77,19 @@ final class Announcer {
         own.history().write(wire.out(), wire.extend(own.history().bytes()));
         for (int peer = 0; peer < heard.length; peer++) {
             if (peer != node.id()) {
-                wire.send(peers.socket, node.cluster().peerAddress(peer), seal);
+                peers.send(node.cluster().peerAddress(peer), peers.announcementSeal, peers.challenges.of(peer));
             }
-        }
-        if (stranger != 0) {
-            wire.send(peers.socket, stranger, seal);
-            stranger = 0;
         }
     }
 
-    /** Takes the open datagram. Returns false if it is malformed or forged. */
-    boolean onDatagram(long from, long nowNs) {
+    /** Takes the open datagram, which is a peer's and fresh. Returns false if it is malformed. */
+    boolean onDatagram(long nowNs) {
         Wire wire = peers.wire;
-        if (!wire.read(in) || !wire.bears(seal)) {
+        History history = wire.read(in) ? History.read(wire.in(), wire.restOffset(), wire.restBytes()) : null;
+        if (history == null) {
             return false;
-        }
-        if (in.members() != members) {
-            onOtherMembers(from, nowNs);
-            return true;
         }
         int sender = in.sender();
-        History history = History.read(wire.in(), wire.restOffset(), wire.restBytes());
-        if (history == null || sender < 0 || sender >= heard.length || sender == node.id()) {
-            return false;
-        }
         Heard last = heard[sender];
         if (last == null || last.announcement.nonce() != in.nonce() || in.timeNs() > last.sentNs) {
             heard[sender] = new Heard(decode(history), in.timeNs(), in.heard(node.id()), nowNs);
@@ -172,19 +150,5 @@ final class Announcer {
                 in.acceptsLoss() != 0,
                 history,
                 new Announcement.Founding(founders, in.fromStore() != 0));
-    }
-
-    private void onOtherMembers(long from, long nowNs) {
-        stranger = from;
-        if (nowNs >= complaintDueNs) {
-            complaintDueNs = nowNs + COMPLAINT_GAP_NS;
-            LOG.error(
-                    "Refusing node {} at {}: its cluster file lists other members ({} of them, where this one lists {}), and two lists could"
-                            + " each elect a leader; give every node the same list, with as many members as at first",
-                    in.sender(),
-                    Address.toString(from),
-                    in.members() >>> Integer.SIZE,
-                    node.cluster().members());
-        }
     }
 }

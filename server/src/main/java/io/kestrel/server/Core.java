@@ -17,6 +17,7 @@ import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.AnnouncementDecoder;
 import io.kestrel.transport.wire.CanvassDecoder;
+import io.kestrel.transport.wire.GreetingDecoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.InquiryDecoder;
 import io.kestrel.transport.wire.MatchDecoder;
@@ -25,6 +26,7 @@ import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
 import io.kestrel.transport.wire.TakeOverDecoder;
 import io.kestrel.transport.wire.VoteDecoder;
+import io.kestrel.transport.wire.WantDecoder;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -54,6 +56,7 @@ final class Core implements Worker, Election.Member {
     private final Replica replica;
     private final Peers peers;
     private final Wire wire;
+    private final Greeter greeter;
     private final Election election;
     private final MajorityClock clock;
     private final LossAcceptance lossAcceptance;
@@ -83,6 +86,7 @@ final class Core implements Worker, Election.Member {
         this.replica = parts.replica;
         this.peers = peers;
         this.wire = peers.wire;
+        this.greeter = new Greeter(node, peers, parts.vitals);
         this.timeoutNs = node.settings().electionTimeoutNs();
         this.catchUp = new CatchUp(node, replica, network);
         this.inquiries = new Inquiries(node, peers, parts.vitals, replica.ledger);
@@ -137,6 +141,7 @@ final class Core implements Worker, Election.Member {
             }
             return 0;
         }
+        greeter.poll(nowNs);
         lossAcceptance.poll(nowNs);
         int work = leader != null ? leader.doWork(nowNs) : follower != null ? follower.doWork(nowNs) : 0;
         election.tick(nowNs);
@@ -272,22 +277,30 @@ final class Core implements Worker, Election.Member {
         int type = wire.open(buffer, offset, length);
         boolean understood = stopping != null
                 || switch (type) {
-                    case Wire.MALFORMED -> false;
+                    case Wire.MALFORMED, WantDecoder.TEMPLATE_ID -> false;
                     case InquiryDecoder.TEMPLATE_ID -> inquiries.onInquiry(from, nowNs);
-                    case AnnouncementDecoder.TEMPLATE_ID -> lossAcceptance.onAnnouncement(from, nowNs);
-                    default -> wire.bears(peers.seal) && onPeer(type);
+                    case GreetingDecoder.TEMPLATE_ID -> greeter.onDatagram(from, nowNs);
+                    default -> onPeer(type);
                 };
         if (!understood) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
         }
     }
 
-    /** Every peer's message starts with its sender and an epoch. */
+    /** Every peer's message starts with its sender and an epoch. Nothing is read from one that is not fresh. */
     private boolean onPeer(int type) {
         int sender = (int) wire.session();
         int epoch = (int) (wire.session() >>> Integer.SIZE);
-        if (sender < 0 || sender >= node.cluster().size() || sender == node.id()) {
+        boolean isAnnouncement = type == AnnouncementDecoder.TEMPLATE_ID;
+        if (!peers.isPeer(sender) || !wire.bears(isAnnouncement ? peers.announcementSeal : peers.seal) || !wire.readTrailer()) {
             return false;
+        }
+        boolean isData = type == ReplicateDecoder.TEMPLATE_ID;
+        if (!(isData ? peers.isFreshFromReplicator(sender, nowNs) : peers.isFresh(sender, nowNs))) {
+            return true;
+        }
+        if (isAnnouncement) {
+            return lossAcceptance.onAnnouncement(nowNs);
         }
         if (type == CanvassDecoder.TEMPLATE_ID || type == VoteDecoder.TEMPLATE_ID) {
             return type == CanvassDecoder.TEMPLATE_ID ? onCanvass() : onVote();
@@ -338,7 +351,7 @@ final class Core implements Worker, Election.Member {
             }
             lossAcceptance.onLeader(heartbeat.commit());
             follower.onHeartbeat(heartbeat, nowNs);
-        } else if (follower == null) {
+        } else if (follower == null || sender != election.leader()) {
             return true;
         } else if (type == ReplicateDecoder.TEMPLATE_ID && wire.read(replicate)) {
             follower.onReplicate(replicate, nowNs);

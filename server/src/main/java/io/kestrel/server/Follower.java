@@ -323,6 +323,6 @@ final class Follower {
                 .window(stage == Stage.LIVE ? (int) (limit() - toldReceived) : 0)
                 .flow(flow);
         inflow.writeGaps(peers.wire, nowNs);
-        peers.wire.send(peers.socket, replicatorAddress, peers.seal);
+        peers.send(replicatorAddress, peers.seal, peers.challenges.of(leader));
     }
 }

@@ -84,7 +84,7 @@ final class Inquiries {
 
     private void send(Waiting asker, NodeState state) {
         Wire wire = peers.wire;
-        wire.begin(new StateEncoder())
+        StateEncoder out = wire.begin(new StateEncoder())
                 .nonce(asker.nonce)
                 .commit(state.commit())
                 .durable(state.durable())
@@ -99,6 +99,9 @@ final class Inquiries {
                 .disk((byte) state.disk().ordinal())
                 .members(state.members())
                 .history(state.history());
+        for (int peer = 0; peer < StateEncoder.differencesLength(); peer++) {
+            out.differences(peer, vitals.differences(peer));
+        }
         // An answer is never longer than its inquiry, so the smallest MTU leaves out the last counters.
         int roomBytes = Math.min(wire.room(), asker.bodyBytes - StateEncoder.BLOCK_LENGTH);
         state.counters().values().stream()

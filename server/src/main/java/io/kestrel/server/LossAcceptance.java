@@ -98,9 +98,9 @@ final class LossAcceptance {
         }
     }
 
-    /** Takes the open datagram. Returns false if it is malformed or forged. */
-    boolean onAnnouncement(long from, long nowNs) {
-        return announcer.onDatagram(from, nowNs);
+    /** Takes the open datagram. Returns false if it is malformed. */
+    boolean onAnnouncement(long nowNs) {
+        return announcer.onDatagram(nowNs);
     }
 
     /** A leader of this node's history has committed that far. */

@@ -176,7 +176,7 @@ public final class Node implements AutoCloseable {
         Core.Parts parts = new Core.Parts(
                 replica,
                 handoffs,
-                addReplicators(node, storage),
+                addReplicators(node, storage, peers.challenges),
                 new Recalls(archive, counters),
                 retention,
                 keeping,
@@ -227,10 +227,10 @@ public final class Node implements AutoCloseable {
         return retention;
     }
 
-    private Replicator[] addReplicators(Context node, Storage storage) {
+    private Replicator[] addReplicators(Context node, Storage storage, Challenges challenges) {
         Replicator[] replicators = IntStream.range(0, node.cluster().size())
                 .filter(peer -> peer != node.id())
-                .mapToObj(peer -> new Replicator(node, peer, storage.terms, storage.history(), resources.network()))
+                .mapToObj(peer -> new Replicator(node, peer, storage.terms, storage.history(), challenges, resources.network()))
                 .toArray(Replicator[]::new);
         Collections.addAll(workers, replicators);
         return replicators;

@@ -75,7 +75,7 @@ final class Notary implements Worker {
         this.sealer = parts.sealer;
         this.socket = network.open(node.cluster().notaryAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
-        this.peerSeal = new Seal(node.key().write());
+        this.peerSeal = Accounts.seal(node.key(), node.cluster());
         this.accounts = new Accounts(node.host(), network, node.cluster(), node.key(), this::onAccount);
     }
 

@@ -8,6 +8,7 @@ import io.kestrel.consensus.Vote;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.transport.Network;
+import io.kestrel.transport.ReplayWindow;
 import io.kestrel.transport.Seal;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -15,11 +16,17 @@ import io.kestrel.transport.wire.CanvassDecoder;
 import io.kestrel.transport.wire.CanvassEncoder;
 import io.kestrel.transport.wire.VoteDecoder;
 import io.kestrel.transport.wire.VoteEncoder;
+import java.util.Arrays;
 
-/** The core's socket, and the tagged datagrams that it exchanges with the other nodes. */
+/**
+ * The core's socket, and the tagged datagrams that it exchanges with the other nodes. Each is numbered, and echoes one of its
+ * receiver's {@link Challenges}, so that a replayed one is dropped before any message is read from it.
+ */
 final class Peers {
     final Socket socket;
     final Wire wire;
+    final Challenges challenges;
+    final Seal announcementSeal;
     /** Changes with the history. */
     Seal seal;
 
@@ -27,6 +34,11 @@ final class Peers {
 
     private final int id;
     private final long[] addresses;
+    /** By peer, for what its core sends and for what its replicator does: each thread numbers its own datagrams. */
+    private final ReplayWindow[] fromCores;
+
+    private final ReplayWindow[] fromReplicators;
+    private long number;
 
     Peers(Context node, Network network) {
         Cluster cluster = node.cluster();
@@ -35,12 +47,24 @@ final class Peers {
         this.addresses = cluster.nodes().stream().mapToLong(Long::longValue).toArray();
         this.socket = node.open(network, cluster.peerAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
+        this.challenges = new Challenges(node);
+        this.announcementSeal = seal(node, "announcements", 0);
+        this.fromCores = new ReplayWindow[addresses.length];
+        this.fromReplicators = new ReplayWindow[addresses.length];
+        Arrays.setAll(fromCores, _ -> new ReplayWindow());
+        Arrays.setAll(fromReplicators, _ -> new ReplayWindow());
+        this.number = node.host().random().nextLong();
     }
 
-    /** Nodes that differ in their lists of members or their histories have different keys, so they can never elect together. */
+    /** Nodes that differ in their lists of members, in {@code segment} or in their histories have different keys, so they can never elect together. */
     static Seal seal(Context node, History history) {
+        return seal(node, "peers", history.id());
+    }
+
+    private static Seal seal(Context node, String purpose, long history) {
         Cluster cluster = node.cluster();
-        return new Seal(node.key().root().derive("peers", cluster.id(), cluster.membersChecksum(), history.id()));
+        int segmentBytes = cluster.settings().segmentBytes();
+        return new Seal(node.key().root().derive(purpose, cluster.id(), cluster.membersChecksum(), segmentBytes, history));
     }
 
     void enter(History history) {
@@ -49,7 +73,24 @@ final class Peers {
 
     /** Sends the datagram that has been begun. */
     void send(int to) {
-        wire.send(socket, addresses[to], seal);
+        send(addresses[to], seal, challenges.of(to));
+    }
+
+    void send(long address, Seal under, long echo) {
+        wire.send(socket, address, under, number++, echo);
+    }
+
+    boolean isPeer(int sender) {
+        return sender >= 0 && sender < addresses.length && sender != id;
+    }
+
+    /** For the open datagram from a peer's core, once its tag has been checked and its trailer read. */
+    boolean isFresh(int sender, long nowNs) {
+        return challenges.isFresh(wire, fromCores[sender], nowNs);
+    }
+
+    boolean isFreshFromReplicator(int sender, long nowNs) {
+        return challenges.isFresh(wire, fromReplicators[sender], nowNs);
     }
 
     void send(int to, Canvass canvass) {

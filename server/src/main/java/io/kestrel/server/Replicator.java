@@ -5,6 +5,7 @@ import io.kestrel.log.History;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Outflow;
+import io.kestrel.transport.ReplayWindow;
 import io.kestrel.transport.Seal;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -38,7 +39,10 @@ final class Replicator implements Worker, Outflow.Source {
     private final Network network;
     private final Socket socket;
     private final Wire wire;
+    private final Challenges challenges;
+    private final ReplayWindow fromFollower = new ReplayWindow();
 
+    private final int payloadBytes;
     private final int burstBytes;
     private final Outflow outflow = new Outflow();
     private final Socket.Listener receiver = this::onDatagram;
@@ -49,6 +53,7 @@ final class Replicator implements Worker, Outflow.Source {
     private Reign reign;
     private History history;
     private Seal seal;
+    private long number;
     private long incarnation;
     private long echoNs;
     /** The follower's number for the flow; 0 if it has asked for none. */
@@ -61,7 +66,7 @@ final class Replicator implements Worker, Outflow.Source {
     private long sentNs;
     private long heardNs;
 
-    Replicator(Context node, int follower, TermBuffers terms, History history, Network network) {
+    Replicator(Context node, int follower, TermBuffers terms, History history, Challenges challenges, Network network) {
         this.node = node;
         this.follower = follower;
         this.address = node.cluster().peerAddress(follower);
@@ -71,8 +76,11 @@ final class Replicator implements Worker, Outflow.Source {
         this.wire = new Wire(node.settings().datagramBytes());
         this.history = history;
         this.seal = Peers.seal(node, history);
+        this.challenges = challenges;
+        this.number = node.host().random().nextLong();
         wire.begin(replicate);
-        this.burstBytes = Math.clamp(BURST_BYTES / wire.room(), 1, BURST_DATAGRAMS) * wire.room();
+        this.payloadBytes = wire.room() - Wire.TRAILER_BYTES;
+        this.burstBytes = Math.clamp(BURST_BYTES / payloadBytes, 1, BURST_DATAGRAMS) * payloadBytes;
     }
 
     /** For the core; null when it stops leading, which it says before it touches the log as a follower. */
@@ -123,11 +131,11 @@ final class Replicator implements Worker, Outflow.Source {
                 .epoch(reign.epoch)
                 .position(position)
                 .commit(commit);
-        int bytes = Math.min(maxBytes, wire.room());
+        int bytes = Math.min(maxBytes, payloadBytes);
         if ((bytes > 0 && !terms.copy(position, wire.out(), wire.extend(bytes), bytes)) || announced != reign) {
             return 0;
         }
-        wire.send(socket, address, seal);
+        wire.send(socket, address, seal, number++, challenges.of(follower));
         toldCommit = commit;
         sentNs = nowNs;
         return bytes;
@@ -166,9 +174,9 @@ final class Replicator implements Worker, Outflow.Source {
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
-        if (wire.open(buffer, offset, length) != WantDecoder.TEMPLATE_ID || !wire.read(want) || !wire.bears(seal)) {
+        if (wire.open(buffer, offset, length) != WantDecoder.TEMPLATE_ID || !wire.bears(seal) || !wire.readTrailer() || !wire.read(want)) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
-        } else if (reign != null && want.epoch() == reign.epoch && want.sender() == follower) {
+        } else if (want.sender() == follower && challenges.isFresh(wire, fromFollower, nowNs) && reign != null && want.epoch() == reign.epoch) {
             onWant();
         }
     }

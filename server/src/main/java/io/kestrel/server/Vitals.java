@@ -2,6 +2,7 @@ package io.kestrel.server;
 
 import io.kestrel.archive.Shelf;
 import io.kestrel.client.NodeState;
+import io.kestrel.client.Setting;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Election;
 import io.kestrel.log.Counter;
@@ -9,12 +10,15 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** What the core tells the other threads, and the operator, of the node's state. */
 final class Vitals {
     private final Context node;
     private final Shelf shelf;
     private final long members;
+    /** By peer, a bit for each {@link Setting} in which it differs from this node. */
+    private final AtomicIntegerArray differences;
 
     private volatile NodeState.Role role = NodeState.Role.RECOVERING;
     private volatile DiskState disk;
@@ -30,6 +34,7 @@ final class Vitals {
         this.node = node;
         this.shelf = shelf;
         this.members = node.cluster().membersChecksum();
+        this.differences = new AtomicIntegerArray(node.cluster().size());
     }
 
     void update(Election election, Replica replica, long newBehindBytes, long newCatchUpNs) {
@@ -47,6 +52,15 @@ final class Vitals {
         durable = history.positionOf(replica.durable());
         behindBytes = newBehindBytes;
         catchUpNs = newCatchUpNs;
+    }
+
+    /** Returns whether that is a change. */
+    boolean setDifferences(int peer, int bits) {
+        return differences.getAndSet(peer, bits) != bits;
+    }
+
+    int differences(int peer) {
+        return peer < differences.length() ? differences.get(peer) : 0;
     }
 
     boolean leads() {
@@ -72,6 +86,7 @@ final class Vitals {
                 disk,
                 members,
                 history.id(),
+                NodeState.differences(node.cluster().size(), this::differences),
                 counters);
     }
 }

@@ -11,6 +11,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 public final class Wire {
     public static final int HEADER_BYTES = MessageHeaderEncoder.ENCODED_LENGTH;
     public static final int MALFORMED = -1;
+    /** Between nodes, a datagram's number and the challenge that it echoes come just before the tag. */
+    public static final int TRAILER_BYTES = 2 * Long.BYTES;
 
     private final int datagramBytes;
     private final UnsafeBuffer out;
@@ -78,6 +80,14 @@ public final class Wire {
         socket.send(to, out, 0, finish(seal));
     }
 
+    /** With a trailer. The same datagram may be sent again with another. */
+    public void send(Socket socket, long to, Seal seal, long number, long echo) {
+        out.putLong(extend(Long.BYTES), number);
+        out.putLong(extend(Long.BYTES), echo);
+        send(socket, to, seal);
+        outBytes -= TRAILER_BYTES;
+    }
+
     /** Starts reading a datagram, and returns its template ID, or {@link #MALFORMED}. */
     public int open(DirectBuffer buffer, int offset, int length) {
         if (length < HEADER_BYTES + Long.BYTES + Seal.TAG_BYTES || length > datagramBytes) {
@@ -111,6 +121,20 @@ public final class Wire {
         seal.tag(in, inOffset, inBytes, scratch);
         int tag = inOffset + inBytes;
         return (scratch.tagWord(0) ^ in.getLong(tag) | scratch.tagWord(1) ^ in.getLong(tag + Long.BYTES)) == 0;
+    }
+
+    /** After {@link #bears}, and before {@link #read}: takes the trailer off. False if the datagram is too short for one. */
+    public boolean readTrailer() {
+        inBytes -= TRAILER_BYTES;
+        return inBytes >= HEADER_BYTES + Long.BYTES;
+    }
+
+    public long number() {
+        return in.getLong(inOffset + inBytes);
+    }
+
+    public long echo() {
+        return in.getLong(inOffset + inBytes + Long.BYTES);
     }
 
     public DirectBuffer in() {
