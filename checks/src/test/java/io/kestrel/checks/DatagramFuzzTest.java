@@ -136,8 +136,7 @@ class DatagramFuzzTest {
     @FuzzTest(maxDuration = "2m")
     void lyingPeerStopsANodeOnlyByABrokenInvariant(FuzzedDataProvider data) {
         Mischief mischief = serve(data);
-        Forger forger = new Forger(rig);
-        Seal seal = forger.peerSeal();
+        Forger forger = new Forger(rig).overhearPeers();
         Arrays.stream(rig.programs).forEach(program -> program.mayDieOf(IllegalStateException.class::isInstance));
         while (mischief.goesOn()) {
             honest.offer();
@@ -159,7 +158,7 @@ class DatagramFuzzTest {
             long port = data.consumeInt(0, 3) == 3
                     ? rig.cluster.replicatorAddress(to, (to + 1) % Rig.NODES)
                     : rig.cluster.peerAddress(to);
-            forger.send(rig.outside.address(1), port, seal);
+            forger.sendAsPeer(to, port);
             mischief.maybeSendRaw(rig.outside.address(1), port);
         }
         rig.world.runFor(10 * World.MS);

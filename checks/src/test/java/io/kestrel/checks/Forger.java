@@ -4,9 +4,16 @@ import io.kestrel.sim.world.Datagram;
 import io.kestrel.transport.Seal;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.AnnouncementDecoder;
+import io.kestrel.transport.wire.GreetingDecoder;
+import io.kestrel.transport.wire.MessageHeaderDecoder;
+import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.WelcomeDecoder;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
@@ -16,11 +23,19 @@ final class Forger {
     /** A session as it was overheard. */
     record Overheard(long id, Seal seal, long client, long server) {}
 
+    /** So far ahead that the real sender does not use them meanwhile, and so near that its own stay in the window. */
+    private static final int NUMBERS_AHEAD = 20_000;
+
     final Wire wire;
     final List<Overheard> sessions = new ArrayList<>();
 
     private final Rig rig;
     private final Wire overheard;
+    private final long[] challenges = new long[Rig.NODES];
+    /** By a node's socket, the number of its last datagram. */
+    private final Map<Long, Long> numbers = new HashMap<>();
+
+    private int forged;
 
     Forger(Rig rig) {
         this.rig = rig;
@@ -50,8 +65,33 @@ final class Forger {
         });
     }
 
-    Seal peerSeal() {
-        return new Seal(rig.nodeKey.root().derive("peers", rig.cluster.id(), rig.cluster.membersChecksum(), 0));
+    /** Overhears the challenges and numbers with which {@link #sendAsPeer} makes a datagram fresh. */
+    Forger overhearPeers() {
+        GreetingDecoder greeting = new GreetingDecoder();
+        onEach(greeting, _ -> challenges[greeting.sender()] = greeting.challenge());
+        rig.tap(datagram -> {
+            UnsafeBuffer bytes = new UnsafeBuffer(datagram.bytes());
+            int type = overheard.open(bytes, 0, bytes.capacity());
+            if (type >= GreetingDecoder.TEMPLATE_ID
+                    && type <= AnnouncementDecoder.TEMPLATE_ID
+                    && overheard.readTrailer()) {
+                numbers.put(datagram.from(), overheard.number());
+            }
+        });
+        rig.await("every node has greeted", () -> Arrays.stream(challenges).allMatch(challenge -> challenge != 0));
+        return this;
+    }
+
+    /** Delivers the datagram that has been begun to that port of a node, as a fresh one from the sender that it names. */
+    void sendAsPeer(int node, long port) {
+        int sender = Math.floorMod(wire.out().getInt(Wire.HEADER_BYTES), Rig.NODES);
+        boolean isData = new MessageHeaderDecoder().wrap(wire.out(), 0).templateId() == ReplicateDecoder.TEMPLATE_ID;
+        long from = isData ? rig.cluster.replicatorAddress(sender, node) : rig.cluster.peerAddress(sender);
+        wire.out().putLong(wire.extend(Long.BYTES), numbers.getOrDefault(from, 0L) + NUMBERS_AHEAD + forged++);
+        wire.out().putLong(wire.extend(Long.BYTES), challenges[node]);
+        long members = rig.cluster.membersChecksum();
+        int segmentBytes = rig.cluster.settings().segmentBytes();
+        send(from, port, new Seal(rig.nodeKey.root().derive("peers", rig.cluster.id(), members, segmentBytes, 0)));
     }
 
     /** Seals the datagram that has been begun, and delivers it whatever is cut. */

@@ -200,9 +200,8 @@ class HostileTest {
         rig.fabric.cut(rig.hosts.get(rig.leader()), rig.hosts.get(victim));
         rig.start(victim);
 
-        Forger forger = new Forger(rig);
+        Forger forger = new Forger(rig).overhearPeers();
         ProbeDecoder probe = new ProbeDecoder();
-        long from = rig.cluster.peerAddress(deposed);
         long to = rig.cluster.peerAddress(victim);
         rig.fabric.cut(rig.hosts.get(victim), rig.hosts.get(rig.leader()));
         forger.onEach(probe, _ -> {
@@ -214,7 +213,7 @@ class HostileTest {
                     .sharedEnd(0)
                     .oldest(0)
                     .sharedEpoch(0);
-            forger.send(from, to, forger.peerSeal());
+            forger.sendAsPeer(victim, to);
         });
         rig.await("it has caught up", () -> {
             forger.wire
@@ -225,7 +224,7 @@ class HostileTest {
                     .commit(8)
                     .floor(8)
                     .incarnation(0);
-            forger.send(from, to, forger.peerSeal());
+            forger.sendAsPeer(victim, to);
             return rig.nodes[victim].state().durable() > 5 * Sender.PAYLOAD_BYTES;
         });
 

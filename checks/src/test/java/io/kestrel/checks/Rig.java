@@ -73,6 +73,11 @@ final class Rig {
         fabric.tap(datagram -> taps.forEach(tap -> tap.accept(datagram)));
         List<Long> addresses = hosts.stream().map(host -> host.address(7000)).toList();
         cluster = new Cluster(nodeKey.clusterId(), addresses, List.of(), settings);
+        found();
+    }
+
+    /** Formats the empty drives, and starts the nodes. */
+    void found() {
         for (int id = 0; id < NODES; id++) {
             Program format = hosts.get(id).start("format");
             Node.format(cluster, id, drives.get(id).mount(format), format.host().memory());
@@ -90,10 +95,15 @@ final class Rig {
 
     /** With that memory in place of the simulated host's, unless it is null. */
     void start(int id, Memory memory) {
+        start(id, memory, cluster);
+    }
+
+    /** With a cluster file of its own. */
+    void start(int id, Memory memory, Cluster file) {
         programs[id] = hosts.get(id).start("node " + id);
         Host own = programs[id].host();
         Host host = memory == null ? own : new Host(own.clock(), own.wallClock(), own.random(), memory, own.networks());
-        nodes[id] = new Node(host, cluster, nodeKey, id, drives.get(id).mount(programs[id]), null, StartMode.NORMAL);
+        nodes[id] = new Node(host, file, nodeKey, id, drives.get(id).mount(programs[id]), null, StartMode.NORMAL);
         nodes[id].workers().forEach(programs[id]::run);
     }
 

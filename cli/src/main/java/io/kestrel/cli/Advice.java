@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
+import io.kestrel.client.Setting;
 import io.kestrel.log.DiskState;
 import java.util.List;
 import java.util.Optional;
@@ -23,8 +24,35 @@ record Advice(Cluster cluster, Operator.Answers answers) {
                 .toList();
     }
 
-    /** Present if some node's cluster file is not like this one, which matters even while there is a leader. */
-    Optional<String> onMembers() {
+    /** Present if nodes refuse each other for their cluster files, which matters even while there is a leader. */
+    Optional<String> onFiles() {
+        return onMembers().or(this::onSegment);
+    }
+
+    /** A sentence for each two nodes whose settings differ, as they do during a rolling restart. */
+    List<String> differences() {
+        return states().flatMap(state -> IntStream.range(0, state.differences().size())
+                        .filter(peer -> !state.differences().get(peer).isEmpty())
+                        .mapToObj(peer -> "Nodes %d and %d differ in %s."
+                                .formatted(
+                                        Math.min(state.node(), peer),
+                                        Math.max(state.node(), peer),
+                                        Setting.names(state.differences().get(peer)))))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private Optional<String> onSegment() {
+        boolean differs = states().flatMap(state -> state.differences().stream())
+                .anyMatch(settings -> settings.contains(Setting.SEGMENT));
+        return differs
+                ? Optional.of("Nodes that differ in `segment` refuse each other. Give every node the size with which"
+                        + " the cluster was founded, and restart those whose file changes; their logs name both sizes.")
+                : Optional.empty();
+    }
+
+    private Optional<String> onMembers() {
         List<Integer> others = those(state -> state.members() != cluster.membersChecksum());
         return others.isEmpty()
                 ? Optional.empty()
@@ -36,7 +64,7 @@ record Advice(Cluster cluster, Operator.Answers answers) {
 
     /** Service needs a majority in good standing; or every node, and a majority of disks that are not known to be lost. */
     String withoutLeader() {
-        return onMembers().or(this::onLoss).orElseGet(this::onWaiting);
+        return onFiles().or(this::onLoss).orElseGet(this::onWaiting);
     }
 
     private Optional<String> onLoss() {

@@ -45,7 +45,11 @@ record Status(Cluster cluster, Operator.Answers answers) {
             advice().awaited().forEach(json.putArray("waiting_for")::add);
             json.put("advice", advice().withoutLeader());
         } else {
-            advice().onMembers().ifPresent(advice -> json.put("advice", advice));
+            advice().onFiles().ifPresent(advice -> json.put("advice", advice));
+        }
+        List<String> differences = advice().differences();
+        if (!differences.isEmpty()) {
+            differences.forEach(json.putArray("differences")::add);
         }
         return json;
     }
@@ -54,13 +58,14 @@ record Status(Cluster cluster, Operator.Answers answers) {
         return answers.leader()
                 .map(it -> "Node %d leads in epoch %d, and has committed up to position %d."
                                 .formatted(it.node(), it.epoch(), it.commit())
-                        + advice().onMembers().map(" "::concat).orElse(""))
+                        + advice().onFiles().map(" "::concat).orElse(""))
                 .orElseGet(() -> "There is no leader. " + advice().withoutLeader());
     }
 
     String text() {
         List<String> lines = new ArrayList<>();
         lines.add(headline());
+        lines.addAll(advice().differences());
         lines.add("");
         lines.add(ROW.formatted("node", "address", "role", "durable", "").stripTrailing());
         for (int id = 0; id < cluster.size(); id++) {

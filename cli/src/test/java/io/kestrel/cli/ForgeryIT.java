@@ -24,6 +24,8 @@ import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ByeDecoder;
 import io.kestrel.transport.wire.ByeEncoder;
 import io.kestrel.transport.wire.CanvassEncoder;
+import io.kestrel.transport.wire.GreetingDecoder;
+import io.kestrel.transport.wire.GreetingEncoder;
 import io.kestrel.transport.wire.HelloDecoder;
 import io.kestrel.transport.wire.InquiryDecoder;
 import io.kestrel.transport.wire.PieceDecoder;
@@ -170,26 +172,34 @@ class ForgeryIT implements Publisher.Listener {
         int sender = (leader.node() + 1) % 3;
         long to = cluster.cluster.peerAddress(leader.node());
         long members = cluster.cluster.membersChecksum();
-        Secret outsider = cluster.key().write().derive("peers", cluster.cluster.id(), members, 0);
-        Secret genuine = KeyFile.read(cluster.folder.resolve(KeyFile.NODE))
-                .root()
-                .derive("peers", cluster.cluster.id(), members, 0);
+        int segmentBytes = cluster.cluster.settings().segmentBytes();
+        Secret root = KeyFile.read(cluster.folder.resolve(KeyFile.NODE)).root();
+        Secret outsider = cluster.key().write().derive("peers", cluster.cluster.id(), members, segmentBytes, 0);
+        Secret genuine = root.derive("peers", cluster.cluster.id(), members, segmentBytes, 0);
         List<Runnable> drafts = List.of(
                 () -> wire.begin(new CanvassEncoder()).sender(sender).epoch(epoch),
                 () -> wire.begin(new VoteEncoder()).sender(sender).epoch(epoch),
                 () -> wire.begin(new ReportEncoder()).sender(sender).epoch(epoch));
-        try (Socket _ = tap.network.open(0)) {
+        try (Socket socket = tap.network.open(0)) {
             for (Runnable draft : drafts) {
+                long challenge = challengeOf(to, root, socket);
                 draft.run();
-                sendAndSeeDropped(List.of(seal(to, outsider)));
+                sendAndSeeDropped(List.of(sealAsPeer(to, outsider, challenge)));
             }
             assertThat(cluster.leaderState().epoch()).isEqualTo(leader.epoch());
 
-            tap.send(seal(to, genuine));
-            cluster.await(
-                    "a later epoch",
-                    answers ->
-                            answers.leader().filter(it -> it.epoch() >= epoch).isPresent());
+            // The real sender may have echoed the same challenge first.
+            cluster.await("a later epoch", answers -> {
+                if (answers.nodes()
+                        .get(leader.node())
+                        .filter(it -> it.epoch() < epoch)
+                        .isPresent()) {
+                    long challenge = challengeOf(to, root, socket);
+                    drafts.getLast().run();
+                    tap.send(sealAsPeer(to, genuine, challenge));
+                }
+                return answers.leader().filter(it -> it.epoch() >= epoch).isPresent();
+            });
             cluster.awaitHealthy();
         }
     }
@@ -284,6 +294,23 @@ class ForgeryIT implements Publisher.Listener {
 
     private void pollUntil(String what, BooleanSupplier condition) {
         Run.until(what, () -> connection.poll() >= 0 && condition.getAsBoolean());
+    }
+
+    /** A node answers a greeting from one that is on no list of its own. */
+    private long challengeOf(long node, Secret root, Socket socket) {
+        tap.received.clear();
+        wire.begin(new GreetingEncoder()).members(0).step((byte) 0);
+        tap.send(sealAsPeer(node, root.derive("greetings", cluster.cluster.id()), 0));
+        Run.until("an answer", () -> socket.receive((_, _, _, _) -> {}) > 0);
+        GreetingDecoder answer = new GreetingDecoder();
+        tap.received.getLast().readWith(answer);
+        return answer.challenge();
+    }
+
+    private Datagram sealAsPeer(long peer, Secret secret, long challenge) {
+        wire.out().putLong(wire.extend(Long.BYTES), tap.host.random().nextLong());
+        wire.out().putLong(wire.extend(Long.BYTES), challenge);
+        return seal(peer, secret);
     }
 
     private Datagram seal(long peer, Secret secret) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
+import io.kestrel.client.Setting;
 import io.kestrel.client.Settings;
 import io.kestrel.log.DiskState;
 import io.kestrel.transport.Address;
@@ -49,6 +50,24 @@ class StatusTest {
         assertThat(status.json().at("/nodes/1/catch_up_ms").asLong()).isEqualTo(2500);
     }
 
+    @Test
+    void nodesWhoseSettingsDifferAreNamedAndOnlySegmentCallsForAction() {
+        NodeState leader = differing(List.of(), List.of(Setting.MTU, Setting.RETENTION), List.of());
+        NodeState refusing = differing(List.of(), List.of(), List.of(Setting.SEGMENT));
+
+        Status rolling = status(leader, leader, null, null);
+        Status wrong = status(refusing, refusing, null, null);
+
+        assertThat(rolling.text()).contains("Nodes 0 and 1 differ in mtu, retention.");
+        assertThat(rolling.json().has("advice")).isFalse();
+        assertThat(wrong.json().at("/differences/0").asText()).isEqualTo("Nodes 0 and 2 differ in segment.");
+        assertThat(wrong.json().get("advice").asText()).contains("`segment` refuse each other");
+    }
+
+    private static NodeState differing(List<Setting> first, List<Setting> second, List<Setting> third) {
+        return state(0, NodeState.Role.LEADER, 2, 500, 0, 0, List.of(first, second, third));
+    }
+
     private static Status status(NodeState confirmed, NodeState... nodes) {
         List<Optional<NodeState>> answers =
                 Arrays.stream(nodes).map(Optional::ofNullable).toList();
@@ -56,6 +75,17 @@ class StatusTest {
     }
 
     private static NodeState state(int id, NodeState.Role role, int epoch, long commit, long behindBytes, long leftNs) {
+        return state(id, role, epoch, commit, behindBytes, leftNs, List.of());
+    }
+
+    private static NodeState state(
+            int id,
+            NodeState.Role role,
+            int epoch,
+            long commit,
+            long behindBytes,
+            long leftNs,
+            List<List<Setting>> differences) {
         return new NodeState(
                 id,
                 role,
@@ -70,6 +100,7 @@ class StatusTest {
                 DiskState.INTACT,
                 CLUSTER.membersChecksum(),
                 0,
+                differences,
                 Map.of());
     }
 }

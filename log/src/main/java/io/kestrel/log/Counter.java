@@ -78,5 +78,7 @@ public enum Counter {
     /** This, the next two and {@link #SCRUBBED_BYTES} say what the archive was read for. */
     CATCH_UP_BYTES_READ,
     RECLAIM_BYTES_READ,
-    REPLAY_BYTES_READ
+    REPLAY_BYTES_READ,
+    /** Datagrams from other nodes that were dropped as duplicates, as replays, or as too late. */
+    STALE_DATAGRAMS
 }

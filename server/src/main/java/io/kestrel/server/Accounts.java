@@ -57,7 +57,8 @@ public final class Accounts {
     /** The nodes' own depends on {@code segment}, so that none takes in the seals of segments of another size. */
     static Seal seal(Key key, Cluster cluster) {
         boolean isNode = key.grant().role() == Grant.Role.NODE;
-        return new Seal(isNode ? key.write().derive("accounts", cluster.settings().segmentBytes()) : key.write());
+        return new Seal(
+                isNode ? key.write().derive("accounts", cluster.settings().segmentBytes()) : key.write());
     }
 
     /** Asks every node but one, which may be -1. Nothing is sent again. */

@@ -4,18 +4,13 @@ import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
-import io.kestrel.transport.Address;
-import io.kestrel.transport.Seal;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.AnnouncementDecoder;
 import io.kestrel.transport.wire.AnnouncementEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Sends and receives {@link Announcement}s. The messages of elections and of replication are under a key that depends on the

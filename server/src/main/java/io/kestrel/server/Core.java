@@ -292,7 +292,9 @@ final class Core implements Worker, Election.Member {
         int sender = (int) wire.session();
         int epoch = (int) (wire.session() >>> Integer.SIZE);
         boolean isAnnouncement = type == AnnouncementDecoder.TEMPLATE_ID;
-        if (!peers.isPeer(sender) || !wire.bears(isAnnouncement ? peers.announcementSeal : peers.seal) || !wire.readTrailer()) {
+        if (!peers.isPeer(sender)
+                || !wire.bears(isAnnouncement ? peers.announcementSeal : peers.seal)
+                || !wire.readTrailer()) {
             return false;
         }
         boolean isData = type == ReplicateDecoder.TEMPLATE_ID;

@@ -55,7 +55,8 @@ final class Greeter {
         this.peers = peers;
         this.challenges = peers.challenges;
         this.vitals = vitals;
-        this.seal = new Seal(node.key().root().derive("greetings", node.cluster().id()));
+        this.seal =
+                new Seal(node.key().root().derive("greetings", node.cluster().id()));
         this.members = node.cluster().membersChecksum();
         this.digests = Arrays.stream(Setting.values())
                 .mapToInt(setting -> setting.digest(node.settings()))

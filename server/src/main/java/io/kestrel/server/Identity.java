@@ -94,15 +94,18 @@ public final class Identity {
     private void requireOwn(long[] values) {
         if (values[CLUSTER] != cluster.id()) {
             throw new KestrelException(
-                    "The data folder belongs to another cluster; pass this node's own, or an empty one.");
+                    "The data folder belongs to another cluster; leave it as it is, and pass this node's own, or a new one.");
         }
         if (values[NODE] != id) {
-            throw new KestrelException(
-                    "The data folder belongs to node " + values[NODE] + "; pass this node's own, or an empty one.");
+            throw new KestrelException("The data folder belongs to node " + values[NODE]
+                    + "; leave it as it is, and pass this node's own, or a new one.");
         }
         if (values[SEGMENT_BYTES] != cluster.settings().segmentBytes()) {
             throw new KestrelException("The data folder has segments of " + values[SEGMENT_BYTES]
-                    + " bytes; put that size back in the cluster file, as it cannot change.");
+                    + " bytes; put that size back in the cluster file, as it cannot change."
+                    + (values[EPOCH] == 0
+                            ? " If the other nodes have refused this one for that size, keep the folder aside and use a new one."
+                            : ""));
         }
         if (values[NODES] != cluster.size()) {
             throw new KestrelException("The data folder belongs to a cluster of " + values[NODES] + " members, but the"

@@ -230,7 +230,8 @@ public final class Node implements AutoCloseable {
     private Replicator[] addReplicators(Context node, Storage storage, Challenges challenges) {
         Replicator[] replicators = IntStream.range(0, node.cluster().size())
                 .filter(peer -> peer != node.id())
-                .mapToObj(peer -> new Replicator(node, peer, storage.terms, storage.history(), challenges, resources.network()))
+                .mapToObj(peer ->
+                        new Replicator(node, peer, storage.terms, storage.history(), challenges, resources.network()))
                 .toArray(Replicator[]::new);
         Collections.addAll(workers, replicators);
         return replicators;

@@ -64,7 +64,8 @@ final class Peers {
     private static Seal seal(Context node, String purpose, long history) {
         Cluster cluster = node.cluster();
         int segmentBytes = cluster.settings().segmentBytes();
-        return new Seal(node.key().root().derive(purpose, cluster.id(), cluster.membersChecksum(), segmentBytes, history));
+        return new Seal(
+                node.key().root().derive(purpose, cluster.id(), cluster.membersChecksum(), segmentBytes, history));
     }
 
     void enter(History history) {

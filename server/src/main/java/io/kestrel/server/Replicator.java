@@ -174,9 +174,15 @@ final class Replicator implements Worker, Outflow.Source {
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
-        if (wire.open(buffer, offset, length) != WantDecoder.TEMPLATE_ID || !wire.bears(seal) || !wire.readTrailer() || !wire.read(want)) {
+        if (wire.open(buffer, offset, length) != WantDecoder.TEMPLATE_ID
+                || !wire.bears(seal)
+                || !wire.readTrailer()
+                || !wire.read(want)) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
-        } else if (want.sender() == follower && challenges.isFresh(wire, fromFollower, nowNs) && reign != null && want.epoch() == reign.epoch) {
+        } else if (want.sender() == follower
+                && challenges.isFresh(wire, fromFollower, nowNs)
+                && reign != null
+                && want.epoch() == reign.epoch) {
             onWant();
         }
     }

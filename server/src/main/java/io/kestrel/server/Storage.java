@@ -177,7 +177,8 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             new Recovery(segments, node.host().memory(), node.cluster().id()).run(terms, chain, this);
         } catch (Recovery.ForeignData e) {
             throw new KestrelException(
-                    "The data folder " + e.getMessage() + "; pass this node's own, or an empty one.");
+                    "The data folder " + e.getMessage()
+                            + "; do not empty it, as it may hold the only copy. Check the path, the release, and segment in the cluster file.");
         }
     }
 

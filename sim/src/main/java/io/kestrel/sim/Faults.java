@@ -150,6 +150,13 @@ final class Faults {
         }
     }
 
+    /** What the peers have said to that node, at any time since the run began, reaches it again within that time. */
+    void replayTo(Member member, long durationNs) {
+        for (Datagram datagram : venue.wiretap.everSentTo(member)) {
+            venue.fabric.deliver(datagram, world.random().nextLong(durationNs));
+        }
+    }
+
     /** One node's requests for votes, and its answers, reach the other once more within that time. */
     void echoBallots(Member from, Member to, long durationNs) {
         for (Datagram datagram : venue.wiretap.ballots(from)) {

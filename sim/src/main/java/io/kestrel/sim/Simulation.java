@@ -18,6 +18,7 @@ public final class Simulation {
     /** The counters that show that a node took a rare path. */
     private static final List<Counter> RARE = List.of(
             Counter.MALFORMED_DATAGRAMS,
+            Counter.STALE_DATAGRAMS,
             Counter.ELECTIONS_WON,
             Counter.UNANIMOUS_ELECTIONS,
             Counter.HANDOVERS,

@@ -76,7 +76,10 @@ final class Strikes {
             case FLAP -> flap(member);
             case SLOW_LINK -> slowLink(member);
             case STORM -> faults.storm(Weather.random(world, 0.5), climate, duration());
-            case ECHO -> faults.echo(member, duration());
+            case ECHO -> {
+                faults.echo(member, duration());
+                faults.replayTo(member, duration());
+            }
             case SLOW_DISK -> faults.slowDisk(member, world.spread(2 * MS, 300 * MS), duration());
             case FULL_DISK -> faults.fillDisk(member, world.spread(1, 1 << 18) - 1, duration());
             case FAILING_DISK -> faults.failDisk(member, 0.3, coin() ? 0 : 0.05, duration());

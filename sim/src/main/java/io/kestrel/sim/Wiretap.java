@@ -4,8 +4,10 @@ import io.kestrel.consensus.Canvass;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.Violation;
+import io.kestrel.transport.wire.AnnouncementDecoder;
 import io.kestrel.transport.wire.CanvassDecoder;
 import io.kestrel.transport.wire.DemandDecoder;
+import io.kestrel.transport.wire.GreetingDecoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.LoanDecoder;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
@@ -18,12 +20,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Reads what nodes send, to check it and to spot the moments that are worth a fault. */
 final class Wiretap {
     private static final int TAPE_DATAGRAMS = 48;
+    private static final int SAMPLE_DATAGRAMS = 512;
 
     private final Venue venue;
     private final UnsafeBuffer view = new UnsafeBuffer(new byte[0]);
@@ -44,6 +48,12 @@ final class Wiretap {
     private final Long2LongHashMap received = new Long2LongHashMap(-1);
     private final long[] relayed;
 
+    /** Every {@link #sampleGap}th datagram between nodes since the run began. */
+    private final List<Datagram> sample = new ArrayList<>();
+
+    private long sampleGap = 1;
+    private long betweenNodes;
+
     Wiretap(Venue venue) {
         this.venue = venue;
         this.relayed = new long[venue.plan.nodes()];
@@ -59,6 +69,13 @@ final class Wiretap {
         List<Datagram> tape = new ArrayList<>(ballots.get(member.id));
         tape.addAll(chatter.get(member.id));
         return tape;
+    }
+
+    /** Some of what the other nodes have said to this one, spread evenly over the whole run. */
+    List<Datagram> everSentTo(Member member) {
+        return sample.stream()
+                .filter(datagram -> venue.memberAt(datagram.to()) == member)
+                .toList();
     }
 
     List<Datagram> ballots(Member member) {
@@ -113,6 +130,9 @@ final class Wiretap {
             case TakeOverDecoder.TEMPLATE_ID -> venue.announce(Moment.HANDED_OVER, sender);
             default -> {}
         }
+        if (type >= GreetingDecoder.TEMPLATE_ID && type <= AnnouncementDecoder.TEMPLATE_ID) {
+            addToSample(datagram);
+        }
         if (datagram.from() == sender.address()) {
             boolean ballot = type == VoteDecoder.TEMPLATE_ID || type == CanvassDecoder.TEMPLATE_ID;
             Queue<Datagram> tape = (ballot ? ballots : chatter).get(sender.id);
@@ -120,6 +140,20 @@ final class Wiretap {
             if (tape.size() > TAPE_DATAGRAMS) {
                 tape.remove();
             }
+        }
+    }
+
+    private void addToSample(Datagram datagram) {
+        if (betweenNodes++ % sampleGap == 0) {
+            sample.add(datagram);
+        }
+        if (sample.size() == SAMPLE_DATAGRAMS) {
+            List<Datagram> half = IntStream.range(0, SAMPLE_DATAGRAMS / 2)
+                    .mapToObj(i -> sample.get(2 * i))
+                    .toList();
+            sample.clear();
+            sample.addAll(half);
+            sampleGap *= 2;
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.Setting;
 import io.kestrel.client.Settings;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Impairment;
@@ -13,6 +14,7 @@ import io.kestrel.transport.os.ImpairedNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,15 @@ class ClusterFileTest {
 
     private Path file() {
         return folder.resolve(ClusterFile.NAME);
+    }
+
+    @Test
+    void nodesCompareEverySettingButThoseThatInjectFaults() {
+        List<String> names =
+                new ArrayList<>(SettingsTable.describe(Settings.defaults(2)).keySet());
+        names.removeAll(List.of("loss", "duplication", "reordering", "delay", "jitter", "isolation_switch"));
+
+        assertThat(Setting.values()).extracting(Setting::key).containsExactlyInAnyOrderElementsOf(names);
     }
 
     @Test
