@@ -156,8 +156,9 @@ public final class CommitWindow {
     private void measureBase(long sampleNs, long nowNs) {
         if (baseNs == 0 || isTimingProbe) {
             // On a slow link, most of even one batch's time is its own bytes'. That part is no reason for a wider
-            // window.
-            double transferNs = bytesPerNs == 0 ? 0 : timedBytes / bytesPerNs;
+            // window. A disk's rate depends on the size of its writes, so there a narrower window would lower the rate,
+            // and with it the next base time.
+            double transferNs = bytesPerNs == 0 || !isLinkFull ? 0 : timedBytes / bytesPerNs;
             baseNs = Math.max(1, Math.max(sampleNs / 4, sampleNs - (long) transferNs));
             isProbing = false;
             slowCommits = 0;
