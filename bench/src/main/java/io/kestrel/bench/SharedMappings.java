@@ -52,6 +52,16 @@ final class SharedMappings implements Memory {
     }
 
     @Override
+    public Inbox openInbox(String name) {
+        return memory.openInbox(name);
+    }
+
+    @Override
+    public Region offer(String inbox, String name, int bytes) {
+        return memory.offer(inbox, name, bytes);
+    }
+
+    @Override
     public void remove(String name) {
         memory.remove(name);
     }

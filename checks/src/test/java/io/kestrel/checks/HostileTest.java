@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
@@ -23,8 +24,6 @@ import io.kestrel.transport.wire.HeartbeatEncoder;
 import io.kestrel.transport.wire.MatchEncoder;
 import io.kestrel.transport.wire.ProbeDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -157,12 +156,14 @@ class HostileTest {
     }
 
     @Test
-    void offerOfSharedMemoryThatCannotBeMappedFallsBackToUdp(@TempDir Path folder) throws IOException {
+    void offerOfSharedMemoryThatCannotBeMappedFallsBackToUdp(@TempDir Path folder) {
         Rig rig = new Rig();
         int id = rig.follower();
         rig.programs[id].kill();
         rig.start(id, new HostMemory(folder));
-        Files.createDirectory(folder.resolve(Session.regionName(7, 1)));
+        new HostMemory(folder)
+                .offer(Cluster.inboxName(rig.cluster.laneAddress(id, 0)), Session.regionName(7, 1), 64)
+                .close();
         Key key = rig.key(Grant.Role.PUBLISH, 1);
         Socket socket = rig.outside.start("publisher").host().networks().get().open(0);
         Wire wire = new Wire(rig.cluster.settings().datagramBytes());

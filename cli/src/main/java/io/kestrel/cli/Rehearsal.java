@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -113,7 +114,8 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
         Path folder =
                 new HostMemory(Hosts.sharedMemoryFolder(real)).makeFolder().resolve("rehearsal-" + id);
         IoUtil.delete(folder.toFile(), false);
-        Files.createDirectories(folder);
+        Files.createDirectories(
+                folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         closers.push(() -> IoUtil.delete(folder.toFile(), false));
         Key key = Key.found(secureRandom.nextLong(), secureRandom);
         int port = Address.port(real.peerAddress(id));

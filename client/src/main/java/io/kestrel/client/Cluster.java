@@ -98,6 +98,11 @@ public record Cluster(long id, List<Long> nodes, List<Long> relays, Settings set
         return Address.host(feedAddress) + "-" + Address.port(feedAddress) + ".loans";
     }
 
+    /** The name of the inbox in which the lane with that address takes publishers' pipes. */
+    public static String inboxName(long laneAddress) {
+        return Address.host(laneAddress) + "-" + Address.port(laneAddress) + ".inbox";
+    }
+
     public static String witnessName(int node) {
         return "node-" + node + ".witness";
     }

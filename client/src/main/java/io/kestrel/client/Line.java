@@ -13,6 +13,7 @@ import io.kestrel.transport.Socket;
 import io.kestrel.transport.UdpPipe;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.PieceDecoder;
+import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -33,7 +34,6 @@ final class Line {
     private final Memory memory;
     private final Wire wire;
     private final Socket socket;
-    private final String streamName;
     private final Via via;
     private final int windowBytes;
     private final Ring out;
@@ -52,7 +52,6 @@ final class Line {
         this.memory = host.memory();
         this.wire = wire;
         this.socket = socket;
-        this.streamName = Cluster.streamName(cluster.feedAddress(node));
         this.via = via;
         this.windowBytes = cluster.settings().sessionWindowBytes();
         this.out = new Ring(memory.allocate(windowBytes));
@@ -143,26 +142,25 @@ final class Line {
         probedNs = nowNs;
     }
 
-    /** A node is on this host if its term buffers are. */
+    /** A node is on this host if its lane's inbox is. Whatever keeps memory from being shared leaves UDP. */
     private boolean offerRegion() {
         if (via != Via.UDP && offeredAttempt != handshake.attempt()) {
             withdrawOffer();
             offeredAttempt = handshake.attempt();
-            try (Memory.Region stream = memory.open(streamName, false)) {
-                int bytes = MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes));
-                offered = stream == null ? null : memory.create(offeredName(), bytes);
+            try {
+                offered = memory.offer(
+                        Cluster.inboxName(handshake.target()),
+                        Session.regionName(handshake.id(), offeredAttempt),
+                        MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes)));
+            } catch (UncheckedIOException e) {
+                return false;
             }
         }
         return offered != null;
     }
 
-    private String offeredName() {
-        return Session.regionName(handshake.id(), offeredAttempt);
-    }
-
     private void withdrawOffer() {
         if (offered != null) {
-            memory.remove(offeredName());
             offered.close();
             offered = null;
         }

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Memory;
@@ -36,6 +37,9 @@ final class Intakes implements Gate.Sessions {
     private final Context node;
     private final Lane lane;
     private final Ledger ledger;
+    /** Null if it could not be made. */
+    private final Memory.Inbox inbox;
+
     private final int windowBytes;
     private final int maxSessions;
     private final Long2ObjectHashMap<Intake> byId = new Long2ObjectHashMap<>();
@@ -43,10 +47,11 @@ final class Intakes implements Gate.Sessions {
 
     private int assigned;
 
-    Intakes(Context node, Lane lane, Ledger ledger) {
+    Intakes(Context node, Lane lane, long address, Ledger ledger) {
         this.node = node;
         this.lane = lane;
         this.ledger = ledger;
+        this.inbox = openInbox(node.host().memory(), address);
         this.windowBytes = node.settings().sessionWindowBytes();
         this.maxSessions =
                 Math.ceilDiv(node.settings().maxSessions(), node.settings().lanes());
@@ -147,6 +152,9 @@ final class Intakes implements Gate.Sessions {
 
     void closeAll() {
         List.copyOf(inMemory).forEach(this::close);
+        if (inbox != null) {
+            inbox.close();
+        }
     }
 
     private UnsafeBuffer takeRings() {
@@ -154,26 +162,25 @@ final class Intakes implements Gate.Sessions {
         return rings != null ? rings : node.host().memory().allocate(windowBytes + Answer.ringBytes(windowBytes));
     }
 
-    /** The name is freed at once, so the region lasts only as long as the two ends. */
     private Memory.Region takeRegion(Session session) {
-        Memory memory = node.host().memory();
         String name = Session.regionName(session.id(), session.attempt());
-        Memory.Region region = null;
         try {
-            region = memory.open(name, true);
-            if (region != null) {
-                memory.remove(name);
-                if (region.buffer().capacity() == MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes))) {
-                    return region;
-                }
-            }
+            return inbox == null
+                    ? null
+                    : inbox.take(name, MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes)));
         } catch (UncheckedIOException e) {
-            // The client chooses what has that name, so it must not be able to stop the node with it.
+            // The client chooses what it offers, so it must not be able to stop the node with it.
             LOG.warn("Serving {} over UDP: {}", Address.toString(session.address()), e.getMessage());
+            return null;
         }
-        if (region != null) {
-            region.close();
+    }
+
+    private static Memory.Inbox openInbox(Memory memory, long laneAddress) {
+        try {
+            return memory.openInbox(Cluster.inboxName(laneAddress));
+        } catch (UncheckedIOException e) {
+            LOG.warn("Publishers on this host must use UDP: {}", e.getMessage());
+            return null;
         }
-        return null;
     }
 }

@@ -59,8 +59,9 @@ final class Lane implements Worker, AutoCloseable {
         this.handoff = handoff;
         this.coreNetwork = coreNetwork;
         this.wire = new Wire(node.settings().datagramBytes());
-        this.socket = node.open(handoff.laneNetwork, node.cluster().laneAddress(node.id(), index));
-        this.intakes = new Intakes(node, this, ledger);
+        long address = node.cluster().laneAddress(node.id(), index);
+        this.socket = node.open(handoff.laneNetwork, address);
+        this.intakes = new Intakes(node, this, address, ledger);
         this.gate = new Gate(
                 node.cluster().id(),
                 grant -> Key.proof(node.key().root(), grant),

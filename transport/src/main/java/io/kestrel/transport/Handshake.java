@@ -51,6 +51,11 @@ public final class Handshake {
         return attempt;
     }
 
+    /** The address to which the next Hello goes. */
+    public long target() {
+        return target;
+    }
+
     /** Does nothing if it is running already. */
     public void start(long nowNs) {
         if (!running) {

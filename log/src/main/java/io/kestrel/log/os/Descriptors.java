@@ -21,6 +21,8 @@ public final class Descriptors {
     private static final int EOPNOTSUPP = 95;
 
     private static final int OWNER_ONLY = 0b110_000_000;
+    private static final int SEEK_END = 2;
+    private static final LibcFunction LSEEK = LibcFunction.named("lseek");
     private static final LibcFunction OPEN = LibcFunction.named("open");
     private static final LibcFunction CLOSE = LibcFunction.named("close");
     private static final LibcFunction FALLOCATE = LibcFunction.named("fallocate");
@@ -47,6 +49,11 @@ public final class Descriptors {
     /** Gives a file its length, but no space. Returns 0, or the errno negated. */
     static int resize(int descriptor, long bytes) {
         return FTRUNCATE.attempt(descriptor, bytes);
+    }
+
+    /** Negative if the file has none. */
+    static long length(int descriptor) {
+        return LSEEK.callLong(descriptor, 0, SEEK_END, 0, 0, 0);
     }
 
     public static void close(int descriptor) {

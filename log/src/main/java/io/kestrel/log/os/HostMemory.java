@@ -18,9 +18,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  * use by then.
  */
 public final class HostMemory implements Memory {
-    private static final int SEEK_END = 2;
-    private static final LibcFunction LSEEK = LibcFunction.named("lseek");
-
     private final SharedFolder folder;
 
     public HostMemory(Path folder) {
@@ -44,9 +41,7 @@ public final class HostMemory implements Memory {
 
     @Override
     public Region create(String name, int bytes) {
-        // Nobody may see the region half made, so it gets its name last.
-        Path draft =
-                path(name + "." + Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".new");
+        Path draft = draftOf(name);
         Region region = null;
         try {
             folder.makeOrRefuse();
@@ -66,7 +61,7 @@ public final class HostMemory implements Memory {
 
     @Override
     public Region open(String name, boolean writable) {
-        if (!isTrusted()) {
+        if (!isTrusted() || !folder.hasOwnersFile(path(name))) {
             return null;
         }
         int descriptor = Descriptors.open(path(name), writable ? Descriptors.O_RDWR : Descriptors.O_RDONLY);
@@ -75,7 +70,10 @@ public final class HostMemory implements Memory {
         }
         LibcFunction.require(descriptor, "open " + path(name));
         try {
-            long bytes = LSEEK.callLong(descriptor, 0, SEEK_END, 0, 0, 0);
+            if (writable) {
+                folder.restrict(path(name));
+            }
+            long bytes = Descriptors.length(descriptor);
             // A reader's faults map many pages at a time, so only a writer pays for them in advance.
             return bytes <= 0 || bytes > Integer.MAX_VALUE
                     ? null
@@ -100,6 +98,49 @@ public final class HostMemory implements Memory {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot remove " + path(name), e);
         }
+    }
+
+    @Override
+    public Inbox openInbox(String name) {
+        Path draft = draftOf(name);
+        int listener = -1;
+        try {
+            folder.makeOrRefuse();
+            listener = LibcFunction.require(UnixSockets.listen(draft), "listen on " + path(name));
+            Files.setPosixFilePermissions(draft, folder.socketPermissions());
+            Files.move(draft, path(name), StandardCopyOption.ATOMIC_MOVE);
+            return new SocketInbox(listener, () -> remove(name));
+        } catch (IOException e) {
+            if (listener >= 0) {
+                Descriptors.close(listener);
+            }
+            throw new UncheckedIOException("cannot create " + path(name) + ": " + e.getMessage(), e);
+        } finally {
+            remove(draft.getFileName().toString());
+        }
+    }
+
+    @Override
+    public Region offer(String inbox, String name, int bytes) {
+        int socket = isTrusted() && folder.hasOwnersFile(path(inbox)) ? UnixSockets.connect(path(inbox)) : -1;
+        if (socket < 0) {
+            return null;
+        }
+        int file = -1;
+        try {
+            file = SealedFile.create(name, bytes);
+            return UnixSockets.send(socket, name, file) < 0 ? null : new Mapping(Pages.shared(file, bytes, true, true));
+        } finally {
+            Descriptors.close(socket);
+            if (file >= 0) {
+                Descriptors.close(file);
+            }
+        }
+    }
+
+    /** Nobody may see a file half made, so it gets its name last. */
+    private Path draftOf(String name) {
+        return path(name + "." + Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".new");
     }
 
     private static Region mapNew(Path file, int bytes) {
@@ -136,17 +177,5 @@ public final class HostMemory implements Memory {
             throw new IllegalArgumentException("a region's name has no slash: " + name);
         }
         return folder.path().resolve(name);
-    }
-
-    private record Mapping(UnsafeBuffer buffer) implements Region {
-        @Override
-        public synchronized void close() {
-            long address = buffer.addressOffset();
-            int bytes = buffer.capacity();
-            if (bytes > 0) {
-                buffer.wrap(new byte[0]);
-                Pages.unmap(address, bytes);
-            }
-        }
     }
 }

@@ -34,6 +34,16 @@ public final class LentMemory implements Memory, AutoCloseable {
     }
 
     @Override
+    public Inbox openInbox(String name) {
+        return shared.openInbox(name);
+    }
+
+    @Override
+    public Region offer(String inbox, String name, int bytes) {
+        return shared.offer(inbox, name, bytes);
+    }
+
+    @Override
     public void remove(String name) {
         shared.remove(name);
     }

@@ -1,11 +1,14 @@
 package io.kestrel.log.os;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -14,12 +17,14 @@ import java.util.stream.IntStream;
 
 /**
  * Who may use a folder of shared memory. Its parent is usually open to all, so anyone could have planted it. It is
- * trusted if it is this user's, or if its owner has shared it with one of this user's groups.
+ * trusted if it is this user's, or if its owner has shared it with one of this user's groups. Only the owner writes
+ * there: whoever could would be able to replace any file.
  */
 record SharedFolder(Path path) {
     private static final int GROUP_READS = 0b000_100_000;
     private static final int GROUP_WRITES = 0b000_010_000;
     private static final int OTHERS_WRITE = 0b000_000_010;
+    private static final int ROOT = 0;
     private static final int MAX_GROUPS = 65_536;
     private static final LibcFunction GETEUID = LibcFunction.named("geteuid");
     private static final LibcFunction GETEGID = LibcFunction.named("getegid");
@@ -34,6 +39,14 @@ record SharedFolder(Path path) {
             throw new IOException(path + " is open to other users or belongs to one; remove it, or have its owner share"
                     + " it with your group only");
         }
+        int user = GETEUID.call(0);
+        if (attribute("uid") != user && user != ROOT) {
+            throw new IOException(path + " belongs to another user, and only its owner may run a node or relay there;"
+                    + " give it to this user, or set another shared_memory");
+        }
+        if ((attribute("mode") & GROUP_WRITES) != 0) {
+            Files.setAttribute(path, "unix:mode", attribute("mode") & ~GROUP_WRITES);
+        }
     }
 
     boolean isTrusted() throws IOException {
@@ -44,11 +57,35 @@ record SharedFolder(Path path) {
                 || ((attribute("mode") & GROUP_READS) != 0 && isMemberOf(attribute("gid")));
     }
 
-    /** A file grants the group what the folder does. */
+    /** False also for a file that another user left while the group could still write to the folder. */
+    boolean hasOwnersFile(Path file) {
+        try {
+            int user = (Integer) Files.getAttribute(file, "unix:uid", LinkOption.NOFOLLOW_LINKS);
+            return user == ROOT || user == GETEUID.call(0) || user == attribute("uid");
+        } catch (NoSuchFileException | AccessDeniedException e) {
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot examine " + file + ": " + e, e);
+        }
+    }
+
+    /** The group may read a file if it may read the folder, and never write it. */
     Set<PosixFilePermission> filePermissions() throws IOException {
-        int mode = attribute("mode");
-        return PosixFilePermissions.fromString(
-                "rw-" + ((mode & GROUP_READS) != 0 ? "r" : "-") + ((mode & GROUP_WRITES) != 0 ? "w" : "-") + "----");
+        return PosixFilePermissions.fromString((attribute("mode") & GROUP_READS) != 0 ? "rw-r-----" : "rw-------");
+    }
+
+    /** To connect to a socket takes the right to write it. */
+    Set<PosixFilePermission> socketPermissions() throws IOException {
+        return PosixFilePermissions.fromString((attribute("mode") & GROUP_READS) != 0 ? "rw-rw----" : "rw-------");
+    }
+
+    /** For a file that is used again, which an earlier release may have let the group write. */
+    void restrict(Path file) {
+        try {
+            Files.setPosixFilePermissions(file, filePermissions());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot set the permissions of " + file + ": " + e, e);
+        }
     }
 
     private int attribute(String name) throws IOException {

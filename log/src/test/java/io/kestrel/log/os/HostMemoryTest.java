@@ -90,6 +90,29 @@ class HostMemoryTest {
     }
 
     @Test
+    void theGroupCanWriteNeitherTheFolderNorItsFilesWhateverItCouldBefore() throws IOException {
+        memory().create("witness", 64).close();
+        Files.setAttribute(folder(), "unix:mode", 0b010_111_111_000);
+        Files.setPosixFilePermissions(folder().resolve("witness"), PosixFilePermissions.fromString("rw-rw----"));
+
+        memory().create("stream", 64).close();
+        memory().open("witness", true).close();
+
+        assertThat((Integer) Files.getAttribute(folder(), "unix:mode") & 0xFFF).isEqualTo(0b010_111_101_000);
+        assertThat(permissions(folder().resolve("stream"))).isEqualTo("rw-r-----");
+        assertThat(permissions(folder().resolve("witness"))).isEqualTo("rw-r-----");
+    }
+
+    @Test
+    void aFileThatAnotherUserLeftIsNotMapped() throws IOException {
+        assumeTrue(Files.getAttribute(parent, "unix:uid").equals(0), "only root can give a file away");
+        memory().create("witness", 64).close();
+        Files.setAttribute(folder().resolve("witness"), "unix:uid", 12_345);
+
+        assertThat(memory().open("witness", true)).isNull();
+    }
+
+    @Test
     void aFolderThatAnyoneCanWriteIsRefused() throws IOException {
         memory().create("stream", 64).close();
         Files.setPosixFilePermissions(folder(), PosixFilePermissions.fromString("rwxrwxrwx"));

@@ -41,6 +41,28 @@ final class SimMemory implements Memory {
         regions.remove(name);
     }
 
+    @Override
+    public Inbox openInbox(String inbox) {
+        regions.put(inbox, new byte[0]);
+        return new Inbox() {
+            @Override
+            public Region take(String name, int bytes) {
+                byte[] offered = regions.remove(inbox + "/" + name);
+                return offered == null || offered.length != bytes ? null : new Mapping(new UnsafeBuffer(offered));
+            }
+
+            @Override
+            public void close() {
+                remove(inbox);
+            }
+        };
+    }
+
+    @Override
+    public Region offer(String inbox, String name, int bytes) {
+        return regions.containsKey(inbox) ? create(inbox + "/" + name, bytes) : null;
+    }
+
     private final class Mapping implements Region {
         private final UnsafeBuffer buffer;
 

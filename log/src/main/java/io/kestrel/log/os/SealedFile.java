@@ -1,0 +1,53 @@
+package io.kestrel.log.os;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+
+/**
+ * A file in memory that nobody can cut short, not even its maker: a memfd with {@code F_SEAL_SHRINK}. Touching a mapping beyond its
+ * file's end raises SIGBUS, so no other kind is safe to map when it comes from a process that is not trusted.
+ */
+final class SealedFile {
+    private static final int MFD_CLOEXEC_ALLOW_SEALING = 3;
+    private static final int F_ADD_SEALS = 1033;
+    private static final int F_GET_SEALS = 1034;
+    private static final int F_SEAL_SHRINK = 2;
+    private static final long TMPFS_MAGIC = 0x0102_1994;
+    private static final int STATFS_BYTES = 128;
+
+    private static final LibcFunction MEMFD_CREATE = LibcFunction.named("memfd_create");
+    private static final LibcFunction FCNTL = LibcFunction.named("fcntl");
+    private static final LibcFunction FSTATFS = LibcFunction.named("fstatfs");
+
+    private SealedFile() {}
+
+    /** Returns its descriptor. The name only labels it in {@code /proc}. */
+    static int create(String name, int bytes) {
+        int descriptor;
+        try (Arena arena = Arena.ofConfined()) {
+            descriptor = MEMFD_CREATE.attempt(arena.allocateFrom(name).address(), MFD_CLOEXEC_ALLOW_SEALING);
+        }
+        LibcFunction.require(descriptor, "create " + name);
+        int result = Descriptors.reserve(descriptor, bytes);
+        result = result < 0 ? result : FCNTL.attempt(descriptor, F_ADD_SEALS, F_SEAL_SHRINK);
+        if (result < 0) {
+            Descriptors.close(descriptor);
+            throw LibcFunction.failure("reserve " + bytes + " bytes for " + name, -result);
+        }
+        return descriptor;
+    }
+
+    /** A memfd of huge pages is refused, as a hole that is punched in it may find no page to fill it. */
+    static boolean is(int descriptor) {
+        int seals = FCNTL.attempt(descriptor, F_GET_SEALS);
+        if (seals < 0 || (seals & F_SEAL_SHRINK) == 0) {
+            return false;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment system = arena.allocate(STATFS_BYTES, Long.BYTES);
+            return FSTATFS.attempt(descriptor, system.address()) == 0
+                    && system.get(ValueLayout.JAVA_LONG, 0) == TMPFS_MAGIC;
+        }
+    }
+}
