@@ -32,6 +32,9 @@ public final class ReaderDelay {
     private Path reference = new Path();
     private long leastQueueNs = -1;
     private long latestQueueNs;
+    /** In a crowd the reference has no turn in most rounds, so once it has shown a queue, any reader may say how long that is. */
+    private boolean isQueued;
+
     private long spanBytes;
     private long lostBytes;
 
@@ -43,7 +46,7 @@ public final class ReaderDelay {
         long queueNs = Math.max(0, path.roundTrips.queueNs(roundTripNs, nowNs) - ACK_DELAY_NS - heldNs);
         boolean isLow = queueNs <= jitter.toleratedNs();
         record(path, !isLow, nowNs);
-        if (path == reference || isLow) {
+        if (path == reference || isLow || isQueued) {
             latestQueueNs = queueNs;
             leastQueueNs = leastQueueNs < 0 ? queueNs : Math.min(leastQueueNs, queueNs);
         }
@@ -74,6 +77,7 @@ public final class ReaderDelay {
             spanBytes = 0;
             lostBytes = 0;
         }
+        isQueued = leastQueueNs > jitter.toleratedNs();
         leastQueueNs = -1;
         latestQueueNs = 0;
         return queueNs;

@@ -1,0 +1,12 @@
+# A crowd of replays hid the queue that it made
+
+**Found by** `CrowdTest`, when an unrelated change shifted the simulator's random draws. The queue of its slow link overflowed on 8 of 50 seeds.
+
+**Cause.** Only one reader is believed when it shows a queue. Among 60 it has no turn in most rounds, and such a round counted as one without a queue. So the
+rate went on growing between the two rounds that a cut takes.
+
+**Fix.** Once that reader has shown a queue, the least delay of any reader counts, until one shows none.
+
+**Test.** `CrowdTest.theirReplaysNeverFillTheQueueThatAcknowledgmentsWaitIn`, unchanged. On the same seeds the queue still overflows on 3, by 5 datagrams where it was about 80.
+
+**Cost.** None known.
