@@ -25,6 +25,9 @@ public final class Seal {
     private static final int GROUP = 4 * BLOCK;
 
     private static final int LEVELS = 13;
+    /** A seal keeps the masks for this much, which covers the usual MTU. There is a seal for each session, so longer ones are shared. */
+    private static final int OWN_MASK_BYTES = 1536;
+
     private static final long ARRAY = BufferUtil.ARRAY_BASE_OFFSET;
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -32,6 +35,11 @@ public final class Seal {
     static final class Scratch {
         private final byte[] in;
         private final byte[] out;
+        /** The masks of the last seal that had a long datagram, and how many bytes of them are made. */
+        private byte[] masks;
+
+        private Seal masked;
+        private int maskedBytes;
 
         Scratch(int maxBytes) {
             this.in = new byte[maxBytes + BLOCK];
@@ -49,8 +57,8 @@ public final class Seal {
     private final long[] levels = new long[2 * LEVELS];
     /** L divided by x, which marks a full last block. */
     private final long[] full = new long[2];
-    /** Each block's mask, for the longest datagram so far. */
-    private byte[] masks = {};
+    /** Each block's mask; null until the first datagram. */
+    private byte[] masks;
 
     public Seal(Secret secret) {
         this(Arrays.copyOf(secret.derive("seal").bytes(), BLOCK));
@@ -89,10 +97,7 @@ public final class Seal {
         byte[] out = scratch.out;
         Objects.checkFromIndexSize(offset, length, buffer.capacity());
         Objects.checkFromIndexSize(body, BLOCK, in.length);
-        if (masks.length < body) {
-            extendMasks(in.length);
-        }
-        mask(buffer.byteArray(), buffer.addressOffset() + offset, masks, in, body);
+        mask(buffer.byteArray(), buffer.addressOffset() + offset, masksFor(body, scratch), in, body);
         encrypt(scratch, body);
         int rest = length - body;
         long sum0 = lastWord(buffer, offset + body, rest) ^ (rest == BLOCK ? full[0] : 0);
@@ -149,16 +154,32 @@ public final class Seal {
         return word;
     }
 
-    private void extendMasks(int bytes) {
-        masks = new byte[BitUtil.align(bytes, BLOCK)];
+    private byte[] masksFor(int bytes, Scratch scratch) {
+        if (bytes <= OWN_MASK_BYTES) {
+            if (masks == null) {
+                masks = new byte[OWN_MASK_BYTES];
+                makeMasks(masks, OWN_MASK_BYTES);
+            }
+            return masks;
+        }
+        if (scratch.masked != this || scratch.maskedBytes < bytes) {
+            scratch.masks = scratch.masks == null ? new byte[scratch.in.length] : scratch.masks;
+            scratch.masked = this;
+            scratch.maskedBytes = bytes;
+            makeMasks(scratch.masks, bytes);
+        }
+        return scratch.masks;
+    }
+
+    private void makeMasks(byte[] into, int bytes) {
         long mask0 = 0;
         long mask1 = 0;
-        for (int at = 0; at < masks.length; at += BLOCK) {
+        for (int at = 0; at < bytes; at += BLOCK) {
             int level = 2 * Integer.numberOfTrailingZeros(at / BLOCK + 1);
             mask0 ^= levels[level];
             mask1 ^= levels[level + 1];
-            WORD.set(masks, at, mask0);
-            WORD.set(masks, at + Long.BYTES, mask1);
+            WORD.set(into, at, mask0);
+            WORD.set(into, at + Long.BYTES, mask1);
         }
     }
 

@@ -2,8 +2,14 @@ package io.kestrel.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,6 +36,38 @@ class SealTest {
         assertThat(hex.toHexDigits(Long.reverseBytes(scratch.tagWord(0)))
                         + hex.toHexDigits(Long.reverseBytes(scratch.tagWord(1))))
                 .isEqualTo(expected);
+    }
+
+    /** The expected checksum is of the tags that were made while each seal kept all its masks. */
+    @Test
+    void longDatagramsOfSealsThatShareAScratchGetTheirOwnTags() {
+        Seal[] seals = {new Seal(counting(16)), new Seal(new byte[16])};
+        Seal.Scratch scratch = new Seal.Scratch(64_972);
+        UnsafeBuffer bytes = new UnsafeBuffer(counting(64_972));
+        SplittableRandom random = new SplittableRandom(1);
+        long checksum = 0;
+        for (int i = 0; i < 500; i++) {
+            seals[random.nextInt(2)].tag(bytes, 0, i < 100 ? 1500 + i : random.nextInt(64_973), scratch);
+            checksum = 31 * checksum + scratch.tagWord(0);
+        }
+
+        assertThat(checksum).isEqualTo(4958954464578777396L);
+    }
+
+    @Test
+    void aSealsMemoryDoesNotGrowWithTheMtu() {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        Seal.Scratch scratch = new Seal.Scratch(64_972);
+        UnsafeBuffer bytes = new UnsafeBuffer(new byte[64_972]);
+        List<Seal> seals = Stream.generate(() -> new Seal(counting(16))).limit(100).toList();
+
+        long before = threads.getCurrentThreadAllocatedBytes();
+        for (Seal seal : seals) {
+            seal.tag(bytes, 0, 100, scratch);
+            seal.tag(bytes, 0, bytes.capacity(), scratch);
+        }
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(seals.size() * 8192L);
     }
 
     private static byte[] counting(int length) {
