@@ -36,7 +36,9 @@ class MetricsServerTest {
             send("GET /rea");
         }
 
-        assertThat(answerTo(send("GET /ready HTTP/1.1\r\n\r\n"))).startsWith("HTTP/1.1 200").endsWith("\r\nready\n");
+        assertThat(answerTo(send("GET /ready HTTP/1.1\r\n\r\n")))
+                .startsWith("HTTP/1.1 200")
+                .endsWith("\r\nready\n");
 
         Socket slow = sockets.get(sockets.size() - 2);
         slow.getOutputStream().write("dy?x HTTP/1.0\n\n".getBytes(StandardCharsets.US_ASCII));
@@ -75,7 +77,9 @@ class MetricsServerTest {
     private MetricSnapshots collect() {
         return MetricSnapshots.of(GaugeSnapshot.builder()
                 .name("scrapes")
-                .dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder().value(collections.incrementAndGet()).build())
+                .dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                        .value(collections.incrementAndGet())
+                        .build())
                 .build());
     }
 

@@ -59,7 +59,8 @@ class SealTest {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         Seal.Scratch scratch = new Seal.Scratch(64_972);
         UnsafeBuffer bytes = new UnsafeBuffer(new byte[64_972]);
-        List<Seal> seals = Stream.generate(() -> new Seal(counting(16))).limit(100).toList();
+        List<Seal> seals =
+                Stream.generate(() -> new Seal(counting(16))).limit(100).toList();
 
         long before = threads.getCurrentThreadAllocatedBytes();
         for (Seal seal : seals) {
