@@ -95,6 +95,16 @@ class WitnessTest {
         }
 
         @Override
+        public Inbox openInbox(String name) {
+            return files.openInbox(name);
+        }
+
+        @Override
+        public Region offer(String inbox, String name, int bytes) {
+            return files.offer(inbox, name, bytes);
+        }
+
+        @Override
         public void remove(String name) {
             files.remove(name);
         }
