@@ -12,4 +12,7 @@ size of its writes, so the base time came out at a quarter of the truth, and the
 
 **Test.** That scenario, unchanged. On the same 40 seeds it now misses its limits on 4, by 3% at most.
 
-**Cost.** Behind a disk that is the limit, the queue may be longer.
+**On a full link** the error had the other sign. A probe that met what was left of the queue took it for the base time, and the wider window then overflowed the link.
+`FairShareTest.theLinkStaysFullAndGatewaysBelowTheirShareWaitForThreeCommitsAtMost` failed on 5 of 40 seeds. One probe may now only double the base time, and it fails on none.
+
+**Cost.** Behind a disk that is the limit, the queue may be longer. A full link whose delay has really grown takes a few probes to be filled again.

@@ -18,6 +18,9 @@ public final class CommitWindow {
     /** A link needs only that the next batch is on its way during a sync. */
     private static final int BASE_TIMES_PER_LINK_TARGET = 2;
 
+    /** For each probe of a full link. */
+    private static final int MAX_BASE_GROWTH = 2;
+
     private static final long TARGET_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(4);
     /** Commits must be slow for this long and {@link #PERSISTENT_COMMITS} times. A stall is neither. */
     private static final long PERSISTENT_NS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -159,7 +162,9 @@ public final class CommitWindow {
             // window. A disk's rate depends on the size of its writes, so there a narrower window would lower the rate,
             // and with it the next base time.
             double transferNs = bytesPerNs == 0 || !isLinkFull ? 0 : timedBytes / bytesPerNs;
-            baseNs = Math.max(1, Math.max(sampleNs / 4, sampleNs - (long) transferNs));
+            long probedNs = Math.max(1, Math.max(sampleNs / 4, sampleNs - (long) transferNs));
+            // A probe does not always empty a full link, and what is left of the queue must not pass for its length.
+            baseNs = isLinkFull && baseNs > 0 ? Math.min(probedNs, MAX_BASE_GROWTH * baseNs) : probedNs;
             isProbing = false;
             slowCommits = 0;
             probeDueNs = nowNs + Math.max(PROBE_GAP_NS, BASE_TIMES_PER_PROBE * baseNs);
