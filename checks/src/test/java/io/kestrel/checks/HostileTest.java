@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
@@ -23,8 +24,6 @@ import io.kestrel.transport.wire.HeartbeatEncoder;
 import io.kestrel.transport.wire.MatchEncoder;
 import io.kestrel.transport.wire.ProbeDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -157,12 +156,14 @@ class HostileTest {
     }
 
     @Test
-    void offerOfSharedMemoryThatCannotBeMappedFallsBackToUdp(@TempDir Path folder) throws IOException {
+    void offerOfSharedMemoryThatCannotBeMappedFallsBackToUdp(@TempDir Path folder) {
         Rig rig = new Rig();
         int id = rig.follower();
         rig.programs[id].kill();
         rig.start(id, new HostMemory(folder));
-        Files.createDirectory(folder.resolve(Session.regionName(7, 1)));
+        new HostMemory(folder)
+                .offer(Cluster.inboxName(rig.cluster.laneAddress(id, 0)), Session.regionName(7, 1), 64)
+                .close();
         Key key = rig.key(Grant.Role.PUBLISH, 1);
         Socket socket = rig.outside.start("publisher").host().networks().get().open(0);
         Wire wire = new Wire(rig.cluster.settings().datagramBytes());
@@ -200,9 +201,8 @@ class HostileTest {
         rig.fabric.cut(rig.hosts.get(rig.leader()), rig.hosts.get(victim));
         rig.start(victim);
 
-        Forger forger = new Forger(rig);
+        Forger forger = new Forger(rig).overhearPeers();
         ProbeDecoder probe = new ProbeDecoder();
-        long from = rig.cluster.peerAddress(deposed);
         long to = rig.cluster.peerAddress(victim);
         rig.fabric.cut(rig.hosts.get(victim), rig.hosts.get(rig.leader()));
         forger.onEach(probe, _ -> {
@@ -214,7 +214,7 @@ class HostileTest {
                     .sharedEnd(0)
                     .oldest(0)
                     .sharedEpoch(0);
-            forger.send(from, to, forger.peerSeal());
+            forger.sendAsPeer(victim, to);
         });
         rig.await("it has caught up", () -> {
             forger.wire
@@ -225,7 +225,7 @@ class HostileTest {
                     .commit(8)
                     .floor(8)
                     .incarnation(0);
-            forger.send(from, to, forger.peerSeal());
+            forger.sendAsPeer(victim, to);
             return rig.nodes[victim].state().durable() > 5 * Sender.PAYLOAD_BYTES;
         });
 
