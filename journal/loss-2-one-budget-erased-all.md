@@ -12,10 +12,11 @@ and deleted all its segments, though the third node had what it lacked. After tw
 - A follower goes by every peer's account, and keeps its log if any can supply the rest. It waits six timeouts for a peer that is silent, and 3 s for one that supplies nothing.
 - `Segments.reset` sets files aside, for every caller. `Retention` and the janitor release them on proof, and the janitor uploads what the store lacks.
 - `Backfill` takes back what a node skipped, once a peer has it. Waiting for that peer instead would have stopped a sound majority.
+  Its first form moved the start and left the rest to the scrubber. The simulator showed two nodes then claiming from each other a segment that neither had, so a segment is now whole before it is claimed.
 - Checks of the store count only for the log that they were made of, as a log can also start again further back.
 
 **Tests.** `DeletionScenarioTest`: `followerCopiesFromItsPeerWhatTheLeaderNoLongerKeeps`, `followerThatMustStartAfreshKeepsItsFilesAndGetsAllBackWhenItsPeerReturns`,
 `crashWhileTheLogIsSetAsideLosesNoFile`, `overtakenFollowerUploadsWhatTheStoreLacksBeforeItsCopyGoes`. `RejoinScenarioTest`'s test of an overtaken copy keeps its body under a new name.
 
-**Cost.** Two new kinds of file in a data folder, which an older build ignores and never deletes. An overtaken follower must find each of its old segments in the store, at two calls each, as it
+**Cost.** Three new kinds of file in a data folder, which an older build ignores and never deletes. An overtaken follower must find each of its old segments in the store, at two calls each, as it
 needs their room, so it cannot rejoin while the store is down. A follower that starts afresh while a peer is silent does so six timeouts later.

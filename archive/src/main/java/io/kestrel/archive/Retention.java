@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Retention {
     /** Recovery starts up to this many segments before the end. */
-    static final int SEGMENTS_ALWAYS_KEPT = 4;
+    private static final int SEGMENTS_ALWAYS_KEPT = 4;
 
     /** With a cold tier, one part in this many of the disk is kept free. The stream lives on that while the store is down. */
     private static final int RESERVE_DIVISOR = 3;
@@ -204,17 +204,17 @@ public final class Retention {
     }
 
     /** Whether the node would keep the segment that ends at its log's start, were it there. */
-    boolean wouldKeepMore() {
+    public boolean wouldKeepMore() {
         return !policy.expireBySize() && !startedLongAgo(segments.oldest());
     }
 
     /** Whether a third of the disk would still be free with one more segment on it. */
-    boolean hasRoomToSpare(long durable) {
+    public boolean hasRoomToSpare(long durable) {
         return copyEnd() - durable > capacityBytes / RESERVE_DIVISOR + bytes(1);
     }
 
     /** Reads a whole segment of the log, which also has any damage in it repaired. */
-    boolean isSound(long segment) {
+    private boolean isSound(long segment) {
         boolean isSound = true;
         for (long at = segment; at < segment + geometry.segmentBytes(); at += stride.capacity()) {
             isSound &= reader.read(at, stride) == stride.capacity();

@@ -28,6 +28,7 @@ public final class Segments implements Shelf {
     /** While a file of this name exists, the files before the log's start have not expired, but are being set aside. */
     private static final String SETTING_ASIDE = "setting-aside";
 
+    private static final String EARLIER = "earlier.partial";
     private static final int NAME_DIGITS = 16;
     private static final int MAX_DAMAGED = 1024;
 
@@ -69,6 +70,9 @@ public final class Segments implements Shelf {
         long[] start = startFile.readAndRepair();
         this.startWasRecorded = start != null;
         this.oldest = start != null ? start[0] : files.isEmpty() ? 0 : files.first();
+        if (names.contains(EARLIER)) {
+            dropEarlier();
+        }
         if (names.contains(SETTING_ASIDE)) {
             finishSettingAside();
         }
@@ -235,29 +239,26 @@ public final class Segments implements Shelf {
         expireBefore(Math.min(segment, firstFile()), expectedResets);
     }
 
-    /**
-     * Makes the segment before the log's start a part of the log again. Its file is the one that was set aside, if there is
-     * one. Otherwise all its strides count as damaged, and so are fetched from a peer. Returns whether it was set aside.
-     */
-    synchronized boolean extendBack(int expectedResets) {
-        long segment = oldest - geometry.segmentBytes();
-        if (resets != expectedResets) {
-            return false;
+    /** A file to be filled with the segment before the log's start, or null if the disk has no space for one. */
+    public Disk.File createEarlier() {
+        return disk.freeBytes() < geometry.segmentBytes() ? null : disk.create(EARLIER, geometry.segmentBytes());
+    }
+
+    public void dropEarlier() {
+        disk.delete(EARLIER);
+    }
+
+    /** Makes that file, which is whole and synced, the log's first segment, unless the log's start has moved meanwhile. */
+    public synchronized void installEarlier(long segment, int expectedResets) {
+        if (resets != expectedResets || segment + geometry.segmentBytes() != oldest) {
+            dropEarlier();
+            return;
         }
-        // In this order, or a crash would leave a file before the start, which counts as expired.
+        disk.rename(EARLIER, name(segment));
+        disk.syncFolder();
+        files.add(segment);
         startFile.write(segment);
-        boolean isRestored = !exists(segment) && aside.restore(segment);
         oldest = segment;
-        if (isRestored) {
-            disk.syncFolder();
-            files.add(segment);
-        } else if (hasRoomFor(segment)) {
-            openOrCreate(segment).close();
-            for (long stride = segment; stride < segment + geometry.segmentBytes(); stride += geometry.strideBytes()) {
-                damaged.add(stride);
-            }
-        }
-        return isRestored;
     }
 
     /** Sets the log aside, so that it can be copied afresh from that segment on. */

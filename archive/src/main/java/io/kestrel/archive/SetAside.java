@@ -44,6 +44,12 @@ public final class SetAside {
         names.remove(name);
     }
 
+    /** The first file of that segment as a shelf, or null if there is none. */
+    public Shelf shelfOf(long segment) {
+        String name = firstFrom(segment);
+        return name != null && segmentOf(name) == segment ? shelf(name) : null;
+    }
+
     /** One file as a shelf, whose bytes are not verified. */
     public Shelf shelf(String name) {
         long segment = segmentOf(name);
@@ -72,11 +78,6 @@ public final class SetAside {
         return names.ceiling(prefix(segment));
     }
 
-    boolean has(long segment) {
-        String name = firstFrom(segment);
-        return name != null && segmentOf(name) == segment;
-    }
-
     /** Null if there is none. */
     String last() {
         return names.lower("~");
@@ -103,17 +104,6 @@ public final class SetAside {
         } while (names.contains(name));
         disk.rename(Segments.name(segment), name);
         names.add(name);
-    }
-
-    /** Gives a file of that segment its old name back, if there is one. The caller syncs the folder. */
-    synchronized boolean restore(long segment) {
-        String name = firstFrom(segment);
-        boolean found = has(segment) && isPresent(name);
-        if (found) {
-            disk.rename(name, Segments.name(segment));
-            names.remove(name);
-        }
-        return found;
     }
 
     /** An operator who needs the room may have moved the file away, and it is then forgotten. */

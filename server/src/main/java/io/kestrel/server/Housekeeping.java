@@ -1,9 +1,9 @@
 package io.kestrel.server;
 
-import io.kestrel.archive.Backfill;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Spares;
+import io.kestrel.server.storage.Backfill;
 import io.kestrel.server.storage.Scrubber;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
@@ -64,11 +64,9 @@ final class Housekeeping implements Worker {
         }
         if (nowNs >= reviewDueNs) {
             reviewDueNs = retention.review(durable, nowNs) ? nowNs : nowNs + REVIEW_NS;
-            if (backfill != null) {
-                backfill.advance(durable);
-            }
         }
         dueNs = Math.min(reviewDueNs, Math.min(spares.prepare(durable, nowNs), scrubber.poll(durable, nowNs)));
+        dueNs = backfill == null ? dueNs : Math.min(dueNs, backfill.poll(durable, nowNs));
         return 0;
     }
 

@@ -1,6 +1,5 @@
 package io.kestrel.server;
 
-import io.kestrel.archive.Backfill;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.Inspector;
@@ -15,6 +14,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.Settings;
+import io.kestrel.client.Upstream;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counters;
@@ -23,6 +23,7 @@ import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.replay.ArchiveReader;
+import io.kestrel.server.storage.Backfill;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.storage.Scrubber;
@@ -40,6 +41,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -226,8 +228,16 @@ public final class Node implements AutoCloseable {
                 reader,
                 inspector,
                 writer::rewriteTail);
-        Backfill backfill =
-                storage.store != null ? null : new Backfill(storage.segments, retention, reader, archives::anyHas);
+        Backfill backfill = null;
+        if (storage.store == null) {
+            Supplier<Upstream> peers = () -> {
+                Upstream upstream = node.peerUpstream(network);
+                upstream.keepTo(storage.terms.historyId());
+                return upstream;
+            };
+            backfill = new Backfill(storage.segments, retention, reader, archives::anyHas, peers, host.memory());
+            resources.add(backfill::close);
+        }
         workers.add(new Housekeeping(
                 host.clock(), network, writer, retention, backfill, spares, scrubber, storage.witness));
         return retention;

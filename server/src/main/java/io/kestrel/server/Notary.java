@@ -202,6 +202,12 @@ final class Notary implements Worker {
         return allowed ? new Seal(Key.proof(node.key().root(), grant)) : null;
     }
 
+    /** Peers choose where to copy from by this, so a node that has lost its first files must not claim them. */
+    private long firstHeld() {
+        long first = parts.storage.segments.firstFile();
+        return first == Long.MAX_VALUE ? parts.storage.segments.oldest() : first;
+    }
+
     private void answer(long to, Seal seal) {
         ColdTier tier = parts.tier;
         Imprint imprint = query.segment() > sealer.frontier() ? null : sealer.get(query.segment());
@@ -209,7 +215,7 @@ final class Notary implements Worker {
         wire.begin(account)
                 .nonce(query.nonce())
                 .asked(query.segment())
-                .oldest(parts.storage.segments.oldest())
+                .oldest(seal == peerSeal ? firstHeld() : parts.storage.segments.oldest())
                 .commit(parts.storage.terms.commit())
                 .agreedEnd(parts.agreedEnd())
                 .expiredEnd(parts.storage.segments.expiry().end())

@@ -92,6 +92,20 @@ class FullDiskScenarioTest {
     }
 
     @Test
+    void recoveringNodeWithAFullDiskExpiresBySize() {
+        stage = new Stage(Plan.plain(3, SEGMENT));
+        Member full = stage.followers().getFirst();
+        stage.awaitSegments(20);
+        full.losePower();
+        stage.faults.fillDisk(full, 0, LONG);
+        stage.awaitSegments(8);
+
+        Tools.restartWithBudget(stage.venue, full, 12, true);
+
+        stage.await("it is back", full::hasStanding);
+    }
+
+    @Test
     void writerThatOutrunsHousekeepingWaitsForIt() {
         fillColdDisks();
         stage.venue.members.forEach(
@@ -128,8 +142,9 @@ class FullDiskScenarioTest {
         for (int i = 0; i < 8; i++) {
             stage.awaitSegments(30);
         }
-        stage.faults.troubleStore(stage.venue.fabric.machines(), 0, 8 * MS, LONG);
+        stage.venue.bucket.slowDeletes(15 * MS);
         stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(31 * DAY_NS));
+        stage.venue.await("deletions begin", 15 * SECOND, () -> stage.world.count(Mark.EXPIRED_IN_STORE) > 0);
 
         for (int i = 0; i < 8; i++) {
             stage.awaitSegments(10);

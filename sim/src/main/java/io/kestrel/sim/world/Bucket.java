@@ -33,6 +33,7 @@ public final class Bucket {
 
     private Predicate<Machine> affected = machine -> false;
     private Predicate<String> isHeld = name -> false;
+    private long deleteNs;
     private double failures;
     private long slownessNs;
     private double damagedUploads;
@@ -67,6 +68,11 @@ public final class Bucket {
     /** Objects of those names can never be deleted. */
     public void hold(Predicate<String> names) {
         isHeld = names;
+    }
+
+    /** From now on each deletion holds its thread up for that long. */
+    public void slowDeletes(long eachNs) {
+        deleteNs = eachNs;
     }
 
     public void heal() {
@@ -138,6 +144,9 @@ public final class Bucket {
         @Override
         public void delete(String name) {
             step();
+            if (deleteNs > 0 && world.running != null) {
+                world.running.blockUntil(world.nowNs() + deleteNs);
+            }
             if (isHeld.test(name)) {
                 throw new UncheckedIOException("it is under a legal hold", new IOException());
             }
