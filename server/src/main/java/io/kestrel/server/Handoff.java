@@ -61,7 +61,7 @@ final class Handoff {
     /** For the lane, when that slot gets a new session. */
     SessionQueue openQueue(int slot) {
         if (queues[slot] == null) {
-            queues[slot] = new SessionQueue(index, new Ring(memory.allocate(queueBytes)));
+            queues[slot] = new SessionQueue(index, memory, queueBytes);
         }
         queues[slot].liftCredit();
         return queues[slot];

@@ -1,9 +1,10 @@
 package io.kestrel.server.ingress;
 
+import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Request;
 import java.util.concurrent.atomic.AtomicLong;
-import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Where one session's envelopes wait while the sequencer has more than it can take, and that session's credit. It belongs
@@ -15,8 +16,11 @@ public final class SessionQueue {
     static final int MIN_CREDIT_BYTES = 2 << 10;
 
     private static final int SMOOTHING_INTERVALS = 4;
-    /** A key may name any number of client IDs that it has never opened. */
-    private static final int MAX_CLIENTS = 4096;
+    /**
+     * A key may name any number of client IDs, so they are hashed into a fixed table, as in stochastic fair queueing. IDs
+     * that collide have one share between them. It is a prime, so that evenly spaced IDs do not.
+     */
+    private static final int CLIENT_TAGS = 1021;
 
     /** The key whose session's envelopes it holds or last held. */
     FairQueue.KeyQueue key;
@@ -27,23 +31,26 @@ public final class SessionQueue {
 
     private final int lane;
     private final Ring ring;
-    private final Long2LongHashMap clientTags = new Long2LongHashMap(Long.MIN_VALUE);
+    private final UnsafeBuffer clientTags;
     private final AtomicLong takenBytes = new AtomicLong();
     private volatile int creditBytes = UNLIMITED;
     private long forwardedBytes;
     private long knownTakenBytes;
     private long head;
     private long tail;
-    private long topClientTag;
+    /** It starts so far ahead that an unused tag trails it by any lag. */
+    private long topClientTag = Integer.MAX_VALUE;
+
     private long servedBytes;
     private long servedSinceNs;
     private long leastWaitNs = Long.MAX_VALUE;
     private double bytesPerNs;
     private boolean hadStandingQueue;
 
-    public SessionQueue(int lane, Ring ring) {
+    public SessionQueue(int lane, Memory memory, int queueBytes) {
         this.lane = lane;
-        this.ring = ring;
+        this.ring = new Ring(memory.allocate(queueBytes));
+        this.clientTags = memory.allocate(CLIENT_TAGS * Long.BYTES);
     }
 
     /** For the lane: whether it may forward an envelope of that size. */
@@ -116,22 +123,20 @@ public final class SessionQueue {
      * @param lagBytes how far a client ID may trail the busiest and still make up for it
      */
     int remove(long lagBytes, long nowNs) {
-        if (clientTags.size() > MAX_CLIENTS) {
-            clientTags.clear();
-        }
         int bytes = Envelope.bytes(ring, head);
         long topBefore = topClientTag;
         int cost = 0;
         for (long at = head + Envelope.HEADER_BYTES; at < head + bytes; ) {
             int client = Request.client(ring, at);
-            long tag = Math.max(clientTags.get(client), topClientTag - lagBytes);
+            int tagOffset = Math.floorMod(client, CLIENT_TAGS) * Long.BYTES;
+            long tag = Math.max(clientTags.getLong(tagOffset), topClientTag - lagBytes);
             do {
                 int payloadBytes = Request.payloadBytes(ring, at);
                 tag += Request.costBytes(payloadBytes);
                 cost += Request.costBytes(payloadBytes);
                 at += Request.bytes(payloadBytes);
             } while (at < head + bytes && Request.client(ring, at) == client);
-            clientTags.put(client, tag);
+            clientTags.putLong(tagOffset, tag);
             topClientTag = Math.max(topClientTag, tag);
         }
         startTag += topClientTag - topBefore;
