@@ -10,7 +10,11 @@ import java.util.Optional;
 /** An accepted session. The caller's thread sends, and one more receives, so that neither direction blocks the other. */
 final class Conversation {
     private static final Duration PATIENCE = Duration.ofMillis(200);
-    private static final Duration PARTING = Duration.ofSeconds(2);
+    /**
+     * How long a client may take to read its last packets, which the kernel would drop if its next heartbeat met a closed
+     * socket. The wait ends sooner when the client closes or falls silent.
+     */
+    private static final Duration PARTING = Duration.ofMinutes(10);
 
     private final Link link;
     private final Service service;
@@ -29,6 +33,7 @@ final class Conversation {
         Thread receiver = Thread.ofPlatform().name("soup-in").daemon().start(this::receive);
         try {
             Optional<String> error = send();
+            receiver.interrupt();
             // Not End of Session, which would tell the client that it has missed nothing.
             if (error.isPresent()) {
                 link.send(Link.DEBUG, error.get());
@@ -65,16 +70,20 @@ final class Conversation {
             receiveUntilLogout();
             listening = false;
             link.discardInput();
-        } catch (IOException | InterruptedException e) {
+        } catch (IOException e) {
             listening = false;
             link.close();
         }
     }
 
-    private void receiveUntilLogout() throws IOException, InterruptedException {
+    /** Or until the sender interrupts it, as nothing more would be answered. */
+    private void receiveUntilLogout() throws IOException {
         try {
             while (true) {
                 Link.Packet packet = link.receive(Link.MAX_PAYLOAD_BYTES);
+                if (Thread.interrupted()) {
+                    return;
+                }
                 switch (packet.type()) {
                     case Link.UNSEQUENCED_DATA -> service.accept(packet.payload());
                     case Link.LOGOUT_REQUEST -> {
@@ -86,6 +95,8 @@ final class Conversation {
             }
         } catch (KestrelException | ProtocolException e) {
             complaint = e.getMessage();
+        } catch (InterruptedException e) {
+            // The session is over, and the rest of the input is discarded.
         }
     }
 }

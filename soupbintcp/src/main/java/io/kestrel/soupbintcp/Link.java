@@ -4,11 +4,13 @@ import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.ProtocolException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 
@@ -29,6 +31,7 @@ final class Link implements AutoCloseable {
 
     private static final int SILENCE_MS = 15_000;
     private static final int BUFFER_BYTES = 16 << 10;
+    private static final int HEARTBEAT_BYTES = 3;
     private static final long HEARTBEAT_NS = TimeUnit.SECONDS.toNanos(1);
 
     record Packet(int type, byte[] payload) {}
@@ -59,6 +62,27 @@ final class Link implements AutoCloseable {
         Packet packet = new Packet(in.readUnsignedByte(), new byte[length - 1]);
         in.readFully(packet.payload);
         return packet;
+    }
+
+    /** Whether the client has closed the connection, having sent nothing more than heartbeats. Only once it is admitted. */
+    boolean isAbandoned() throws IOException {
+        in.mark(BUFFER_BYTES);
+        socket.setSoTimeout(1);
+        try {
+            for (int bytes = 0; bytes + HEARTBEAT_BYTES < BUFFER_BYTES; bytes += HEARTBEAT_BYTES) {
+                if (in.readUnsignedShort() != 1 || in.readUnsignedByte() != CLIENT_HEARTBEAT) {
+                    break;
+                }
+            }
+            return false;
+        } catch (SocketTimeoutException e) {
+            return false;
+        } catch (EOFException e) {
+            return true;
+        } finally {
+            in.reset();
+            socket.setSoTimeout(SILENCE_MS);
+        }
     }
 
     /** Closing a socket that has unread input resets it, and the client might never see the last packets. */

@@ -144,6 +144,10 @@ public final class SoupServer implements AutoCloseable {
                     link,
                     NOT_AUTHORIZED,
                     "This key may not " + (reads ? "subscribe." : "publish as client " + client + "."));
+        } else if (!reads && link.isAbandoned()) {
+            // It may have waited here while the relay was paused, and would fence the session that its client opened
+            // elsewhere.
+            reject(link, SESSION_NOT_AVAILABLE, "The connection was closed before its login could be carried out.");
         } else {
             try (Kestrel kestrel = Kestrel.connect(cluster, key, OPTIONS)) {
                 Service service = reads
