@@ -39,7 +39,7 @@ def result(status, lines=(), text=""):
     return {"what": "an attempt", "status": status, "seconds": 1, "text": text, "lines": list(lines)}
 
 
-def messages(client, first, count, position=64, duplicate=False):
+def messages(client, first, count, position=64):
     """Serves both as the outcomes of `pub` and as the lines of `sub`."""
     return [
         {
@@ -48,7 +48,7 @@ def messages(client, first, count, position=64, duplicate=False):
             "position": position + 64 * i,
             "digest": f"{client}-{first + i}",
             "outcome": "sequenced",
-            "duplicate": duplicate,
+            "duplicate": False,
         }
         for i in range(count)
     ]
@@ -105,7 +105,7 @@ def of_clients():
             "results": [result(0, messages(3, 1, 3)) for _ in range(2)],
             "replay": result(0, messages(3, 1, 3)),
         },
-        "retry after expiry": {"retry": result(0, messages(1, 1, 3, duplicate=True)), "replay": result(0)},
+        "retry after expiry": {"retry": failure("unknown", "expired"), "replay": result(0)},
         "rightful key": result(0, messages(1, 1, 1)),
         "false key": result(1),
         "lesser key": result(1),

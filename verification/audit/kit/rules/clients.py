@@ -66,13 +66,16 @@ def twins_put_each_in_once(record):
     3,
     "a number whose message has expired is not sequenced again, after every host has rebooted",
     "numbers",
-    forged("retry after expiry", "retry.lines.0.duplicate", False),
+    forged("retry after expiry", "retry.lines.0.outcome", "sequenced"),
+    forged("retry after expiry", "retry.lines.0.outcome", "refused"),
     forged("retry after expiry", "replay.lines", DELIVERY),
 )
 def once_across_retention(record):
     retry, replay = record.one("retry after expiry")["retry"], record.one("retry after expiry")["replay"]
     demand(
-        retry["status"] == 0 and retry["lines"] and all(line["duplicate"] for line in retry["lines"]),
+        retry["status"] == 1
+        and retry["lines"]
+        and all(line["outcome"] == "unknown" and mentions(line["reason"], "expired") for line in retry["lines"]),
         f"the retries: {summary(retry)}",
     )
     demand(replay["status"] == 0 and not delivered(replay), f"the stream has that client's messages: {summary(replay)}")

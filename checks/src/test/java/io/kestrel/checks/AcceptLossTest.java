@@ -7,6 +7,7 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Failure;
+import io.kestrel.client.PlainClient;
 import io.kestrel.client.Publisher;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.From;
@@ -61,6 +62,38 @@ class AcceptLossTest {
         assertThat(cluster.reader(From.START).awaitOrError(end).delivered)
                 .containsAllEntriesOf(kept)
                 .hasSize(300);
+    }
+
+    @Test
+    void publisherThatLostOnlyItsFenceCarriesOnAndItsPredecessorStaysFenced() {
+        begin(false);
+        Folder copy = settledCopyOf(2);
+        Writer successor = cluster.writer(writer.publisher.client());
+        cluster.await("it is open", () -> successor.publisher.state() == Publisher.State.OPEN);
+        cluster.sites.forEach(Site::wipe);
+        site(2).comeBackWith(copy);
+
+        acceptLossOn(0);
+        cluster.world.runFor(World.SECOND);
+
+        assertThat(writer.publish(1).failures).containsExactly(Failure.FENCED);
+        assertThat(successor.publish(3).acknowledged).hasSize(3);
+    }
+
+    @Test
+    void gatewayThatGoesOnFromLostNumbersIsToldOfTheLoss() {
+        begin(false);
+        Folder copy = settledCopyOf(2);
+        long next = writer.publish(10).publisher.nextSeq();
+        cluster.sites.forEach(Site::wipe);
+        site(2).comeBackWith(copy);
+        acceptLossOn(0);
+
+        PlainClient.Caller gateway = cluster.plainClient(1).gateway(1, next);
+        gateway.publish(next, new byte[1]);
+
+        cluster.await("it has its outcome", gateway.outcomes.getLast()::isDone);
+        assertThat(gateway.outcomes.getLast().join().toString()).contains("skips ahead", "has lost");
     }
 
     @Test

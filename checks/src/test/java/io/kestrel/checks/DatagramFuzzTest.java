@@ -12,6 +12,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Network;
+import io.kestrel.transport.Open;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Seal;
 import io.kestrel.transport.Secret;
@@ -87,7 +88,8 @@ class DatagramFuzzTest {
             int type = data.consumeInt(0, Request.REVOKE + 1);
             int client = data.pickValue(
                     new int[] {type == Request.BEGIN ? epoch : HOSTILE, HONEST, (int) mischief.number()});
-            int bytes = data.consumeBoolean() ? data.consumeInt(0, 2100) : 0;
+            int bytes =
+                    data.consumeBoolean() ? data.consumeInt(0, 2100) : type == Request.OPEN ? Open.PAYLOAD_BYTES : 0;
             Request.putHeader(
                     pipe.out(),
                     pipe.written(),

@@ -7,6 +7,7 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeState;
+import io.kestrel.client.PlainClient;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Settings;
 import io.kestrel.client.Subscriber;
@@ -211,6 +212,18 @@ final class Disaster {
             return this;
         }
 
+        /** Offers that text under a number that has been used, and waits for the outcome. */
+        Writer retry(long seq, String payload) {
+            offered.put(seq, payload.strip());
+            UnsafeBuffer bytes = new UnsafeBuffer(payload.getBytes(StandardCharsets.US_ASCII));
+            await(
+                    "a retry is taken",
+                    () -> publisher.offer(seq, bytes, 0, bytes.capacity()) == Publisher.Offer.ACCEPTED);
+            unanswered++;
+            await("it has an outcome", () -> unanswered == 0);
+            return this;
+        }
+
         @Override
         public void onSequenced(long seq, long position, boolean duplicate) {
             unanswered--;
@@ -266,6 +279,10 @@ final class Disaster {
 
     Writer writer(int client) {
         return new Writer(client);
+    }
+
+    PlainClient plainClient(int client) {
+        return new PlainClient(outside.start("plain"), cluster, key(Grant.Role.PUBLISH, client), 5 * World.SECOND);
     }
 
     Reader reader(From from) {

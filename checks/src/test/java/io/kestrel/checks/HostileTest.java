@@ -96,7 +96,8 @@ class HostileTest {
         assertThat(sender.failures).containsExactly(Failure.FULL);
 
         rig.programs[rig.leader()].kill();
-        sender.publish(1).publish(1);
+        long seq = sender.publisher.nextSeq();
+        sender.publish(1).publishAs(seq);
 
         assertThat(sender.failures).containsExactly(Failure.FULL, Failure.UNSETTLED, Failure.UNSETTLED);
     }

@@ -9,6 +9,8 @@ import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
+import io.kestrel.client.Failure;
+import io.kestrel.client.NodeState;
 import io.kestrel.client.Settings;
 import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
@@ -119,6 +121,56 @@ class MissingOrExpiredTest {
         Reader reader = cluster.reader(From.number(1));
 
         cluster.await("it has found its place", () -> reader.delivered.containsKey(acknowledged.firstKey()));
+    }
+
+    @Test
+    void otherBytesUnderAnExpiredNumberAreNotCalledSequenced() {
+        publishWithBudgets(12, 12, 12);
+
+        assertThat(retryOfTheFirstNumber()).containsExactly(Failure.EXPIRED);
+    }
+
+    @Test
+    void leaderThatKeepsLessThanItsPeersCallsNoRetryExpiredOrSequenced() {
+        publishWithBudgets(12, 1000, 1000);
+        while (!cluster.sites.getFirst().is(NodeState.Role.LEADER)) {
+            cluster.sites.stream()
+                    .filter(site -> site.is(NodeState.Role.LEADER))
+                    .forEach(site -> restart(site, 1000L * SEGMENT, true));
+        }
+
+        assertThat(retryOfTheFirstNumber()).containsExactly(Failure.MISSING);
+    }
+
+    @Test
+    void holeInTheStoreFailsOnlyTheRetriesWhoseFirstCopyIsInIt() {
+        publishWithColdTier();
+        long middle = acknowledged.lastKey() / SEGMENT / 2 * SEGMENT;
+        cluster.bucket.objects().remove(Index.name(0));
+        for (long segment = middle - 2 * SEGMENT; segment <= middle + 2 * SEGMENT; segment += SEGMENT) {
+            cluster.bucket.objects().remove(Index.name(segment));
+        }
+
+        for (long position : List.of(middle / 2, middle + 5 * SEGMENT)) {
+            long seq = acknowledged.headMap(position).size();
+            assertThat(cluster.writer(1).retry(seq, "other bytes").failures).containsExactly(Failure.CONFLICT);
+        }
+    }
+
+    @Test
+    void retryThatWaitsForTheStoreDoesNotHoldUpItsClientsRetriesFromTheDisk() {
+        publishWithColdTier();
+        cluster.bucket.limitBandwidth(1, Bucket.Sharing.EACH_CALL);
+        assertThat(retryOfTheFirstNumber()).containsExactly(Failure.TIMED_OUT);
+
+        long onDisk =
+                acknowledged.headMap(acknowledged.lastKey() - 6L * SEGMENT).size();
+
+        assertThat(cluster.writer(1).retry(onDisk, "other bytes").failures).containsExactly(Failure.CONFLICT);
+    }
+
+    private List<Failure> retryOfTheFirstNumber() {
+        return cluster.writer(1).retry(1, "other bytes").failures;
     }
 
     private void requireStartIsMissing(List<Long> feeds) {

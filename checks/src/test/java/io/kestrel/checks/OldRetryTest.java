@@ -3,9 +3,12 @@ package io.kestrel.checks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Failure;
+import io.kestrel.client.NodeState;
 import io.kestrel.client.Publisher;
+import io.kestrel.log.Counter;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Address;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +71,27 @@ class OldRetryTest {
         assertThat(sender.positions).containsEntry(1L, first);
         // The retry itself is repeated every few milliseconds.
         assertThat(bytes[0]).isLessThan(1000L * Sender.PAYLOAD_BYTES);
+    }
+
+    @Test
+    void whatALeaderLookedUpIsForgottenWithItsEpoch() {
+        int leader = rig.leader();
+        sender.publishAs(1);
+        do {
+            int present = rig.leader();
+            rig.programs[present].pause();
+            rig.await(
+                    "another leads",
+                    () -> IntStream.range(0, Rig.NODES)
+                            .anyMatch(
+                                    id -> id != present && rig.nodes[id].state().role() == NodeState.Role.LEADER));
+            rig.programs[present].resume();
+            rig.world.runFor(World.SECOND);
+        } while (rig.leader() != leader);
+
+        sender.publishAs(1);
+
+        assertThat(rig.nodes[leader].counters().get(Counter.ARCHIVE_LOOKUPS)).isEqualTo(2);
     }
 
     private void retry(long seq) {

@@ -6,6 +6,7 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
@@ -101,6 +102,34 @@ class RevocationTest {
         rig.await("it has been turned away", () -> reader.rejection().orElse(null) == Rejection.REVOKED);
 
         assertThat(read).isEmpty();
+    }
+
+    @Test
+    void revocationThatIsCutFromTheLogIsNeverCalledOne() {
+        Key named = rig.key(Grant.Role.SUBSCRIBE, 0);
+        int leader = rig.leader();
+        Subscriber.Options options = new Subscriber.Options(Via.UDP, List.of(rig.cluster.feedAddress(leader)));
+        List<Long> read = new ArrayList<>();
+        Subscriber reader = Rig.subscribe(
+                rig.outside.start("subscriber"), rig.cluster, named, From.START, options, it -> read.add(it.seq()));
+        Sender sender = publishOnce(false);
+        rig.await("it has read", () -> !read.isEmpty());
+        List<Machine> others =
+                rig.hosts.stream().filter(host -> host != rig.hosts.get(leader)).toList();
+        others.forEach(other -> rig.fabric.cut(rig.hosts.get(leader), other));
+
+        CompletableFuture<Void> revoked = operator.revoke(named.grant().keyId());
+        rig.world.runFor(5 * World.MS);
+        operator.close();
+        others.forEach(other -> rig.fabric.cut(other, rig.hosts.get(leader)));
+
+        assertThat(rig.world.runUntil(() -> reader.rejection().orElse(null) == Rejection.REVOKED, 3 * World.SECOND))
+                .isFalse();
+        others.forEach(other -> rig.fabric.mend(rig.hosts.get(leader), other));
+        others.forEach(other -> rig.fabric.mend(other, rig.hosts.get(leader)));
+        sender.publish(1);
+        rig.await("it reads on", () -> read.size() == 2);
+        assertThat(revoked).isCancelled();
     }
 
     private Sender publishOnce(boolean sharesMemory) {

@@ -29,12 +29,15 @@ final class Sender implements Publisher.Listener {
     final List<Failure> failures = new ArrayList<>();
     /** Called at each acknowledgment. */
     Runnable onAcknowledged = () -> {};
+    /** Called at each failure. */
+    Runnable onFailure = () -> {};
     /** Told what a poll throws. */
     Consumer<RuntimeException> onThrown = thrown -> {
         throw thrown;
     };
 
     private final Rig rig;
+    private int told;
 
     Sender(Rig rig, Machine machine, int client) {
         this(rig, machine, rig.key(Grant.Role.PUBLISH, client), client, false);
@@ -79,15 +82,27 @@ final class Sender implements Publisher.Listener {
         return this;
     }
 
+    /** Offers a message under that number and waits for its outcome. */
+    Sender publishAs(long seq) {
+        int expected = told + 1;
+        UnsafeBuffer bytes = new UnsafeBuffer(new byte[PAYLOAD_BYTES]);
+        rig.await("it is accepted", () -> publisher.offer(seq, bytes, 0, PAYLOAD_BYTES) == Publisher.Offer.ACCEPTED);
+        rig.await("it has its outcome", () -> told == expected);
+        return this;
+    }
+
     @Override
     public void onSequenced(long seq, long position, boolean duplicate) {
+        told++;
         positions.put(seq, position);
         onAcknowledged.run();
     }
 
     @Override
     public void onFailed(long seq, Failure failure) {
+        told++;
         failures.add(failure);
+        onFailure.run();
     }
 
     private int outcomes() {

@@ -127,15 +127,16 @@ class SlowClusterTest {
     }
 
     @Test
-    void numberThatSkipsAheadDoesNotWaitForRoomToBeToldSo() {
+    void numberThatSkipsAheadDoesNotWaitForRoomToBeSent() {
         Caller modest = open(2);
-        IntStream.range(0, Rig.NODES).forEach(id -> rig.programs[id].pause());
-        repeat(10 * MS, MS, () -> flood(runaway));
+        slowDisks(40 * MS);
+        repeat(3 * SECOND, 10 * MS, () -> flood(runaway));
+        flood(runaway);
+        assertThat(runaway.isHeld()).isTrue();
 
         modest.publish(modest.lastSequenced() + 2, ORDER);
-        rig.world.runFor(MS);
+        repeat(500 * MS, MS, () -> flood(runaway));
 
-        assertThat(runaway.isHeld()).isTrue();
         assertThat(modest.count(Outcome.Refused.class)).isOne();
     }
 

@@ -29,6 +29,10 @@ public final class PlainClient {
             return hold != null && !hold.isDone();
         }
 
+        public boolean hasOpened() {
+            return dispatch.hasOpened();
+        }
+
         public long lastSequenced() {
             return dispatch.lastSequenced();
         }
@@ -59,10 +63,14 @@ public final class PlainClient {
     }
 
     public Caller gateway(int client) {
-        return new Caller(dispatcher.open(client, false));
+        return new Caller(dispatcher.open(client, false, 0));
+    }
+
+    public Caller gateway(int client, long firstSeq) {
+        return new Caller(dispatcher.open(client, false, firstSeq));
     }
 
     public Caller twin(int client) {
-        return new Caller(dispatcher.open(client, true));
+        return new Caller(dispatcher.open(client, true, 0));
     }
 }

@@ -5,7 +5,6 @@ import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
-import io.kestrel.client.Publisher;
 import io.kestrel.client.Via;
 import java.io.IOException;
 import java.time.Duration;
@@ -143,14 +142,9 @@ final class PubCommand implements Callable<Integer> {
     }
 
     private void printSequenced(Stdout out, Outcome.Sequenced done) {
-        boolean expired = done.position() == Publisher.EXPIRED;
         out.ascii(output.json ? "{\"seq\":" : "seq ").number(done.seq());
         out.ascii(output.json ? ",\"outcome\":\"sequenced\",\"position\":" : " sequenced at ");
-        if (expired) {
-            out.ascii(output.json ? "null" : "a position that has expired");
-        } else {
-            out.number(done.position());
-        }
+        out.number(done.position());
         if (output.json) {
             out.ascii(done.duplicate() ? ",\"duplicate\":true}" : ",\"duplicate\":false}");
         } else if (done.duplicate()) {

@@ -8,7 +8,6 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.Subscription;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -48,11 +47,11 @@ class BehindByAgeIT {
             gateway.publish(new byte[] {1});
             Run.until("it is level", () -> sub.stdout().contains("AQ==") && !isBehind(sub.json()));
 
-            signal(sub, "STOP");
+            sub.signal("STOP");
             Subscription witness = kestrel.subscribe(From.LIVE);
             gateway.publish(new byte[] {2});
             Run.until("the message is stale", () -> hasWaited(witness));
-            signal(sub, "CONT");
+            sub.signal("CONT");
 
             Run.until("it has caught up", () -> sub.stdout().matches("(?s).*Ag==.*caught-up.*"));
             List<JsonNode> lines = sub.json();
@@ -92,10 +91,5 @@ class BehindByAgeIT {
 
     private static boolean isBehind(List<JsonNode> lines) {
         return lines.stream().filter(line -> line.has("event")).count() % 2 == 1;
-    }
-
-    private static void signal(Run run, String name) throws IOException, InterruptedException {
-        String command = "kill -" + name + " " + run.process.pid();
-        assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
     }
 }

@@ -130,6 +130,11 @@ final class Run implements AutoCloseable {
         return this;
     }
 
+    void signal(String name) throws IOException, InterruptedException {
+        String command = "kill -" + name + " " + process.pid();
+        assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+    }
+
     /** SIGKILL. */
     @Override
     public void close() {

@@ -8,15 +8,19 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.soupbintcp.Users;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -146,6 +150,54 @@ class SoupBinTcpIT {
     }
 
     @Test
+    void aLoginThatIsRejectedOrWasGivenUpFencesNobody() throws IOException, InterruptedException {
+        relay.signal("STOP");
+        try (Socket abandoned = new Socket(InetAddress.getLoopbackAddress(), port + 1);
+                Kestrel kestrel = cluster.connect(Via.AUTO)) {
+            abandoned.getOutputStream().write(loginRequest("gw", "4"));
+            abandoned.shutdownOutput();
+            Gateway live = kestrel.gateway(4);
+            assertThat(live.publish(new byte[1])).isInstanceOf(Outcome.Sequenced.class);
+            relay.signal("CONT");
+            abandoned.getInputStream().readAllBytes();
+            assertThat(live.publish(new byte[1])).isInstanceOf(Outcome.Sequenced.class);
+
+            assertThat(rejection("gw", PASSWORDS.get("gw"), "4", 100)).isEqualTo('S');
+
+            assertThat(live.publish(new byte[1])).isInstanceOf(Outcome.Sequenced.class);
+        } finally {
+            relay.signal("CONT");
+        }
+    }
+
+    @Test
+    void aClientThatReadsSlowlyAfterItsLogoutGetsEveryAnswer() throws IOException, InterruptedException {
+        int messages = 2000;
+        try (Socket socket = new Socket()) {
+            socket.setReceiveBufferSize(1024);
+            socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1));
+            DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+            out.write(loginRequest("gw", "5"));
+            for (long seq = 1; seq <= messages; seq++) {
+                out.write(ByteBuffer.allocate(12)
+                        .putShort((short) 10)
+                        .put((byte) 'U')
+                        .putLong(seq)
+                        .array());
+            }
+            out.write(new byte[] {0, 1, 'O'});
+            Run.until("all are in", () -> cluster.replay("--client=5").size() == messages);
+            // The slowness is the point: it outlasts the 2 s after which the relay used to close.
+            for (int beat = 0; beat < 6; beat++) {
+                Thread.sleep(500);
+                out.write(new byte[] {0, 1, 'R'});
+            }
+
+            assertThat(socket.getInputStream().readAllBytes().length).isGreaterThan(messages * (3 + 2 * Long.BYTES));
+        }
+    }
+
+    @Test
     void revokingAKeyEndsItsSessionsAndRefusesItsLogins() throws IOException {
         addUser("leaked", "--role=admin", "--client=30");
         try (SoupClient reader = logIn("leaked", "", 0);
@@ -247,6 +299,11 @@ class SoupBinTcpIT {
 
     private static SoupClient logIn(String user, String session, long next) throws IOException {
         return new SoupClient(port + 1, user, PASSWORDS.get(user), session, next);
+    }
+
+    private static byte[] loginRequest(String user, String session) {
+        return String.format(Locale.ROOT, "\0%cL%-6s%-10s%10s%20d", 47, user, PASSWORDS.get(user), session, 1)
+                .getBytes(StandardCharsets.US_ASCII);
     }
 
     private static char rejection(String user, String password, String session, long next) throws IOException {

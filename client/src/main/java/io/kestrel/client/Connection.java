@@ -77,10 +77,9 @@ public final class Connection implements AutoCloseable {
         Arrays.setAll(lines, node -> new Line(host, cluster, node, key, options.via(), wire, socket));
     }
 
-    /** Starts to take over a client ID. Any earlier publisher of it, in any process, is fenced. */
+    /** Starts to take over a client ID. Any earlier publisher of it, in any process, is fenced; if a later one has it by then, this one is. */
     public Publisher publisher(int client, Publisher.Listener listener) {
-        touch();
-        return requests.open(this, client, false, listener);
+        return open(client, false, new Opening(clock.nanoTime(), 0), listener);
     }
 
     /**
@@ -88,8 +87,7 @@ public final class Connection implements AutoCloseable {
      * holds one of each. Twins do not fence each other.
      */
     public Publisher twin(int client, Publisher.Listener listener) {
-        touch();
-        return requests.open(this, client, true, listener);
+        return open(client, true, new Opening(clock.nanoTime(), 0), listener);
     }
 
     /** Asks the leader of that epoch to hand over to a node, or to any if it is negative. Needs an admin key. */
@@ -141,9 +139,10 @@ public final class Connection implements AutoCloseable {
         if (closed) {
             return work;
         }
+        requests.attend(atNs);
         work += sendRequests();
         long probeDueNs = prober.probeIfOverdue(requests.outbox, lines, leader, atNs);
-        long nextNs = Math.min(Math.min(requests.deadlineNs(), probeDueNs), Math.max(beginDueNs, atNs + 1));
+        long nextNs = Math.min(Math.min(requests.deadlineNs(atNs), probeDueNs), Math.max(beginDueNs, atNs + 1));
         for (Line line : lines) {
             nextNs = Math.min(nextNs, line.poll(atNs));
         }
@@ -176,23 +175,42 @@ public final class Connection implements AutoCloseable {
         return maxPayloadBytes;
     }
 
-    /** Whatever is unanswered is reported as unknown. */
+    /** Whatever is unanswered is reported as unknown. If a listener throws, so does this, once all has been reported. */
     @Override
     public void close() {
         if (!closed) {
             closed = true;
-            requests.close();
-            for (Line line : lines) {
-                line.close();
+            try {
+                requests.close();
+            } finally {
+                for (Line line : lines) {
+                    line.close();
+                }
+                socket.flush();
+                socket.close();
             }
-            socket.flush();
-            socket.close();
         }
     }
 
     /** Whether the cluster is known to have accepted a loss of messages at some time. */
     boolean hasSeenLoss() {
         return history != 0;
+    }
+
+    Publisher open(int client, boolean twin, Opening opening, Publisher.Listener listener) {
+        touch();
+        return requests.open(this, client, twin, opening, listener);
+    }
+
+    /** Has the next poll send what that publisher owes. */
+    void attendTo(Publisher publisher) {
+        touch();
+        requests.attendTo(publisher);
+    }
+
+    /** The time of the last poll. */
+    long nowNs() {
+        return nowNs;
     }
 
     Outbox outbox() {
@@ -204,8 +222,8 @@ public final class Connection implements AutoCloseable {
     }
 
     boolean enqueue(
-            Publisher owner, long seq, boolean isNew, boolean overdraws, DirectBuffer buffer, int offset, int length) {
-        boolean isAdded = requests.add(owner, seq, isNew, overdraws, buffer, offset, length);
+            Publisher owner, long seq, int flags, boolean overdraws, DirectBuffer buffer, int offset, int length) {
+        boolean isAdded = requests.add(owner, seq, flags, overdraws, buffer, offset, length);
         if (isAdded) {
             touch();
         }
@@ -253,6 +271,9 @@ public final class Connection implements AutoCloseable {
     private void onLeading(Line line, int leaderEpoch) {
         int order = line.history != history ? Long.compare(line.history, history) : Integer.compare(leaderEpoch, epoch);
         if (order > 0 || (order == 0 && line.pipe() != leaderPipe)) {
+            if (line.history != history) {
+                requests.onLossAccepted();
+            }
             history = line.history;
             epoch = leaderEpoch;
             leader = line;

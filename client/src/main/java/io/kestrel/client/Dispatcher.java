@@ -31,6 +31,9 @@ final class Dispatcher implements Worker {
     private static final String NOT_SENT =
             "no majority could be reached in time, or the cluster is overloaded; check `kestrel status`, then retry";
 
+    /** A caller's wish that a gateway be open by then. It is told what stands in the way, or null. */
+    private record Wish(Dispatch dispatch, long deadlineNs, CompletableFuture<String> obstacle) {}
+
     private final NanoClock clock;
     private final Network network;
     private final LentMemory memory;
@@ -38,7 +41,8 @@ final class Dispatcher implements Worker {
     private final long timeoutNs;
     private final Set<Thread> owners;
 
-    private final Queue<Dispatch> opening = new ConcurrentLinkedQueue<>();
+    private final Queue<Wish> wishes = new ConcurrentLinkedQueue<>();
+    private final Set<Dispatch> opening = new LinkedHashSet<>();
     private final Queue<Parcel> arriving = new ConcurrentLinkedQueue<>();
     /** The gateways that have a backlog, and some whose backlog has just gone. */
     private final Set<Dispatch> backlogged = new LinkedHashSet<>();
@@ -55,7 +59,7 @@ final class Dispatcher implements Worker {
 
     private long drainingUntilNs = Long.MIN_VALUE;
     /**
-     * Nothing could be sent in all the time that a caller was held. Until something can, the rest fail at once:
+     * Nothing could be sent in all the time that a caller was held. Until the outbox moves, the rest fail at once:
      * otherwise each message of a long backlog would wait out a timeout of its own.
      */
     private boolean jammed;
@@ -87,21 +91,20 @@ final class Dispatcher implements Worker {
         this.sentNs = clock.nanoTime();
     }
 
-    /** Any thread. */
-    Dispatch open(int client, boolean twin) {
-        Dispatch dispatch = new Dispatch(client, twin, overdue);
-        opening.add(dispatch);
-        announce();
+    /** Any thread. The client ID is left alone if {@code firstSeq} would skip ahead. */
+    Dispatch open(int client, boolean twin, long firstSeq) {
+        Dispatch dispatch = new Dispatch(client, twin, new Opening(clock.nanoTime(), firstSeq), overdue);
+        var _ = wishOpen(dispatch);
         return dispatch;
     }
 
     /** Any thread. */
     void awaitOpen(Dispatch dispatch) {
-        if (!dispatch.opening.isDone()) {
-            requireMayBlock();
+        if (dispatch.hasOpened()) {
+            return;
         }
-        String obstacle = dispatch.opening
-                .copy()
+        requireMayBlock();
+        String obstacle = wishOpen(dispatch)
                 .completeOnTimeout(NOT_SENT, timeoutNs, TimeUnit.NANOSECONDS)
                 .join();
         if (obstacle != null) {
@@ -145,6 +148,7 @@ final class Dispatcher implements Worker {
             ended = reason;
             prompt.forEach(this::abandon);
             delayed.forEach(this::abandon);
+            opening.forEach(dispatch -> dispatch.endOpening(reason));
             failArriving();
             connection.close();
             network.close();
@@ -173,12 +177,13 @@ final class Dispatcher implements Worker {
         if (connection.outbox().head() > answeredTo) {
             answeredTo = connection.outbox().head();
             drainingUntilNs = nowNs + timeoutNs / 2;
+            jammed = false;
         }
         work += expire(prompt, nowNs);
         if (!overdue.isEmpty()) {
             pollOverdue(nowNs);
         }
-        work += sendBacklogs(nowNs) + takeArrivals(nowNs) + expire(delayed, nowNs);
+        work += sendBacklogs(nowNs) + takeWishes() + takeArrivals(nowNs) + expire(delayed, nowNs);
         long sharedBytes = Math.min(
                 CREDITS_PER_ROOM * connection.creditBytes(), connection.outbox().roomBytes() - ROOM_BYTES);
         roomBytes = jammed ? ROOM_BYTES : Math.clamp(sharedBytes, 0, ROOM_BYTES) / Math.max(1, backlogged.size());
@@ -199,6 +204,13 @@ final class Dispatcher implements Worker {
         return Math.clamp(Math.min(timeLeftNs(prompt, nowNs), timeLeftNs(delayed, nowNs)), 0, patienceNs);
     }
 
+    private CompletableFuture<String> wishOpen(Dispatch dispatch) {
+        Wish wish = new Wish(dispatch, clock.nanoTime() + timeoutNs, new CompletableFuture<>());
+        wishes.add(wish);
+        announce();
+        return wish.obstacle;
+    }
+
     private void announce() {
         if (ended == null) {
             network.wake();
@@ -211,7 +223,9 @@ final class Dispatcher implements Worker {
         for (Parcel parcel = arriving.poll(); parcel != null; parcel = arriving.poll()) {
             abandon(parcel);
         }
-        opening.forEach(dispatch -> dispatch.opening.complete(ended));
+        for (Wish wish = wishes.poll(); wish != null; wish = wishes.poll()) {
+            wish.obstacle.complete(ended);
+        }
     }
 
     private void abandon(Parcel parcel) {
@@ -261,11 +275,28 @@ final class Dispatcher implements Worker {
         }
     }
 
+    private int takeWishes() {
+        int count = 0;
+        for (Wish wish; (wish = wishes.poll()) != null; count++) {
+            wish.dispatch.tellWhenOpen(wish.obstacle);
+            openUntil(wish.dispatch, wish.deadlineNs);
+        }
+        return count;
+    }
+
+    private void openUntil(Dispatch dispatch, long deadlineNs) {
+        dispatch.openUntil(deadlineNs);
+        opening.add(dispatch);
+    }
+
     private int takeArrivals(long nowNs) {
         int count = 0;
         for (; count < OFFERS_PER_CYCLE && !arriving.isEmpty(); count++) {
             Parcel parcel = arriving.element();
             Dispatch dispatch = parcel.dispatch;
+            if (!dispatch.hasOpened()) {
+                openUntil(dispatch, parcel.calledNs + timeoutNs);
+            }
             if (dispatch.backlog.isEmpty() && dispatch.isReadyFor(parcel) && offer(parcel, false, nowNs)) {
                 prompt.add(arriving.remove());
             } else {

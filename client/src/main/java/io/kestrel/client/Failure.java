@@ -11,7 +11,15 @@ public enum Failure {
     TIMED_OUT(false, "no majority confirmed it in time; check `kestrel status`, then retry with the same number"),
     FENCED(false, "a newer publisher has taken this client ID; stop this one"),
     UNSETTLED(false, "the cluster has no room, but an earlier copy may have got in; retry with the same number"),
-    CLOSED(false, "the connection was closed first; retry with the same number");
+    CLOSED(false, "the connection was closed first; retry with the same number"),
+    EXPIRED(
+            false,
+            "this sequence number is taken, but its message has expired, so the bytes cannot be compared; a new message needs the next free number"),
+    MISSING(
+            false,
+            "this sequence number is taken, but the leader does not have its message, so the bytes cannot be compared; check `kestrel status`, then retry with the same number"),
+    SKIPS_AHEAD(false, "this number skips ahead"),
+    INTERRUPTED(false, "the cluster accepted a loss while it was on its way; retry with the same number");
 
     private final boolean refused;
     private final String reason;
@@ -28,5 +36,10 @@ public enum Failure {
 
     public String reason() {
         return reason;
+    }
+
+    /** Whether the stream is known to have a message under that number. */
+    boolean isNumberTaken() {
+        return this == CONFLICT || this == EXPIRED || this == MISSING;
     }
 }

@@ -80,9 +80,20 @@ public final class Kestrel implements AutoCloseable {
         return new Kestrel(cluster, key, options);
     }
 
-    /** Takes over a client ID. Any earlier gateway of it, in any process, is fenced. */
+    /**
+     * Takes over a client ID. Any earlier gateway of it, in any process, is fenced; if a later one has it by then, this one
+     * is. If the cluster cannot do that within the timeout, the gateway tries again only when it is next used.
+     */
     public Gateway gateway(int client) {
-        return open(client, false);
+        return open(client, false, 0);
+    }
+
+    /**
+     * As {@link #gateway(int)}, for a caller that will go on from that number. If the number skips ahead, nobody is fenced,
+     * and {@link Gateway#lastSequenced} throws.
+     */
+    public Gateway gateway(int client, long firstSeq) {
+        return open(client, false, firstSeq);
     }
 
     /**
@@ -90,7 +101,7 @@ public final class Kestrel implements AutoCloseable {
      * holds one of each for as long as any twin lives. This client's twins share a second connection and thread.
      */
     public Gateway twin(int client) {
-        return open(client, true);
+        return open(client, true, 0);
     }
 
     /**
@@ -153,11 +164,11 @@ public final class Kestrel implements AutoCloseable {
         }
     }
 
-    private synchronized Gateway open(int client, boolean twin) {
+    private synchronized Gateway open(int client, boolean twin, long firstSeq) {
         requireOpen();
         Requests.requireMayPublish(key.grant(), client);
         Dispatcher dispatcher = byTwinship.computeIfAbsent(twin, _ -> start()).dispatcher;
-        return new Gateway(dispatcher, dispatcher.open(client, twin));
+        return new Gateway(dispatcher, dispatcher.open(client, twin, firstSeq));
     }
 
     private Running start() {

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.log.Ring;
+import io.kestrel.transport.Open;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
 import java.util.function.LongPredicate;
@@ -9,15 +10,20 @@ import java.util.function.LongPredicate;
 final class Outbox {
     private static final int DEADLINE = 0;
     private static final int OWNER = 8;
-    private static final int KIND = 12;
+    private static final int FLAGS = 12;
     private static final int ENTRY_HEADER_BYTES = 16;
 
-    private static final int NEW = 1;
-    private static final int REPEATED = 2;
-    private static final int SKIPPED = 3;
+    /** A flag: no process had used the message's number before, unless it is a twin of this one. */
+    static final int NEW = 1;
+    /** A flag: the message's publisher has not sent the number before it. */
+    static final int AHEAD = 2;
+    /** A flag: the message is a copy of one whose outcome has been reported. */
+    static final int RESENT = 4;
+
+    private static final int SKIPPED = 8;
 
     /** Messages leave this much free, so that what must follow an answer always fits. */
-    private static final int RESERVE_BYTES = 2 * (ENTRY_HEADER_BYTES + Request.HEADER_BYTES);
+    private static final int RESERVE_BYTES = 2 * entryBytes(Open.PAYLOAD_BYTES);
 
     private final Ring ring;
 
@@ -54,7 +60,7 @@ final class Outbox {
     }
 
     boolean hasRoomForControl() {
-        return freeBytes() >= entryBytes(0);
+        return freeBytes() >= entryBytes(Open.PAYLOAD_BYTES);
     }
 
     /** The largest payload that a further message may have. */
@@ -63,14 +69,14 @@ final class Outbox {
     }
 
     /** Returns where the caller writes the request, for which it must have found room. */
-    long add(int owner, boolean isNew, int payloadBytes, long deadlineNs) {
+    long add(int owner, int flags, int payloadBytes, long deadlineNs) {
         int bytes = entryBytes(payloadBytes);
         if (isEmpty()) {
             ring.rewindTo(tail);
         }
         ring.putLong(tail + DEADLINE, deadlineNs);
         ring.putInt(tail + OWNER, owner);
-        ring.putInt(tail + KIND, isNew ? NEW : REPEATED);
+        ring.putInt(tail + FLAGS, flags);
         tail += bytes;
         return tail - bytes + ENTRY_HEADER_BYTES;
     }
@@ -86,7 +92,7 @@ final class Outbox {
         for (int room = pipe.writable(); sent < end; count++) {
             int bytes = requestBytes(sent);
             if (sent < givenUp && isNeedless.test(sent + ENTRY_HEADER_BYTES)) {
-                ring.putInt(sent + KIND, SKIPPED);
+                ring.putInt(sent + FLAGS, ring.getInt(sent + FLAGS) | SKIPPED);
             } else if (bytes <= room) {
                 pipe.out().put(pipe.written(), ring, sent + ENTRY_HEADER_BYTES, bytes);
                 pipe.write(bytes);
@@ -111,7 +117,7 @@ final class Outbox {
 
     /** Whether the oldest request was passed over, so that no answer to it will come. */
     boolean firstWasSkipped() {
-        return head < sent && ring.getInt(head + KIND) == SKIPPED;
+        return head < sent && has(first(), SKIPPED);
     }
 
     /** The oldest request. */
@@ -123,9 +129,8 @@ final class Outbox {
         return ring.getInt(request - ENTRY_HEADER_BYTES + OWNER);
     }
 
-    /** Whether no process had used the request's number before. */
-    boolean isNew(long request) {
-        return ring.getInt(request - ENTRY_HEADER_BYTES + KIND) == NEW;
+    boolean has(long request, int flag) {
+        return (ring.getInt(request - ENTRY_HEADER_BYTES + FLAGS) & flag) != 0;
     }
 
     boolean firstWasSentOnce() {

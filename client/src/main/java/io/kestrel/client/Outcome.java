@@ -10,7 +10,6 @@ public sealed interface Outcome {
     /**
      * It is on a majority's disks, and every subscriber gets it at that position.
      *
-     * @param position {@link Publisher#EXPIRED} for a duplicate whose first copy is no longer kept
      * @param duplicate whether the number had been published before this call
      */
     record Sequenced(long seq, long position, boolean duplicate) implements Outcome {}
@@ -18,6 +17,9 @@ public sealed interface Outcome {
     /** It is not in the stream and never will be, unless it is sent again. */
     record Refused(long seq, String reason) implements Outcome {}
 
-    /** It may be in the stream, or may yet get in. Sending the same bytes under the same number is always safe. */
+    /**
+     * It may be in the stream, or may yet get in. Sending the same bytes under the same number is always safe. A retry
+     * whose first copy has expired is unknown for good, as its bytes cannot be compared.
+     */
     record Unknown(long seq, String reason) implements Outcome {}
 }

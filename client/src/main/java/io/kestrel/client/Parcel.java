@@ -20,6 +20,10 @@ final class Parcel {
     byte[] bytes;
 
     boolean isSent;
+    /** It was sent though its gateway had not sent the number before. */
+    boolean isAhead;
+    /** How the leader turned it down, while that waits to be reported. */
+    Failure failure;
 
     Parcel(Dispatch dispatch, long seq, byte[] bytes, boolean isHeld, long calledNs) {
         this.dispatch = dispatch;
@@ -37,6 +41,10 @@ final class Parcel {
     /** Its future is the caller's, who may have cancelled it. */
     boolean isSettled() {
         return bytes == null;
+    }
+
+    boolean wasRefused() {
+        return failure != null && failure.isRefusal();
     }
 
     void settle(Outcome result) {

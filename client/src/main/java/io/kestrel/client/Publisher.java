@@ -1,7 +1,6 @@
 package io.kestrel.client;
 
 import io.kestrel.client.publish.Credit;
-import io.kestrel.transport.Request;
 import org.agrona.DirectBuffer;
 
 /**
@@ -14,19 +13,16 @@ import org.agrona.DirectBuffer;
  * }
  * }</pre>
  *
- * <p>Every accepted message gets exactly one call of the listener, in order. A message that has timed out is still
- * being resent, so the numbers after it can follow without a gap. After {@link Failure#UNSETTLED} it is not.
+ * <p>Every accepted message gets exactly one call of the listener, in order. A message that has timed out, or is
+ * {@link Failure#UNSETTLED}, is resent until it is in, so it keeps its number and the later ones follow without a gap.
  */
 public final class Publisher {
-    /** The position of a duplicate whose first copy is no longer kept. */
-    public static final long EXPIRED = -1;
-
     /** Told the outcomes, from within {@link Connection#poll}. It may offer further messages. */
     public interface Listener {
         /**
-         * @param duplicate whether the number had been published before this offer. A twin cannot tell its own copy
-         *     from its twin's, so for it this is also true of a message that got in and was then resent, as after a
-         *     change of leader: both twins may be told so, and neither should act on it.
+         * @param duplicate whether the number had been published before this offer. Of twins that each offer a number
+         *     once, only the one whose copy got in is told false. That one is told true as well if it had to resend the
+         *     message, and the leader no longer remembers the number among the client's latest.
          */
         void onSequenced(long seq, long position, boolean duplicate);
 
@@ -40,7 +36,7 @@ public final class Publisher {
         BACK_PRESSURED,
         /** The cluster has not yet confirmed that the client ID is this publisher's. Poll, and offer it again. */
         OPENING,
-        /** The number is beyond {@link #nextSeq}. */
+        /** The number is beyond {@link #nextSeq}. A twin is never told so, as another may have sent those between. */
         SKIPS_AHEAD,
         /** See {@link #state}. */
         ENDED
@@ -50,6 +46,7 @@ public final class Publisher {
     public enum State {
         OPENING,
         OPEN,
+        /** A publisher that began to open after this one has the client ID. */
         FENCED,
         /** The cluster has accepted a loss, and numbers that it had acknowledged to this publisher are gone. */
         LOST,
@@ -59,9 +56,14 @@ public final class Publisher {
     }
 
     final int index;
-    final long token;
+    final boolean twin;
     final Listener listener;
+    final Opening opening;
+    final Resends resends = new Resends();
     final Credit.Share share = new Credit.Share();
+    /** What shows the leader that this publisher holds the client ID. */
+    long token;
+
     private final Connection connection;
     private final int client;
 
@@ -75,13 +77,17 @@ public final class Publisher {
     private long highestAtLeader;
 
     private int unanswered;
+    private int unansweredAhead;
     private boolean numberWasRefused;
+    /** The cluster has accepted a loss, and has yet to say whether this publisher's fence was part of it. */
+    private boolean isReopening;
 
-    Publisher(Connection connection, int index, int client, long token, Listener listener) {
+    Publisher(Connection connection, int index, int client, boolean twin, Opening opening, Listener listener) {
         this.connection = connection;
         this.index = index;
         this.client = client;
-        this.token = token;
+        this.twin = twin;
+        this.opening = opening;
         this.listener = listener;
     }
 
@@ -100,7 +106,11 @@ public final class Publisher {
 
     /** The number that the next new message takes. */
     public long nextSeq() {
-        return highestOffered + 1;
+        long seq = firstUnsent();
+        while (resends.has(seq)) {
+            seq++;
+        }
+        return seq;
     }
 
     /** Offers a new message, as number {@link #nextSeq}. */
@@ -112,13 +122,9 @@ public final class Publisher {
      * Offers a message under a number of the caller's choice. One that is in the stream already gets its first position.
      *
      * @throws IllegalArgumentException unless the number is positive and the message has 1 byte to 64 KiB
+     * @throws IndexOutOfBoundsException unless the range is inside the buffer. An offer that throws has changed nothing.
      */
     public Offer offer(long seq, DirectBuffer buffer, int offset, int length) {
-        return offer(seq, false, buffer, offset, length);
-    }
-
-    /** With {@code overdraws}, the message needs only room in the outbox, and no credit. */
-    Offer offer(long seq, boolean overdraws, DirectBuffer buffer, int offset, int length) {
         if (seq < 1) {
             throw new IllegalArgumentException("Sequence numbers start at 1.");
         }
@@ -126,35 +132,108 @@ public final class Publisher {
             throw new IllegalArgumentException(
                     "A message has 1 to " + connection.maxPayloadBytes() + " bytes, not " + length + ".");
         }
+        buffer.boundsCheck(offset, length);
         if (state != State.OPEN) {
             return state == State.OPENING ? Offer.OPENING : Offer.ENDED;
         }
-        if (numberWasRefused) {
+        return seq > nextSeq() && !twin && isReady() ? Offer.SKIPS_AHEAD : send(seq, false, buffer, offset, length);
+    }
+
+    /**
+     * Takes a number that skips ahead too, so that the leader rules on it.
+     *
+     * @param overdraws the message needs only room in the outbox, and no credit
+     */
+    Offer send(long seq, boolean overdraws, DirectBuffer buffer, int offset, int length) {
+        if (state != State.OPEN) {
+            return state == State.OPENING ? Offer.OPENING : Offer.ENDED;
+        }
+        boolean waitsForResends = resends.isNext(this) && !isInStream(seq) && !resends.isPaused(connection.nowNs());
+        boolean isNew = seq > Math.max(highestOffered, highestUnsettled) && !resends.has(seq);
+        if (waitsForResends || !enqueue(seq, isNew ? Outbox.NEW : 0, overdraws, buffer, offset, length)) {
             return Offer.BACK_PRESSURED;
         }
-        if (seq > nextSeq()) {
-            return Offer.SKIPS_AHEAD;
-        }
-        boolean isNew = seq == nextSeq() && seq > highestUnsettled && token != Request.TWIN_TOKEN;
-        if (!connection.enqueue(this, seq, isNew, overdraws, buffer, offset, length)) {
-            return Offer.BACK_PRESSURED;
-        }
-        highestOffered = Math.max(highestOffered, seq);
-        unanswered++;
+        // A twin's message is never refused, and may be ahead of the numbers that it has offered in turn.
+        highestUnsettled = twin ? Math.max(highestUnsettled, seq) : highestUnsettled;
         return Offer.ACCEPTED;
     }
 
-    void onOpened(long lastSeq) {
+    /** Returns false if the message must wait. */
+    boolean enqueue(long seq, int flags, boolean overdraws, DirectBuffer buffer, int offset, int length) {
+        boolean isAhead = seq > firstUnsent();
+        // If the gap were filled now, a message that skips ahead might get in on being resent, under a number given out
+        // again.
+        boolean fillsGap = unansweredAhead > 0 && !twin && seq == firstUnsent();
+        int allFlags = isAhead ? flags | Outbox.AHEAD : flags;
+        if (!isReady() || fillsGap || !connection.enqueue(this, seq, allFlags, overdraws, buffer, offset, length)) {
+            return false;
+        }
+        unanswered++;
+        if (isAhead) {
+            unansweredAhead++;
+        } else {
+            highestOffered = Math.max(highestOffered, seq);
+            resends.onOffered(seq);
+        }
+        return true;
+    }
+
+    /** Sees to it that a message which was sent gets in. */
+    void keep(long seq, byte[] bytes) {
+        resends.add(seq, bytes);
+        connection.attendTo(this);
+    }
+
+    /** The number after those that are in the stream or on their way there. */
+    long firstUnsent() {
+        return highestOffered + 1;
+    }
+
+    /** For a {@link Gateway}, which opens only while somebody waits for it, and tries again after a refusal. */
+    void openUntil(long deadlineNs) {
+        state = state == State.REFUSED ? State.OPENING : state;
+        opening.deadlineNs = deadlineNs;
+        connection.attendTo(this);
+    }
+
+    boolean wantsToOpen(long nowNs) {
+        return state == State.OPENING ? nowNs < opening.deadlineNs : state == State.OPEN && isReopening;
+    }
+
+    boolean isReopening() {
+        return isReopening;
+    }
+
+    void onOpened(long lastSeq, int generation) {
+        state = state == State.OPENING ? State.OPEN : state;
+        isReopening = false;
+        opening.obstacle = null;
+        opening.deadlineNs = Long.MAX_VALUE;
+        opening.generation = generation;
+        onSequencedThrough(lastSeq);
+    }
+
+    /** A publisher that was open goes on as it is, and its next message shows whether it may. */
+    void onNotOpened(State why, String obstacle) {
+        isReopening = false;
         if (state == State.OPENING) {
-            state = State.OPEN;
-            lastSequenced = lastSeq;
-            highestOffered = lastSeq;
+            state = why;
+            opening.obstacle = obstacle;
+        }
+    }
+
+    /** It takes its ID again if its fence was lost, unless its messages were too. */
+    void onLossAccepted() {
+        if (state == State.OPEN) {
+            isReopening = true;
+            opening.firstSeq = Math.max(lastSequenced, highestAtLeader) + 1;
+            connection.attendTo(this);
         }
     }
 
     /** Whether an offer that the connection has room for would be taken, or turned down for good. */
     boolean isReady() {
-        return state == State.OPEN ? !numberWasRefused : state != State.OPENING;
+        return state == State.OPEN ? !numberWasRefused && !isReopening : state != State.OPENING;
     }
 
     boolean awaitsAnswer() {
@@ -170,9 +249,16 @@ public final class Publisher {
         return seq <= Math.max(lastSequenced, highestAtLeader);
     }
 
-    /** Whether the cluster is known to have accepted a loss of messages, of any client, at some time. */
-    boolean hasSeenLoss() {
-        return connection.hasSeenLoss();
+    /** What to say of a number that skips ahead of that one. */
+    String whySkipsAhead(long lastSeq) {
+        String loss = ", and earlier ones may be among the acknowledged messages that the cluster has lost";
+        return Failure.SKIPS_AHEAD.reason() + (connection.hasSeenLoss() ? loss : "") + "; the client's next number is "
+                + (lastSeq + 1);
+    }
+
+    void onSequencedThrough(long seq) {
+        lastSequenced = Math.max(lastSequenced, seq);
+        highestOffered = Math.max(highestOffered, seq);
     }
 
     void end(State why) {
@@ -182,14 +268,15 @@ public final class Publisher {
     }
 
     /** After a hole in the numbers, nothing more is taken until all that followed it has been answered. */
-    void onAnswered(long seq, Failure failure) {
-        boolean numberIsTaken = failure == null || failure == Failure.CONFLICT;
+    void onAnswered(long seq, boolean wasAhead, Failure failure) {
+        boolean numberIsTaken = failure == null || failure.isNumberTaken();
         if (failure == Failure.UNSETTLED) {
             highestUnsettled = Math.max(highestUnsettled, seq);
         }
         if (numberIsTaken) {
-            lastSequenced = Math.max(lastSequenced, seq);
+            onSequencedThrough(seq);
         }
+        unansweredAhead -= wasAhead ? 1 : 0;
         numberWasRefused |= !numberIsTaken;
         if (--unanswered == 0 && numberWasRefused) {
             numberWasRefused = false;

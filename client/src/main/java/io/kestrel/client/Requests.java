@@ -6,19 +6,28 @@ import io.kestrel.log.Ring;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
+import io.kestrel.transport.Open;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Turns a connection's offers into requests, and the leader's answers into outcomes. */
 final class Requests {
     private static final int NO_OWNER = -1;
+    private static final long ATTEND_NS = Resends.PAUSE_NS / 4;
+    private static final String TABLE_FULL = "the cluster has no room for another client ID; use one that it knows";
+    private static final String ARCHIVE_FULL =
+            "the cluster has no room to hand the client ID over; ask the operator to free space, then try again";
 
     final Outbox outbox;
     final Credit credit;
@@ -27,6 +36,9 @@ final class Requests {
     private final Grant grant;
     private final long timeoutNs;
     private final List<Publisher> publishers = new ArrayList<>();
+    /** Those that have something to send of their own accord: a request to open, or their {@link Resends}. */
+    private final Set<Publisher> attended = new LinkedHashSet<>();
+
     private final Queue<CompletableFuture<Void>> commands = new ArrayDeque<>();
     private final LongPredicate isNeedless = this::isNeedless;
 
@@ -50,16 +62,17 @@ final class Requests {
         return outbox.isEmpty();
     }
 
-    long deadlineNs() {
-        return outbox.deadlineNs();
+    long deadlineNs(long nowNs) {
+        return Math.min(outbox.deadlineNs(), attended.isEmpty() ? Long.MAX_VALUE : nowNs + ATTEND_NS);
     }
 
-    Publisher open(Connection connection, int client, boolean twin, Publisher.Listener listener) {
+    Publisher open(Connection connection, int client, boolean twin, Opening opening, Publisher.Listener listener) {
         requireMayPublish(grant, client);
-        long token = twin ? Request.TWIN_TOKEN : host.random().nextLong() | Long.MIN_VALUE;
-        Publisher publisher = new Publisher(connection, publishers.size(), client, token, listener);
-        addControl(publisher.index, Request.OPEN, client, 0, token);
+        requireRoomForControl();
+        Publisher publisher = new Publisher(connection, publishers.size(), client, twin, opening, listener);
+        publisher.token = host.random().nextLong() | Long.MIN_VALUE;
         publishers.add(publisher);
+        addOpen(publisher, Open.NO_TICKET);
         return publisher;
     }
 
@@ -67,25 +80,40 @@ final class Requests {
         if (grant.role() != Grant.Role.ADMIN) {
             throw new KestrelException("This needs an admin key; pass the operator's with --key.");
         }
-        addControl(NO_OWNER, type, client, seq, 0);
+        requireRoomForControl();
+        long at = outbox.add(NO_OWNER, 0, 0, host.clock().nanoTime() + timeoutNs);
+        Request.putHeader(ring, at, type, client, seq, 0, 0);
         CompletableFuture<Void> done = new CompletableFuture<>();
         commands.add(done);
         return done;
     }
 
     /** With {@code overdraws}, only the outbox's room can keep the message out. */
-    boolean add(
-            Publisher owner, long seq, boolean isNew, boolean overdraws, DirectBuffer buffer, int offset, int length) {
+    boolean add(Publisher owner, long seq, int flags, boolean overdraws, DirectBuffer buffer, int offset, int length) {
         long nowNs = host.clock().nanoTime();
         if (overdraws && length <= outbox.roomBytes()) {
             credit.overdraw(owner.share, length);
         } else if (!credit.tryAcquire(owner.share, length, outbox.roomBytes(), nowNs)) {
             return false;
         }
-        long at = outbox.add(owner.index, isNew, length, nowNs + timeoutNs);
+        long at = outbox.add(owner.index, flags, length, nowNs + timeoutNs);
         Request.putHeader(ring, at, Request.MESSAGE, owner.client(), seq, owner.token, length);
         ring.put(at + Request.HEADER_BYTES, buffer, offset, length);
         return true;
+    }
+
+    void attendTo(Publisher publisher) {
+        attended.add(publisher);
+    }
+
+    void attend(long nowNs) {
+        if (!attended.isEmpty()) {
+            attended.removeIf(publisher -> attend(publisher, nowNs));
+        }
+    }
+
+    void onLossAccepted() {
+        publishers.forEach(Publisher::onLossAccepted);
     }
 
     int sendInto(Pipe pipe) {
@@ -104,9 +132,9 @@ final class Requests {
             if (type == Request.MESSAGE) {
                 int frameBytes = Frame.bytes(Request.payloadBytes(ring, at));
                 settleMessage(at, kind, position);
-                position += kind == Answer.SEQUENCED || kind == Answer.DUPLICATE ? frameBytes : 0;
+                position += kind.isPositioned() ? frameBytes : 0;
             } else if (type == Request.OPEN) {
-                settleOpen(publishers.get(outbox.owner(at)), kind, value);
+                settleOpen(at, kind, value);
             } else {
                 settleCommand(kind);
             }
@@ -126,10 +154,43 @@ final class Requests {
         return giveUpBefore(nowNs, Failure.TIMED_OUT);
     }
 
+    /** No poll follows, so it reports every outcome before it throws what a listener threw first. */
     void close() {
         publishers.forEach(publisher -> publisher.end(Publisher.State.CLOSED));
-        giveUpBefore(Long.MAX_VALUE - 1, Failure.CLOSED);
         commands.forEach(done -> done.cancel(false));
+        try {
+            giveUpBefore(Long.MAX_VALUE - 1, Failure.CLOSED);
+        } catch (RuntimeException | Error first) {
+            while (outbox.deadlineNs() < Long.MAX_VALUE) {
+                try {
+                    giveUpBefore(Long.MAX_VALUE - 1, Failure.CLOSED);
+                } catch (RuntimeException | Error later) {
+                    // A listener that throws for every outcome would add one for each message.
+                    if (first.getSuppressed().length == 0 && !later.equals(first)) {
+                        first.addSuppressed(later);
+                    }
+                }
+            }
+            throw first;
+        }
+    }
+
+    /** Returns whether the publisher has nothing more to send of its own accord. */
+    private boolean attend(Publisher publisher, long nowNs) {
+        if (!publisher.opening.isAsking && publisher.wantsToOpen(nowNs)) {
+            if (!outbox.hasRoomForControl()) {
+                return false;
+            }
+            addOpen(publisher, Open.NO_TICKET);
+        }
+        publisher.resends.update(publisher, nowNs);
+        for (Map.Entry<Long, byte[]> due; (due = publisher.resends.due(publisher, nowNs)) != null; ) {
+            UnsafeBuffer bytes = new UnsafeBuffer(due.getValue());
+            if (!publisher.enqueue(due.getKey(), Outbox.RESENT, true, bytes, 0, bytes.capacity())) {
+                break;
+            }
+        }
+        return publisher.resends.isEmpty();
     }
 
     /**
@@ -145,7 +206,7 @@ final class Requests {
         boolean any = false;
         for (; outbox.firstWasSkipped(); any = true) {
             long at = outbox.first();
-            publishers.get(outbox.owner(at)).onAnswered(Request.seq(ring, at), null);
+            publishers.get(outbox.owner(at)).onAnswered(Request.seq(ring, at), outbox.has(at, Outbox.AHEAD), null);
             credit.release(Request.payloadBytes(ring, at));
             outbox.removeFirst();
         }
@@ -155,46 +216,100 @@ final class Requests {
     private void settleMessage(long at, Answer kind, long value) {
         Publisher publisher = publishers.get(outbox.owner(at));
         long seq = Request.seq(ring, at);
-        boolean isNew = outbox.isNew(at);
-        boolean reported = outbox.firstWasGivenUp();
-        // Only then has the leader seen the one copy that there is.
-        boolean onlyCopy = isNew && outbox.firstWasSentOnce();
+        boolean isNew = outbox.has(at, Outbox.NEW);
+        boolean reported = outbox.firstWasGivenUp() || outbox.has(at, Outbox.RESENT);
+        Failure failure = failureOf(publisher, at, kind, value);
+        if (failure != null) {
+            onFailure(publisher, at, failure, reported);
+        }
+        if (kind == Answer.GAP || kind == Answer.FULL) {
+            long lastSeq = kind == Answer.GAP ? value : seq - 1;
+            publisher.onSequencedThrough(lastSeq);
+            if (publisher.twin) {
+                publisher.resends.limitAheadOf(lastSeq);
+            }
+        }
+        publisher.onAnswered(seq, outbox.has(at, Outbox.AHEAD), failure);
         credit.release(Request.payloadBytes(ring, at));
         outbox.removeFirst();
-        Failure failure = switch (kind) {
-            case SEQUENCED, DUPLICATE, EXPIRED -> null;
-            case CONFLICT -> Failure.CONFLICT;
-            case FENCED -> Failure.FENCED;
-            case FULL -> onlyCopy ? Failure.FULL : Failure.UNSETTLED;
-            case GAP -> onlyCopy ? Failure.AFTER_GAP : Failure.UNSETTLED;
-            default -> throw new IllegalStateException("a message was answered with " + kind);
-        };
-        boolean namesLastSeq = kind == Answer.GAP || kind == Answer.FENCED;
-        if (namesLastSeq && seq > value && publisher.isInStream(value + 1)) {
-            failure = Failure.LOST;
-            publisher.end(Publisher.State.LOST);
-        } else if (failure == Failure.FENCED) {
-            publisher.end(Publisher.State.FENCED);
-        }
-        publisher.onAnswered(seq, failure);
         if (reported) {
             return;
         }
         if (failure == null) {
-            boolean duplicate = kind != Answer.SEQUENCED && !isNew;
-            publisher.listener.onSequenced(seq, kind == Answer.EXPIRED ? Publisher.EXPIRED : value, duplicate);
+            boolean mayBeOwn = kind == Answer.OWN_COPY || !publisher.twin;
+            publisher.listener.onSequenced(seq, value, kind != Answer.SEQUENCED && !(isNew && mayBeOwn));
         } else {
             publisher.listener.onFailed(seq, failure);
         }
     }
 
-    /** Naming the fence that it replaces keeps a dead process's delayed request from fencing its successor. */
-    private void settleOpen(Publisher publisher, Answer kind, long value) {
+    /** What that answer proves of the oldest request, a message. Null if it is in the stream. */
+    private Failure failureOf(Publisher publisher, long at, Answer kind, long value) {
+        boolean namesLastSeq = kind == Answer.GAP || kind == Answer.FENCED;
+        if (namesLastSeq && Request.seq(ring, at) > value && publisher.isInStream(value + 1)) {
+            return Failure.LOST;
+        }
+        // Only then has the leader seen the one copy that there is.
+        boolean onlyCopy = !publisher.twin && outbox.has(at, Outbox.NEW) && outbox.firstWasSentOnce();
+        return switch (kind) {
+            case SEQUENCED, DUPLICATE, OWN_COPY -> null;
+            case EXPIRED -> Failure.EXPIRED;
+            case MISSING -> Failure.MISSING;
+            case CONFLICT -> Failure.CONFLICT;
+            case FENCED -> publisher.isReopening() ? Failure.INTERRUPTED : Failure.FENCED;
+            case FULL -> onlyCopy ? Failure.FULL : Failure.UNSETTLED;
+            case GAP -> {
+                boolean waitsForRoom = !publisher.twin && publisher.resends.has(value + 1);
+                if (onlyCopy) {
+                    yield waitsForRoom ? Failure.FULL : Failure.AFTER_GAP;
+                }
+                yield outbox.has(at, Outbox.AHEAD) && !waitsForRoom ? Failure.SKIPS_AHEAD : Failure.UNSETTLED;
+            }
+            default -> throw new IllegalStateException("a message was answered with " + kind);
+        };
+    }
+
+    /** A message that the caller is told may yet get in is kept, unless it is a lone publisher's and skips ahead. */
+    private void onFailure(Publisher publisher, long at, Failure failure, boolean reported) {
+        if (failure == Failure.LOST || failure == Failure.FENCED) {
+            publisher.end(failure == Failure.LOST ? Publisher.State.LOST : Publisher.State.FENCED);
+        }
+        boolean isKept = switch (failure) {
+            case UNSETTLED, INTERRUPTED -> true;
+            case SKIPS_AHEAD -> publisher.twin;
+            case FULL -> reported;
+            case AFTER_GAP -> reported && !outbox.has(at, Outbox.AHEAD);
+            default -> false;
+        };
+        if (isKept && !outbox.has(at, Outbox.RESENT)) {
+            byte[] bytes = new byte[Request.payloadBytes(ring, at)];
+            ring.get(at + Request.HEADER_BYTES, new UnsafeBuffer(bytes), 0, bytes.length);
+            publisher.keep(Request.seq(ring, at), bytes);
+        }
+    }
+
+    private void settleOpen(long at, Answer kind, long value) {
+        Publisher publisher = publishers.get(outbox.owner(at));
+        int generation = Open.generation(Request.seq(ring, at)) + 1;
+        long token = Request.token(ring, at);
         outbox.removeFirst();
+        if (kind == Answer.RACED && publisher.isReopening() && Open.generation(value) >= publisher.opening.generation) {
+            // Its fence has survived, or there has been another since.
+            publisher.onNotOpened(Publisher.State.FENCED, null);
+        } else if (kind == Answer.RACED && publisher.wantsToOpen(host.clock().nanoTime())) {
+            addOpen(publisher, value);
+            return;
+        }
+        publisher.opening.isAsking = false;
         switch (kind) {
-            case OPENED -> publisher.onOpened(value);
-            case RACED -> addControl(publisher.index, Request.OPEN, publisher.client(), value, publisher.token);
-            default -> publisher.end(Publisher.State.REFUSED);
+            case RACED -> {}
+            case OPENED -> {
+                publisher.token = token;
+                publisher.onOpened(value, generation);
+            }
+            case FENCED -> publisher.onNotOpened(Publisher.State.FENCED, Failure.FENCED.reason());
+            case GAP -> publisher.onNotOpened(Publisher.State.REFUSED, publisher.whySkipsAhead(value));
+            default -> publisher.onNotOpened(Publisher.State.REFUSED, kind == Answer.FULL ? ARCHIVE_FULL : TABLE_FULL);
         }
     }
 
@@ -207,19 +322,25 @@ final class Requests {
         }
     }
 
-    private void addControl(int owner, int type, int client, long seq, long token) {
+    private void requireRoomForControl() {
         if (!outbox.hasRoomForControl()) {
             throw new KestrelException("Too much is unanswered on this connection; poll it, then try again.");
         }
-        long at = outbox.add(owner, false, 0, host.clock().nanoTime() + timeoutNs);
-        Request.putHeader(ring, at, type, client, seq, token, 0);
+    }
+
+    private void addOpen(Publisher publisher, long ticket) {
+        long nowNs = host.clock().nanoTime();
+        long token = publisher.twin && ticket != Open.NO_TICKET ? Open.generation(ticket) + 1L : publisher.token;
+        long at = outbox.add(publisher.index, 0, Open.PAYLOAD_BYTES, nowNs + timeoutNs);
+        Request.putHeader(ring, at, Request.OPEN, publisher.client(), ticket, token, Open.PAYLOAD_BYTES);
+        publisher.opening.putTerms(ring, at, nowNs);
     }
 
     private int giveUpBefore(long nowNs, Failure failure) {
         int count = 0;
         for (; outbox.deadlineNs() <= nowNs; count++) {
             long at = outbox.giveUp();
-            if (Request.type(ring, at) == Request.MESSAGE) {
+            if (Request.type(ring, at) == Request.MESSAGE && !outbox.has(at, Outbox.RESENT)) {
                 publishers.get(outbox.owner(at)).listener.onFailed(Request.seq(ring, at), failure);
             }
         }

@@ -10,11 +10,20 @@ public final class Client {
     final int id;
     int generation;
     long token;
+    long beganNs;
     long lastSeq;
     /** Holds the positions of the numbers from {@code firstRecent} to {@code lastSeq}. */
     long[] recent = new long[FIRST_RECENT];
 
     long firstRecent = 1;
+
+    /** Beside {@code recent}, the tag of the twin whose copy each message is. Null until a twin has published. */
+    char[] recentTwins;
+
+    /** The twin whose copies the log now takes, and the epoch that said so; 0 for none. */
+    long twin;
+
+    int twinEpoch;
 
     Client(int id) {
         this.id = id;
@@ -29,12 +38,40 @@ public final class Client {
         return token;
     }
 
+    /**
+     * Whether a publisher with that token holds the ID. A single publisher's token is random and negative. A twin's is the
+     * generation of its fence, and twins hold the ID under the first one's, so those that were fenced before stay so.
+     */
+    public boolean isHeldBy(long publisher) {
+        return publisher == token || (token > 0 && publisher > token);
+    }
+
+    /** The newest holder did not begin to open before this time; 0 if its fence was before the ledger's first checkpoint. */
+    public long beganNs() {
+        return beganNs;
+    }
+
     public long lastSeq() {
         return lastSeq;
     }
 
     public long positionOf(long seq) {
-        return seq >= firstRecent && seq <= lastSeq ? recent[(int) seq & recent.length - 1] : FORGOTTEN;
+        return seq >= firstRecent && seq <= lastSeq ? recent[slot(seq)] : FORGOTTEN;
+    }
+
+    /** False if that is not known. */
+    public boolean isCopyOf(long seq, long twinToken) {
+        return recentTwins != null
+                && twinToken > 0
+                && positionOf(seq) != FORGOTTEN
+                && recentTwins[slot(seq)] == tag(twinToken);
+    }
+
+    void remember(long seq, long position) {
+        recent[slot(seq)] = position;
+        if (recentTwins != null) {
+            recentTwins[slot(seq)] = twin == 0 ? 0 : tag(twin);
+        }
     }
 
     boolean isRecentFull() {
@@ -43,9 +80,23 @@ public final class Client {
 
     void growRecent() {
         long[] larger = new long[recent.length * 8];
+        char[] moreTwins = recentTwins == null ? null : new char[larger.length];
         for (long seq = firstRecent; seq <= lastSeq; seq++) {
             larger[(int) seq & larger.length - 1] = positionOf(seq);
+            if (moreTwins != null) {
+                moreTwins[(int) seq & larger.length - 1] = recentTwins[slot(seq)];
+            }
         }
         recent = larger;
+        recentTwins = moreTwins;
+    }
+
+    private int slot(long seq) {
+        return (int) seq & recent.length - 1;
+    }
+
+    /** Never 0. Tokens count the client's fences, so two twins share a tag only if they opened 65,535 fences apart. */
+    private static char tag(long twinToken) {
+        return (char) (1 + twinToken % Character.MAX_VALUE);
     }
 }

@@ -11,6 +11,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
 
@@ -20,8 +21,15 @@ import org.agrona.collections.LongHashSet;
  * batch holds what is needed to undo it.
  */
 public final class Ledger implements Appender.Checkpoints {
-    /** A fence's payload: the new token, then the one that it replaces. Its generation stands in for the number. */
-    public static final int FENCE_BYTES = 16;
+    /**
+     * A fence's payload: the new token, the one that it replaces, and then {@link Client#beganNs} for each, which the first
+     * releases did not write. Its generation stands in for the number.
+     */
+    public static final int FENCE_BYTES = 32;
+
+    private static final int NEW_HOLDER = 0;
+    private static final int OLD_HOLDER = 8;
+    private static final int BEGAN = 16;
 
     private static final int COUNTS_BYTES = 12;
     private static final int CLIENT_BYTES = 24;
@@ -38,7 +46,11 @@ public final class Ledger implements Appender.Checkpoints {
     private final List<Client> clients = new ArrayList<>();
     private final LongArrayList revoked = new LongArrayList();
 
+    /** By key, the positions of the revocations that a new leader might yet cut from the log. */
+    private final Long2LongHashMap uncommittedRevocations = new Long2LongHashMap(-1);
+
     private volatile LongHashSet revokedKeys = new LongHashSet();
+    private volatile LongHashSet keysRevokedForGood = new LongHashSet();
     private Client lastFound;
     private long recentInAll;
     private long commit;
@@ -79,6 +91,11 @@ public final class Ledger implements Appender.Checkpoints {
         return revokedKeys.contains(keyId);
     }
 
+    /** For any thread: whether the key's revocation is known to be committed, so that its holder may be told. */
+    public boolean isRevokedForGood(long keyId) {
+        return keysRevokedForGood.contains(keyId);
+    }
+
     /** How far this log is known to be committed. */
     public long commit() {
         return commit;
@@ -86,6 +103,9 @@ public final class Ledger implements Appender.Checkpoints {
 
     public void onCommit(long position) {
         commit = Math.max(commit, position);
+        if (!uncommittedRevocations.isEmpty() && uncommittedRevocations.values().removeIfLong(at -> at < commit)) {
+            publishRevoked();
+        }
     }
 
     /** Forgets everything. The next batch must start a segment, and its checkpoint is then believed. */
@@ -93,6 +113,7 @@ public final class Ledger implements Appender.Checkpoints {
         byId.clear();
         clients.clear();
         revoked.clear();
+        uncommittedRevocations.clear();
         epochs.clear();
         publishRevoked();
         lastFound = null;
@@ -105,8 +126,9 @@ public final class Ledger implements Appender.Checkpoints {
         while (batch.nextFrame()) {
             switch (batch.type()) {
                 case Frame.MESSAGE -> onMessage(client(batch.client()), batch.seq(), batch.framePosition());
-                case Frame.FENCE -> onFence(batch.client(), batch.buffer().getLong(batch.payloadOffset()));
-                case Frame.REVOCATION -> onRevocation(batch.seq());
+                case Frame.FENCE -> onFence(batch.client(), token(batch, NEW_HOLDER), beganNs(batch, NEW_HOLDER));
+                case Frame.TWIN -> onTwin(client(batch.client()), batch.seq(), batch.epoch());
+                case Frame.REVOCATION -> onRevocation(batch.seq(), batch.framePosition());
                 case Frame.MARKER -> onCommit(Math.min(batch.seq(), batch.position()));
                 case Frame.CHECKPOINT -> onCheckpoint(batch.buffer(), batch.payloadOffset());
                 default -> {}
@@ -140,18 +162,46 @@ public final class Ledger implements Appender.Checkpoints {
                 client.firstRecent++;
             }
         }
-        client.recent[(int) seq & client.recent.length - 1] = position;
+        client.remember(seq, position);
         client.lastSeq = seq;
     }
 
-    public Client onFence(int id, long token) {
+    /**
+     * Says whose copies follow, unless this epoch has just said so. Each epoch says it afresh, so a truncated tail leaves
+     * nothing to undo.
+     */
+    public void appendTwin(Appender appender, Client client, long token, int epoch) {
+        if (client.twin != token || client.twinEpoch != epoch) {
+            appender.claim(Frame.TWIN, client.id, token, 0);
+            onTwin(client, token, epoch);
+        }
+    }
+
+    public Client appendFence(Appender appender, int id, long token, long beganNs) {
+        Client old = client(id);
+        long generation = old == null ? 1 : old.generation + 1L;
+        int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, generation, FENCE_BYTES));
+        MutableDirectBuffer buffer = appender.buffer();
+        buffer.putLong(payload + NEW_HOLDER, token);
+        buffer.putLong(payload + OLD_HOLDER, old == null ? 0 : old.token);
+        buffer.putLong(payload + BEGAN + NEW_HOLDER, beganNs);
+        buffer.putLong(payload + BEGAN + OLD_HOLDER, old == null ? 0 : old.beganNs);
+        return onFence(id, token, beganNs);
+    }
+
+    Client onFence(int id, long token, long beganNs) {
         Client client = client(id) == null ? add(id) : client(id);
         client.generation++;
         client.token = token;
+        client.beganNs = beganNs;
+        client.twin = 0;
         return client;
     }
 
-    public void onRevocation(long keyId) {
+    public void onRevocation(long keyId, long position) {
+        if (position >= commit) {
+            uncommittedRevocations.put(keyId, position);
+        }
         revoked.addLong(keyId);
         publishRevoked();
     }
@@ -168,6 +218,7 @@ public final class Ledger implements Appender.Checkpoints {
                 undoFence(client, batch);
             } else if (batch.type() == Frame.REVOCATION) {
                 revoked.removeLong(batch.seq());
+                uncommittedRevocations.remove(batch.seq());
                 publishRevoked();
             }
         }
@@ -243,11 +294,18 @@ public final class Ledger implements Appender.Checkpoints {
         publishRevoked();
     }
 
-    /** Other threads read the set, so it is replaced and never changed. */
+    /** Other threads read the sets, so they are replaced and never changed. */
     private void publishRevoked() {
         LongHashSet keys = new LongHashSet(revoked.size(), Hashing.DEFAULT_LOAD_FACTOR, false);
-        revoked.forEachOrderedLong(keys::add);
+        LongHashSet forGood = new LongHashSet(revoked.size(), Hashing.DEFAULT_LOAD_FACTOR, false);
+        revoked.forEachOrderedLong(key -> {
+            keys.add(key);
+            if (!uncommittedRevocations.containsKey(key)) {
+                forGood.add(key);
+            }
+        });
         revokedKeys = keys;
+        keysRevokedForGood = forGood;
     }
 
     private Client add(int id) {
@@ -257,9 +315,32 @@ public final class Ledger implements Appender.Checkpoints {
         return client;
     }
 
+    private static void onTwin(Client client, long token, int epoch) {
+        client.twin = token;
+        client.twinEpoch = epoch;
+        if (client.recentTwins == null) {
+            client.recentTwins = new char[client.recent.length];
+        }
+    }
+
+    private static long token(Batch fence, int holder) {
+        return fence.buffer().getLong(fence.payloadOffset() + holder);
+    }
+
+    /** The time is by another leader's clock, which may have been ahead of the majority's as this node's is behind it. */
+    private static long beganNs(Batch fence, int holder) {
+        return fence.payloadBytes() < FENCE_BYTES
+                ? 0
+                : Math.max(
+                        0,
+                        fence.buffer().getLong(fence.payloadOffset() + BEGAN + holder)
+                                - 2 * MajorityClock.TOLERANCE_NS);
+    }
+
     private void undoFence(Client client, Batch fence) {
         client.generation = (int) fence.seq() - 1;
-        client.token = fence.buffer().getLong(fence.payloadOffset() + Long.BYTES);
+        client.token = token(fence, OLD_HOLDER);
+        client.beganNs = beganNs(fence, OLD_HOLDER);
         if (client.generation == 0) {
             byId.remove(client.id);
             clients.remove(client);

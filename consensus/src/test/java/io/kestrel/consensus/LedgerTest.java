@@ -69,7 +69,7 @@ class LedgerTest {
     @Test
     void positionIsRightOrForgottenAndTheLatestAreRemembered() {
         Ledger ledger = new Ledger(42, GEOMETRY);
-        Client client = ledger.onFence(1, 9);
+        Client client = ledger.onFence(1, 9, 0);
         for (long seq = 1; seq <= 20_000; seq++) {
             ledger.onMessage(client, seq, 8 * seq);
         }
@@ -84,10 +84,10 @@ class LedgerTest {
         Geometry geometry = Geometry.of(1 << segmentBits);
         Ledger ledger = new Ledger(42, geometry);
         for (int i = 1; ledger.hasRoomForClient(); i++) {
-            ledger.onFence(i, i);
+            ledger.onFence(i, i, 0);
             ledger.onBatch(i, i);
             if (ledger.hasRoomForRevocation()) {
-                ledger.onRevocation(i);
+                ledger.onRevocation(i, i);
             }
         }
 
@@ -151,15 +151,10 @@ class LedgerTest {
             if (dice < 20) {
                 appender.flush();
             } else if (dice < 22 && leader.hasRoomForRevocation()) {
-                appender.claim(Frame.REVOCATION, 0, word, 0);
-                leader.onRevocation(word);
+                leader.onRevocation(word, appender.claim(Frame.REVOCATION, 0, word, 0));
                 everRevoked.add(word);
             } else if (dice < 30) {
-                long generation = client == null ? 1 : client.generation() + 1L;
-                int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, generation, Ledger.FENCE_BYTES));
-                appender.buffer().putLong(payload, word);
-                appender.buffer().putLong(payload + Long.BYTES, client == null ? 0 : client.token());
-                leader.onFence(id, word);
+                leader.appendFence(appender, id, word, 0);
             } else if (client != null) {
                 long seq = client.lastSeq() + 1;
                 leader.onMessage(client, seq, appender.claim(Frame.MESSAGE, id, seq, 1 + random.nextInt(40)));

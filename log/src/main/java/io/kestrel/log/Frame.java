@@ -22,6 +22,8 @@ public final class Frame {
     public static final int CHECKPOINT = 4;
     /** Withdraws the key whose ID is in the sequence number's place. */
     public static final int REVOCATION = 5;
+    /** Its client's next messages are the copies of the twin whose token is in the sequence number's place. */
+    public static final int TWIN = 6;
 
     private static final int CLIENT = 4;
     private static final int SEQ = 8;
@@ -50,11 +52,11 @@ public final class Frame {
         return payloadBytesOf(buffer.getInt(offset));
     }
 
-    static int client(DirectBuffer buffer, int offset) {
+    public static int client(DirectBuffer buffer, int offset) {
         return buffer.getInt(offset + CLIENT);
     }
 
-    static long seq(DirectBuffer buffer, int offset) {
+    public static long seq(DirectBuffer buffer, int offset) {
         return buffer.getLong(offset + SEQ);
     }
 

@@ -11,6 +11,7 @@ import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Vote;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
+import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -42,7 +43,7 @@ final class Core implements Worker, Election.Member {
             Replica replica,
             Handoff[] handoffs,
             Replicator[] replicators,
-            Recalls recalls,
+            ArchiveReader archive,
             Retention retention,
             Retention.Custody custody,
             ColdTierCheck coldTierCheck,

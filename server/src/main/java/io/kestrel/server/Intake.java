@@ -8,6 +8,7 @@ import io.kestrel.server.ingress.SessionQueue;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.MemoryPipe;
+import io.kestrel.transport.Open;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Session;
@@ -244,7 +245,10 @@ final class Intake {
         Grant grant = session.grant();
         return switch (Request.type(ring, at)) {
             case Request.MESSAGE -> !empty && Request.seq(ring, at) > 0 && grant.mayPublishAs(Request.client(ring, at));
-            case Request.OPEN -> empty && Request.token(ring, at) != 0 && grant.mayPublishAs(Request.client(ring, at));
+            case Request.OPEN ->
+                Request.payloadBytes(ring, at) == Open.PAYLOAD_BYTES
+                        && Request.token(ring, at) != 0
+                        && grant.mayPublishAs(Request.client(ring, at));
             case Request.STEP_DOWN -> empty && grant.role() == Grant.Role.ADMIN;
             // The nodes' own key has ID 0, and they could not catch up without it.
             case Request.REVOKE -> empty && grant.role() == Grant.Role.ADMIN && Request.seq(ring, at) != 0;

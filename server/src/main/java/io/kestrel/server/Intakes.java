@@ -61,7 +61,7 @@ final class Intakes implements Gate.Sessions {
         if (grant.role() != Grant.Role.PUBLISH && grant.role() != Grant.Role.ADMIN) {
             return Rejection.BAD_KEY;
         }
-        return ledger.isRevoked(grant.keyId()) ? Rejection.REVOKED : null;
+        return ledger.isRevoked(grant.keyId()) ? Rejection.ofRevokedKey(ledger.isRevokedForGood(grant.keyId())) : null;
     }
 
     @Override

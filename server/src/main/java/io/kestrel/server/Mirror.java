@@ -126,6 +126,7 @@ final class Mirror implements Worker {
         while ((link = chain.extend(
                         ring.buffer(), ring.offset(chain.position()), upstream.received() - chain.position()))
                 == Chain.Link.JOINED) {
+            ledger.onCommit(chain.position());
             ledger.apply(chain.batch());
             // The upstream's time and not the present one, so that readers see the delay of a relay that trails.
             terms.commitTimes()

@@ -177,7 +177,7 @@ public final class Node implements AutoCloseable {
                 replica,
                 handoffs,
                 addReplicators(node, storage),
-                new Recalls(archive, counters),
+                archive,
                 retention,
                 keeping,
                 keeping.coldTierCheck,

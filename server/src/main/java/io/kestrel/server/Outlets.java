@@ -186,7 +186,7 @@ final class Outlets implements Gate.Sessions {
         if (!grant.maySubscribe()) {
             return Rejection.BAD_KEY;
         }
-        return isRevoked(grant) ? Rejection.REVOKED : null;
+        return isRevoked(grant) ? Rejection.ofRevokedKey(ledger.isRevokedForGood(grant.keyId())) : null;
     }
 
     @Override

@@ -11,7 +11,10 @@ import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** What the archive holds for a run of one client's numbers: copies of their frames, or that they have expired. */
+/**
+ * What the archive holds for a run of one client's numbers: copies of their frames, or that they are older than all that
+ * this node has. The frames have consecutive numbers, so one is found by its distance from the first.
+ */
 final class Recall {
     static final Recall NOTHING = new Recall(-1, 0);
 
@@ -23,7 +26,10 @@ final class Recall {
     private final IntArrayList offsets = new IntArrayList();
     private final ExpandableArrayBuffer frames = new ExpandableArrayBuffer();
 
-    private long expiredThrough;
+    /** Where the searched archive started, and the client's last number before that. */
+    private long oldest;
+
+    private long lastSeqBefore;
     private int bytes;
 
     private Recall(int client, long firstSeq) {
@@ -31,39 +37,59 @@ final class Recall {
         this.firstSeq = firstSeq;
     }
 
-    /** Bisects over the checkpoints, then reads on from the segment that holds the number. It may find nothing. */
+    /**
+     * Bisects over the checkpoints, then reads on from the segment that holds the number. It may find nothing. A probe that
+     * lands in a hole in the cold tier gallops on, so that only the numbers inside the hole are out of reach.
+     */
     static Recall search(StreamReader reader, UnsafeBuffer stride, int client, long seq) {
         Recall recall = new Recall(client, seq);
         Geometry geometry = reader.geometry();
         long low = reader.oldest();
         long high = geometry.segmentStart(reader.commit() - 1);
         long before = lastSeqAt(reader, stride, low, client);
-        recall.expiredThrough = before;
-        while (before >= 0 && !recall.hasExpired(seq) && low < high) {
+        recall.oldest = low;
+        recall.lastSeqBefore = before;
+        while (mayGoOn(before) && !recall.lacks(seq) && low < high) {
             long middle = geometry.segmentStart(low + (high - low - 1) / 2) + geometry.segmentBytes();
-            before = lastSeqAt(reader, stride, middle, client);
-            low = before < seq ? middle : low;
-            high = before < seq ? high : middle - geometry.segmentBytes();
+            long probe = middle;
+            before = lastSeqAt(reader, stride, probe, client);
+            for (long step = geometry.segmentBytes(); before == StreamReader.MISSING && probe < high; step *= 2) {
+                probe = Math.min(high, probe + step);
+                before = lastSeqAt(reader, stride, probe, client);
+            }
+            if (before >= 0 && before < seq) {
+                low = probe;
+            } else {
+                high = (before < 0 ? middle : probe) - geometry.segmentBytes();
+            }
         }
-        boolean more = before >= 0 && !recall.hasExpired(seq);
+        boolean more = mayGoOn(before) && !recall.lacks(seq);
         for (long at = low; more && at < low + geometry.segmentBytes(); at += geometry.strideBytes()) {
-            more = recall.collect(stride, reader.read(at, stride));
+            // A short stride ended at the commit position, which may have moved on to the next by the time that is
+            // read.
+            int strideBytes = reader.read(at, stride);
+            more = recall.collect(stride, strideBytes) && strideBytes == geometry.strideBytes();
         }
         return recall;
     }
 
-    /** For when what is before the searched archive has only gone cold. */
-    Recall withoutExpiry() {
-        expiredThrough = 0;
-        return this;
+    /** That a number is too old holds only until the archive reaches further back, as when its store returns. */
+    boolean covers(int id, long seq, long oldestNow) {
+        return id == client
+                && (lacks(seq) ? oldest <= oldestNow : seq >= firstSeq && seq < firstSeq + positions.size());
     }
 
-    boolean covers(int id, long seq) {
-        return id == client && (hasExpired(seq) || (seq >= firstSeq && seq < firstSeq + positions.size()));
+    /** Whether the number's message lies before {@link #oldest}. */
+    boolean lacks(long seq) {
+        return seq <= lastSeqBefore;
     }
 
-    boolean hasExpired(long seq) {
-        return seq <= expiredThrough;
+    long lastSeqBefore() {
+        return lastSeqBefore;
+    }
+
+    long oldest() {
+        return oldest;
     }
 
     DirectBuffer frames() {
@@ -78,20 +104,30 @@ final class Recall {
         return positions.getLong((int) (seq - firstSeq));
     }
 
-    private static long lastSeqAt(StreamReader reader, UnsafeBuffer stride, long segment, int client) {
-        if (reader.read(segment, stride) < 0) {
-            return -1;
-        }
-        Batch batch = new Batch().wrap(stride, 0);
-        return batch.nextFrame() ? Ledger.lastSeqAt(stride, batch.payloadOffset(), client) : -1;
+    private static boolean mayGoOn(long lastSeq) {
+        return lastSeq >= 0 || lastSeq == StreamReader.MISSING;
     }
 
+    /** Or one of the {@link StreamReader}'s negative constants. */
+    private static long lastSeqAt(StreamReader reader, UnsafeBuffer stride, long segment, int client) {
+        int bytes = reader.read(segment, stride);
+        if (bytes < 0) {
+            return bytes;
+        }
+        Batch batch = new Batch().wrap(stride, 0);
+        return batch.nextFrame() ? Ledger.lastSeqAt(stride, batch.payloadOffset(), client) : StreamReader.UNREADABLE;
+    }
+
+    /** Returns whether the run may go on in the next stride. */
     private boolean collect(DirectBuffer stride, int strideBytes) {
         Batch batch = new Batch();
         for (int offset = 0; offset < strideBytes; offset += batch.length()) {
             batch.wrap(stride, offset);
             while (batch.nextFrame() && bytes < MAX_BYTES) {
                 if (batch.type() == Frame.MESSAGE && batch.client() == client && batch.seq() >= firstSeq) {
+                    if (batch.seq() != firstSeq + positions.size()) {
+                        return false;
+                    }
                     int frameBytes = Frame.bytes(batch.payloadBytes());
                     positions.addLong(batch.framePosition());
                     offsets.addInt(bytes);
@@ -100,6 +136,6 @@ final class Recall {
                 }
             }
         }
-        return strideBytes > 0 && bytes < MAX_BYTES;
+        return bytes < MAX_BYTES;
     }
 }

@@ -7,12 +7,14 @@ import io.kestrel.server.replay.ReadContext;
 import io.kestrel.server.replay.ReadRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.IntArrayQueue;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Has retries that are too old for memory looked up by the {@link ArchiveReader}, and remembers the latest answers. It belongs
- * to the core's thread and is asked over and over, so it allocates only to start a search.
+ * to the core's thread and is asked over and over, so it allocates only to start a search. It lasts for one epoch, so that
+ * nothing is remembered from a history that has been given up.
  */
 final class Recalls {
     private static final int MAX_KEPT = 256;
@@ -20,7 +22,8 @@ final class Recalls {
     private static final int MAX_PENDING = 8;
     private static final long NO_SEQ = 0;
 
-    private record Search(int client, ReadRequest<Recall> lookup) {}
+    /** @param coldThrough once it has gone to the cold tier, the client's last number that is only there */
+    private record Search(int client, AtomicLong coldThrough, ReadRequest<Recall> lookup) {}
 
     private final ArchiveReader archive;
     private final Counters counters;
@@ -43,31 +46,40 @@ final class Recalls {
     /** Null if the answer is not at hand; the caller asks again later. */
     Recall find(int client, long seq) {
         keepFinished();
+        long oldest = archive.oldest();
         for (int i = kept.size() - 1; i >= 0; i--) {
-            if (kept.get(i).covers(client, seq)) {
+            if (kept.get(i).covers(client, seq, oldest)) {
                 return kept.get(i);
             }
         }
-        if (!isPending(client) && wanted.put(client, seq) == NO_SEQ) {
+        if (!isPending(client, seq) && wanted.put(client, seq) == NO_SEQ) {
             waiting.addInt(client);
         }
         while (!waiting.isEmpty() && pendingOnDisk() < MAX_PENDING) {
             int next = waiting.pollInt();
             counters.increment(Counter.ARCHIVE_LOOKUPS);
             long nextSeq = wanted.remove(next);
-            pending.add(
-                    new Search(next, archive.lookUp(context -> search(context, next, nextSeq), Recall.NOTHING, null)));
+            AtomicLong coldThrough = new AtomicLong();
+            ReadRequest<Recall> lookup =
+                    archive.lookUp(context -> search(context, next, nextSeq, coldThrough), Recall.NOTHING, null);
+            pending.add(new Search(next, coldThrough, lookup));
         }
         return null;
     }
 
+    /** Of what a search lacked, only what is before this has expired. Negative while this node cannot tell. */
+    long expiredEnd() {
+        return archive.expiredEnd();
+    }
+
     /** On a reader's thread. Returns null if the answer lies in the cold tier. */
-    private static Recall search(ReadContext context, int client, long seq) {
+    private static Recall search(ReadContext context, int client, long seq, AtomicLong coldThrough) {
         Recall recall = Recall.search(context.reader(), context.stride(), client, seq);
-        if (!context.coldTierHasMore()) {
-            return recall;
+        if (recall.lacks(seq) && context.coldTierHasMore()) {
+            coldThrough.set(recall.lastSeqBefore());
+            return null;
         }
-        return recall.hasExpired(seq) ? null : recall.withoutExpiry();
+        return recall;
     }
 
     private void keepFinished() {
@@ -88,9 +100,11 @@ final class Recalls {
         }
     }
 
-    private boolean isPending(int client) {
+    /** A search that waits for the cold tier, as it may for good, does not stand in for one of the disk. */
+    private boolean isPending(int client, long seq) {
         for (int i = 0; i < pending.size(); i++) {
-            if (pending.get(i).client == client) {
+            Search search = pending.get(i);
+            if (search.client == client && (!search.lookup.isCold() || seq <= search.coldThrough.get())) {
                 return true;
             }
         }

@@ -12,10 +12,12 @@ import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.tiering.RoomThrottle;
 import io.kestrel.transport.Answer;
+import io.kestrel.transport.Open;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.TokenBucket;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -43,6 +45,7 @@ final class Registrar {
     private final Counters counters;
     private final StepDown stepDown;
     private final Appender appender;
+    private final EpochNanoClock stamps;
     private final UnsafeBuffer terms;
     private final int epoch;
     /** How far fences may go on after messages are refused. Any publisher can cause them, so they too must end. */
@@ -62,16 +65,17 @@ final class Registrar {
     private int sequenced;
     private long value;
 
-    Registrar(Context node, Core.Parts parts, Appender appender, int epoch, StepDown stepDown) {
+    Registrar(Context node, Core.Parts parts, Appender appender, EpochNanoClock stamps, int epoch, StepDown stepDown) {
         this.replica = parts.replica();
         this.ledger = replica.ledger;
         this.buffers = replica.terms;
-        this.recalls = parts.recalls();
+        this.recalls = new Recalls(parts.archive(), node.counters());
         this.retention = parts.retention();
         this.throttle = new RoomThrottle(node.counters());
         this.counters = node.counters();
         this.stepDown = stepDown;
         this.appender = appender;
+        this.stamps = stamps;
         this.terms = appender.buffer();
         this.epoch = epoch;
         this.geometry = node.geometry();
@@ -107,10 +111,11 @@ final class Registrar {
         long seq = Request.seq(in, at);
         value = 0;
         if (type != Request.MESSAGE) {
-            return type == Request.OPEN ? open(id, seq, Request.token(in, at)) : command(type, id, seq);
+            return type == Request.OPEN ? open(id, seq, in, at) : command(type, id, seq);
         }
         Client client = ledger.client(id);
-        if (client == null || client.token() != Request.token(in, at)) {
+        long token = Request.token(in, at);
+        if (client == null || !client.isHeldBy(token)) {
             value = client == null ? 0 : client.lastSeq();
             counters.increment(Counter.PUBLISHERS_FENCED);
             return Answer.FENCED;
@@ -122,6 +127,9 @@ final class Registrar {
         if (appender.position() >= roomEnd) {
             counters.increment(Counter.REFUSED_FOR_ROOM);
             return Answer.FULL;
+        }
+        if (token > 0) {
+            ledger.appendTwin(appender, client, token, epoch);
         }
         value = appender.claim(Frame.MESSAGE, id, seq, payloadBytes);
         in.get(at + Request.HEADER_BYTES, terms, appender.payloadOffset(value), payloadBytes);
@@ -136,16 +144,21 @@ final class Registrar {
         int offset = buffers.ring().offset(value);
         if (value < buffers.floor()) {
             Recall recall = recalls.find(id, seq);
-            if (recall == null) {
+            long expiredEnd = recall != null && recall.lacks(seq) ? recalls.expiredEnd() : 0;
+            if (recall == null || expiredEnd < 0) {
                 value = client.lastSeq();
                 return Answer.AGAIN;
             }
-            if (recall.hasExpired(seq)) {
-                return Answer.EXPIRED;
+            if (recall.lacks(seq)) {
+                value = 0;
+                return recall.oldest() <= expiredEnd ? Answer.EXPIRED : Answer.MISSING;
             }
             first = recall.frames();
             offset = recall.offsetOf(seq);
             value = recall.positionOf(seq);
+        }
+        if (Frame.client(first, offset) != id || Frame.seq(first, offset) != seq) {
+            throw new DamagedMemoryException(value);
         }
         boolean same = Request.hasPayloadOf(in, at, first, offset);
         if (!same && !isKnownToBeIntact(value)) {
@@ -153,7 +166,10 @@ final class Registrar {
             return Answer.AGAIN;
         }
         counters.increment(same ? Counter.DUPLICATES : Counter.CONFLICTS);
-        return same ? Answer.DUPLICATE : Answer.CONFLICT;
+        if (!same) {
+            return Answer.CONFLICT;
+        }
+        return client.isCopyOf(seq, Request.token(in, at)) ? Answer.OWN_COPY : Answer.DUPLICATE;
     }
 
     /** A flipped bit in the first copy must not be blamed on the client. Returns false if there is no time to check now. */
@@ -172,27 +188,41 @@ final class Registrar {
         return true;
     }
 
-    /** Even a repeated request appends a fence, because only its commit shows that the last number is final. */
-    private Answer open(int id, long expectedGeneration, long token) {
+    /**
+     * The publisher began no earlier than its wait before its ticket was issued, and no later than that wait before now. So
+     * it is turned away as the older one only if that is certain, however long either's requests were delayed.
+     */
+    private Answer open(int id, long ticket, Ring in, long at) {
         Client client = ledger.client(id);
         int generation = client == null ? 0 : client.generation();
-        long previous = client == null ? 0 : client.token();
-        boolean archiveIsFull = appender.position() - fenceReserveBytes >= roomEnd;
-        if (archiveIsFull && !roomWasMeasuredFor(token)) {
-            return Answer.AGAIN;
-        }
-        if (archiveIsFull || generation == Integer.MAX_VALUE || (client == null && !ledger.hasRoomForClient())) {
-            return Answer.FULL;
-        }
-        if (client != null && previous != token && expectedGeneration != generation) {
-            value = generation;
+        long token = Request.token(in, at);
+        long timeNs = stamps.nanoTime();
+        long issuedNs = Math.min(timeNs, Open.issuedNs(ticket, timeNs));
+        long waitedNs = Math.max(0, Open.waitedNs(in, at));
+        if (Open.generation(ticket) != generation || timeNs - issuedNs > Open.validNs(in, at)) {
+            value = Open.ticket(generation, timeNs);
             return Answer.RACED;
         }
-        int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, generation + 1L, Ledger.FENCE_BYTES));
-        terms.putLong(payload, token);
-        terms.putLong(payload + Long.BYTES, previous);
+        value = client == null ? 0 : client.lastSeq();
+        boolean holds = client != null && client.isHeldBy(token);
+        // A time that is yet to come was from a wrong clock, and shows nothing.
+        long holderBeganNs = client == null || client.beganNs() > timeNs ? 0 : client.beganNs();
+        if (!holds && holderBeganNs > 0 && timeNs - waitedNs < holderBeganNs) {
+            return Answer.FENCED;
+        }
+        if (Open.firstSeq(in, at) > value + 1) {
+            return Answer.GAP;
+        }
+        if (generation == Integer.MAX_VALUE || (client == null && !ledger.hasRoomForClient())) {
+            return Answer.TABLE_FULL;
+        }
+        if (appender.position() - fenceReserveBytes >= roomEnd) {
+            return roomWasMeasuredFor(token) ? Answer.FULL : Answer.AGAIN;
+        }
+        // Even a repeated request appends a fence, because only its commit shows that the last number is final.
+        long beganNs = Math.max(issuedNs - waitedNs, holds ? holderBeganNs : 0);
+        ledger.appendFence(appender, id, holds ? client.token() : token, beganNs);
         counters.increment(Counter.FENCES);
-        value = ledger.onFence(id, token).lastSeq();
         return Answer.OPENED;
     }
 
@@ -218,8 +248,7 @@ final class Registrar {
             if (!ledger.hasRoomForRevocation()) {
                 return Answer.FULL;
             }
-            appender.claim(Frame.REVOCATION, 0, argument, 0);
-            ledger.onRevocation(argument);
+            ledger.onRevocation(argument, appender.claim(Frame.REVOCATION, 0, argument, 0));
         }
         return Answer.DONE;
     }

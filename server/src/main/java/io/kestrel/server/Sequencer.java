@@ -103,7 +103,7 @@ final class Sequencer {
         this.epoch = reign.epoch;
         this.queue = new FairQueue(node.settings().keyBytesPerSecond(), geometry.maxPayloadBytes(), node.nowNs());
         this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, stamps, epoch);
-        this.registrar = new Registrar(node, parts, appender, epoch, stepDown);
+        this.registrar = new Registrar(node, parts, appender, stamps, epoch, stepDown);
         this.maxUncommittedBytes = geometry.segmentBytes() / 2;
 
         this.slackBytes = 3 * geometry.strideBytes();
@@ -336,7 +336,7 @@ final class Sequencer {
                 count = 0;
             }
             count++;
-            runEnd = isPositioned(answer) ? value + Frame.bytes(payloadBytes) : value;
+            runEnd = answer.isPositioned() ? value + Frame.bytes(payloadBytes) : value;
             at += Request.bytes(payloadBytes);
         }
         reply(pipe, in, envelope, run, count, runValue);
@@ -344,11 +344,7 @@ final class Sequencer {
     }
 
     private static boolean mayShareReply(Answer answer) {
-        return isPositioned(answer) || answer == Answer.FULL || answer == Answer.GAP;
-    }
-
-    private static boolean isPositioned(Answer answer) {
-        return answer == Answer.SEQUENCED || answer == Answer.DUPLICATE;
+        return answer.isPositioned() || answer == Answer.FULL || answer == Answer.GAP;
     }
 
     private boolean isRevoked(Ring in, long envelope) {
@@ -363,7 +359,7 @@ final class Sequencer {
                     pipe.out(),
                     Handoff.answer(at),
                     count,
-                    isPositioned(answer) ? history.positionOf(answerValue) : answerValue);
+                    answer.isPositioned() ? history.positionOf(answerValue) : answerValue);
             Handoff.putHold(pipe.out(), at, appender.position());
             pipe.write(Handoff.REPLY_BYTES);
         }

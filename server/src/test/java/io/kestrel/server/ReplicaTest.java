@@ -41,7 +41,7 @@ class ReplicaTest {
     private static long receiveCheckpointWithRevocation(EmptyNode node) {
         Geometry geometry = node.context.geometry();
         Ledger leaders = new Ledger(node.context.cluster().id(), geometry);
-        leaders.onRevocation(KEY);
+        leaders.onRevocation(KEY, 0);
         Chain chain = new Chain(geometry);
         chain.startAt(START);
         leaders.appendMarker(new Appender(geometry, node.replica.terms, chain, leaders, () -> 1, 1), 1);

@@ -31,11 +31,8 @@ final class Publishing implements Service {
     private CompletableFuture<Outcome> oldest;
 
     Publishing(Kestrel kestrel, int client, long requested) {
-        this.gateway = kestrel.gateway(client);
+        this.gateway = kestrel.gateway(client, requested);
         long unused = gateway.lastSequenced() + 1;
-        if (requested > unused) {
-            throw new KestrelException("That number skips ahead; client " + client + "'s next is " + unused + ".");
-        }
         this.first = requested == 0 ? unused : requested;
         this.expected = first;
     }

@@ -21,7 +21,7 @@ public enum Answer {
     CONFLICT,
     /** The number before it is not in the stream. The value is the client's last number. */
     GAP,
-    /** The archive or the client table has no room. */
+    /** The archive, or the table of revoked keys, has no room. */
     FULL,
     /** Another publisher has the client ID. The value is the client's last number. */
     FENCED,
@@ -29,13 +29,19 @@ public enum Answer {
     AGAIN,
     /** The client ID is this token's, and its last number is in the value. */
     OPENED,
-    /** The fence's generation is the one in the value, not the one expected. */
+    /** The ticket is missing or out of date: open again, with the one in the value. */
     RACED,
     DONE,
     /** Unasked, and at once: the ID of the history in which the next {@link #LEADING} is, unless that is the original. */
     HISTORY,
     /** Unasked, and at once: how much the connection should have unanswered, as {@link Request#costBytes} counts. */
-    CREDIT;
+    CREDIT,
+    /** The number is in the stream, and its message is not known to have expired, but this node does not have it. */
+    MISSING,
+    /** The client table has no room for that ID, or for another fence of it. */
+    TABLE_FULL,
+    /** As {@link #DUPLICATE}, to the twin whose copies they are. */
+    OWN_COPY;
 
     public static final int BYTES = 16;
 
@@ -56,6 +62,11 @@ public enum Answer {
 
     public static long value(Ring ring, long at) {
         return ring.getLong(at + 8);
+    }
+
+    /** Whether the value is the position of the first of adjacent frames. */
+    public boolean isPositioned() {
+        return this == SEQUENCED || this == DUPLICATE || this == OWN_COPY;
     }
 
     public void put(Ring ring, long at, int count, long value) {

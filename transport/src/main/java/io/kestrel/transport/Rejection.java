@@ -5,12 +5,18 @@ public enum Rejection {
     OTHER_CLUSTER("it belongs to another cluster; check the cluster file"),
     BAD_KEY("it does not accept this key; pass a key of this cluster with the right role"),
     REVOKED("this key has been revoked; ask the operator for a new one"),
-    FULL("it has no room for another session; close some, or raise max_sessions");
+    FULL("it has no room for another session; close some, or raise max_sessions"),
+    REVOKING("a revocation of this key is waiting for a majority; check `kestrel status`");
 
     private final String advice;
 
     Rejection(String advice) {
         this.advice = advice;
+    }
+
+    /** {@link #REVOKED} ends a subscription, so it is not said of a revocation that may yet be cut from the log. */
+    public static Rejection ofRevokedKey(boolean isCommitted) {
+        return isCommitted ? REVOKED : REVOKING;
     }
 
     public String advice() {

@@ -16,15 +16,12 @@ public final class Request {
     public static final int BEGIN = 1;
 
     public static final int MESSAGE = 2;
-    /** Takes over a client ID, if its fence is still the generation in {@code seq} or is this token's already. */
+    /** Takes over a client ID, with the ticket in {@code seq} and on the terms that {@link Open} describes. */
     public static final int OPEN = 3;
     /** Hands leadership to the node in {@code client} (any, if negative), if the epoch is still that in {@code seq}. */
     public static final int STEP_DOWN = 4;
     /** Revokes the key in {@code seq}. */
     public static final int REVOKE = 5;
-
-    /** The token that twin publishers share, so that neither fences the other. */
-    public static final long TWIN_TOKEN = 1;
 
     /** How much a connection may have unanswered until a leader has told it its {@link Answer#CREDIT}. */
     public static final int FIRST_CREDIT_BYTES = 256 << 10;

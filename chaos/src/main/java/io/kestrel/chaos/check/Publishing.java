@@ -3,7 +3,6 @@ package io.kestrel.chaos.check;
 import io.kestrel.chaos.history.Event;
 import io.kestrel.chaos.history.Event.Delivered;
 import io.kestrel.client.Failure;
-import io.kestrel.client.Publisher;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -159,9 +158,9 @@ final class Publishing {
         if (attempt.outcome instanceof Event.Failed failed) {
             verdict.count("answers: " + failed.failure() + (isIn ? ", and in the stream" : ""), 1);
             checkFailure(attempt, failed, message, isIn);
-        } else if (attempt.outcome instanceof Event.Acked ack && ack.position() == Publisher.EXPIRED) {
-            verdict.count("answers: sequenced before, and expired", 1);
-            verdict.require(run.expires() && message != null, 3, "only what was sequenced expires", attempt);
+            if (failed.failure() == Failure.EXPIRED || failed.failure() == Failure.MISSING) {
+                verdict.require(run.expires() && message != null, 3, "only what was sequenced expires", attempt);
+            }
         } else if (attempt.outcome instanceof Event.Acked ack) {
             verdict.count(ack.duplicate() ? "answers: sequenced before" : "answers: sequenced", 1);
             verdict.require(

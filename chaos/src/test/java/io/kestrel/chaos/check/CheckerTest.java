@@ -114,7 +114,7 @@ class CheckerTest {
                 arguments("a duplicate is called one", "100 true", "100 false"),
                 arguments("a duplicate is called one", "200 false", "200 true"),
                 arguments("a conflict is with other bytes", "43 0 1 999", "43 0 1 701"),
-                arguments("only what was sequenced expires", "100 true", "-1 true"),
+                arguments("only what was sequenced expires", "Acked 42 0 1 100 true", "Failed 42 0 1 EXPIRED"),
                 arguments("a publisher learns its last number", "Opened 61 2 1", "Opened 61 2 0"),
                 arguments("a fenced publisher gets nothing more in", "4000 812", "4000 802"),
                 arguments("only a newer publisher fences", "Acked 70 2 2 400 false", "Failed 70 2 2 FENCED"),

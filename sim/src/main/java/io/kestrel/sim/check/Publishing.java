@@ -92,12 +92,7 @@ public final class Publishing implements Publisher.Listener {
     public void onSequenced(long seq, long position, boolean duplicate) {
         History.Offer offer = answer(seq);
         Entry entry = chronicle.claim(client, seq, this);
-        if (position == Publisher.EXPIRED) {
-            world.mark(Mark.ACKNOWLEDGED_AS_EXPIRED);
-            if (entry.position() >= chronicle.keptFrom()) {
-                throw new Violation("%s was told that %s has expired, but it must be kept", this, entry);
-            }
-        } else if (position != entry.position()) {
+        if (position != entry.position()) {
             throw new Violation("%s was told position %d for %s", this, position, entry);
         } else if (!Arrays.equals(offer.payload, entry.payload())) {
             throw new Violation("%s took %s, which has other bytes, for its own", this, entry);
@@ -121,6 +116,12 @@ public final class Publishing implements Publisher.Listener {
                 && Arrays.equals(chronicle.claim(client, seq, this).payload(), offer.payload)) {
             throw new Violation("%s was told of a conflict for number %d, which has the same bytes", this, seq);
         }
+        if (failure == Failure.EXPIRED || failure == Failure.MISSING) {
+            Entry entry = chronicle.claim(client, seq, this);
+            if (entry.position() >= chronicle.keptFrom()) {
+                throw new Violation("%s was told that %s has expired, but it must be kept", this, entry);
+            }
+        }
         if (failure == Failure.FENCED && history.publishers(client).stream().noneMatch(this::mayBeFencedBy)) {
             throw new Violation("%s was fenced, but has no successor", this);
         }
@@ -132,6 +133,7 @@ public final class Publishing implements Publisher.Listener {
                     case CONFLICT -> Mark.REFUSED_AS_CONFLICT;
                     case FULL, AFTER_GAP -> Mark.REFUSED_AS_FULL;
                     case FENCED -> Mark.PUBLISHER_TOLD_FENCED;
+                    case EXPIRED -> Mark.RETRY_TOLD_EXPIRED;
                     default -> Mark.OUTCOME_UNKNOWN;
                 });
     }

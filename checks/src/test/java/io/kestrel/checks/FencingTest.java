@@ -1,0 +1,85 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Failure;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.PlainClient.Caller;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only a live, newer publisher fences, and a fence is never lifted. All times are virtual. */
+class FencingTest {
+    private final Rig rig = new Rig();
+    private final Desk first = new Desk(rig, SECOND);
+    private final Desk second = new Desk(rig, SECOND);
+
+    @Test
+    void fencedTwinStaysSoWhenAnotherTwinOpens() {
+        Caller old = first.awaitOpen(first.client.twin(1));
+        second.awaitOpen(second.client.gateway(1));
+        Caller successor = second.awaitOpen(second.client.twin(1));
+
+        assertThat(first.publish(old, 1, "stale")).isEqualTo(new Outcome.Unknown(1, Failure.FENCED.reason()));
+        assertThat(second.publish(successor, 1, "fresh")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void openingThatWasHeldUpDoesNotFenceOneThatBeganLater(boolean leaderChanges) {
+        Desk patient = new Desk(rig, 60 * SECOND).cutOff();
+        Caller older = patient.client.gateway(1);
+        older.publish(Desk.message("stale"));
+        rig.world.runFor(leaderChanges ? 3 * SECOND : 20 * MS);
+        Caller newer = second.awaitOpen(second.client.gateway(1));
+        if (leaderChanges) {
+            rig.programs[rig.leader()].kill();
+        }
+
+        patient.mend();
+
+        assertThat(patient.awaitLast(older)).isEqualTo(new Outcome.Refused(Outcome.NO_SEQ, Failure.FENCED.reason()));
+        assertThat(second.publish(newer, "fresh")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void openingThatBeganLaterFencesOneThatGotThroughFirst() {
+        Desk earlier = new Desk(rig, 60 * SECOND).cutOff();
+        Desk later = new Desk(rig, 60 * SECOND).cutOff();
+        Caller older = earlier.client.gateway(1);
+        rig.world.runFor(SECOND);
+        Caller newer = later.client.gateway(1);
+        rig.world.runFor(5 * SECOND);
+        earlier.mend();
+        earlier.awaitOpen(older);
+
+        later.mend();
+
+        assertThat(later.publish(newer, "fresh")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void openingThatHasTimedOutFencesNobodyUntilItsGatewayIsUsedAgain() {
+        Caller live = first.awaitOpen(first.client.gateway(1));
+        Caller failed = second.cutOff().client.gateway(1);
+        assertThat(second.publish(failed, "never sent")).isInstanceOf(Outcome.Refused.class);
+
+        second.mend();
+        rig.world.runFor(3 * SECOND);
+
+        assertThat(first.publish(live, "one")).isInstanceOf(Outcome.Sequenced.class);
+        assertThat(second.publish(failed, "two")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void openingWhoseFirstNumberSkipsAheadFencesNobody() {
+        Caller live = first.awaitOpen(first.client.gateway(1));
+
+        assertThat(second.publish(second.client.gateway(1, 5), 5, "skips"))
+                .isEqualTo(new Outcome.Unknown(5, "this number skips ahead; the client's next number is 1"));
+        assertThat(first.publish(live, "one")).isInstanceOf(Outcome.Sequenced.class);
+    }
+}

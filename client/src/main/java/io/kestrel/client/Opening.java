@@ -1,0 +1,41 @@
+package io.kestrel.client;
+
+import io.kestrel.log.Ring;
+import io.kestrel.transport.Open;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One publisher's asking for its client ID. The first request only fetches a ticket, and the next takes the ID over on
+ * the terms that {@link Open} describes.
+ */
+final class Opening {
+    /** A ticket is good for this long, and for twice as long as it took to get, so that a slow cluster can be opened too. */
+    private static final long TICKET_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final long beganNs;
+
+    /** The number of the first message that is to follow, or 0. */
+    long firstSeq;
+    /** Nobody waits for the ID after this, so it is not asked for. */
+    long deadlineNs = Long.MAX_VALUE;
+    /** Whether a request is in the outbox. */
+    boolean isAsking;
+    /** That of this publisher's own fence, or 0 if it has none yet. */
+    int generation;
+    /** Why it has not got the ID, if a leader has said so. */
+    String obstacle;
+
+    private long askedNs;
+
+    Opening(long beganNs, long firstSeq) {
+        this.beganNs = beganNs;
+        this.firstSeq = firstSeq;
+    }
+
+    void putTerms(Ring ring, long request, long nowNs) {
+        long ticketNs = TICKET_NS + (isAsking ? 2 * (nowNs - askedNs) : 0);
+        Open.putTerms(ring, request, nowNs - beganNs, Math.min(nowNs + ticketNs, deadlineNs) - nowNs, firstSeq);
+        isAsking = true;
+        askedNs = nowNs;
+    }
+}

@@ -1,0 +1,16 @@
+# wrong-14: other bytes were called sequenced, and both twins were told "duplicate"
+
+**Found by** an independent check of 9013643.
+
+**How it showed.** A new order under an expired number was called sequenced, and `pub` exited 0. Across a change of leader, both twins were told that a message was a duplicate. The documents admitted both as limits.
+
+**Cause.** The client counted `EXPIRED` as a success. The log did not say whose copy a twin's message was, so a twin could not tell its own resend from the other's.
+
+**Fix.** `EXPIRED` is a failure that is no refusal: the outcome is *unknown*, with a reason that says so. The leader appends a *twin* record whenever the twin whose copies it takes changes, every ledger remembers that beside
+the recent positions, and a twin's own copy is answered `OWN_COPY`.
+
+**Test.** `MissingOrExpiredTest.otherBytesUnderAnExpiredNumberAreNotCalledSequenced`; `TrueOutcomeTest.twinThatResendsToANewLeaderIsToldWhichCopiesWereItsOwn`. The checkers of `sim` and `chaos` hold the
+failure to the rule that they held the success to, and the audit now demands *unknown*.
+
+**Cost.** `Publisher.EXPIRED` is gone from the API, and a SoupBinTCP retry of an expired number ends its session. The log has a new record of 16 bytes, which older builds pass over, for each change between twins. A twin's client ID takes
+2 more bytes for each recent position. A resend from beyond those positions is still called a duplicate.

@@ -1,0 +1,14 @@
+# wrong-3, for publishers: a retry was called expired, and so sequenced, though its first copy was kept
+
+**Found by** an independent check of 9013643.
+
+**How it showed.** Other bytes under a number that subscribers still got were called sequenced: by a leader with a smaller disk than its peers, and after the store's mount had been away.
+
+**Cause.** The leader took its own oldest position for the cluster's, and cached that answer for good.
+
+**Fix.** A number from before the leader's archive is `EXPIRED` only if that much is [on record as expired](wrong-3-missing-called-expired.md), and otherwise `MISSING`. Both are *unknown* to the caller, each with its
+reason. The cache holds that a number is too old only until the archive reaches further back. A search also gallops past a hole in the store, which used to fail retries of numbers far from it.
+
+**Test.** `MissingOrExpiredTest.leaderThatKeepsLessThanItsPeersCallsNoRetryExpiredOrSequenced` and `holeInTheStoreFailsOnlyTheRetriesWhoseFirstCopyIsInIt`; `RecallTest`.
+
+**Cost.** A new answer on the wire. The leader does not fetch the first copy from a peer that has it, so such a retry gets an error, and not its position, until another node leads.

@@ -1,0 +1,19 @@
+# wrong-7: an opening that was old, had failed or was rejected fenced the live publisher
+
+**Found by** an independent check of 9013643.
+
+**How it showed.** A publisher that started while cut off fenced a newer one when its link returned, even after its owner had been told that it had failed. So did a SoupBinTCP login that was then rejected, and one
+that its client had given up while the relay was paused.
+
+**Cause.** An opening was repeated until it won. The relay opened the ID before it checked the number, or the connection.
+
+**Fix.** - An `OPEN` needs a ticket with the leader's time, and says how long its publisher had waited. That bounds when the publisher began from both sides, without any client's wall clock. The fence records the lower bound, and an
+  opening whose upper bound is earlier is told that it is fenced. Comparing with the time of the fence itself was rejected: a dead process's delayed request would then have turned its successor away.
+- A gateway asks only while a call waits for it, and its ticket runs out with that call's timeout. A later call asks again, as the same publisher of the same age.
+- An `OPEN` can name its first number, and appends nothing if that skips ahead: `Kestrel.gateway(client, firstSeq)`, which the relay uses.
+- The relay does not carry out a login behind which the connection is already closed.
+
+**Test.** `FencingTest`; `SoupBinTcpIT.aLoginThatIsRejectedOrWasGivenUpFencesNobody`.
+
+**Cost.** The wire format changed, and a fence has 32 bytes for 16; older fences are still read. A new client ID takes two round trips to open, as a known one did. Checkpoints do not hold the time, so a leader that
+knows a fence only from one lets any opening that still waits displace it. Across a change of leader the times are compared with 2 s of tolerance, which is how far two leaders' clocks may differ.

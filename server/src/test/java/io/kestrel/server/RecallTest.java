@@ -1,0 +1,83 @@
+package io.kestrel.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.Shelf;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.consensus.Client;
+import io.kestrel.consensus.Ledger;
+import io.kestrel.log.Appender;
+import io.kestrel.log.Chain;
+import io.kestrel.log.Frame;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.TermBuffers;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class RecallTest {
+    private static final int CLIENT = 7;
+    private static final Geometry GEOMETRY = new Geometry(16 << 10, 4 << 10);
+
+    private final TermBuffers terms = TermBuffers.create(
+            new UnsafeBuffer(new byte[TermBuffers.regionBytes(GEOMETRY.segmentBytes(), 4)]), GEOMETRY.segmentBytes());
+    private final StreamReader reader = new StreamReader(terms, Shelf.NONE, GEOMETRY);
+    private final Chain chain = new Chain(GEOMETRY);
+    /** Each message is a batch. By number, less one: its position, and its batch's end. */
+    private final List<Long> positions = new ArrayList<>();
+
+    private final List<Long> ends = new ArrayList<>();
+
+    @Test
+    void commitThatMovesOnDuringASearchShiftsNoNumberOntoAnotherMessage() {
+        appendUntil(3L * GEOMETRY.strideBytes());
+        int committed = (int) ends.stream()
+                .filter(end -> end < 3L * GEOMETRY.strideBytes() / 2)
+                .count();
+        terms.publish(ends.get(committed - 1));
+        UnsafeBuffer racing = new UnsafeBuffer(new byte[GEOMETRY.strideBytes()]) {
+            @Override
+            public void putBytes(int index, DirectBuffer from, int fromIndex, int length) {
+                super.putBytes(index, from, fromIndex, length);
+                if (length < capacity()) {
+                    terms.publish(ends.getLast());
+                }
+            }
+        };
+
+        Recall recall = Recall.search(reader, racing, CLIENT, 1);
+
+        assertThat(terms.commit()).isEqualTo(ends.getLast());
+        assertThat(recall.covers(CLIENT, committed, 0)).isTrue();
+        for (int seq = 1; recall.covers(CLIENT, seq, 0); seq++) {
+            assertThat(recall.positionOf(seq)).isEqualTo(positions.get(seq - 1));
+        }
+    }
+
+    @Test
+    void thatANumberIsTooOldIsForgottenOnceTheArchiveReachesFurtherBack() {
+        appendUntil(6L * GEOMETRY.segmentBytes());
+        terms.publish(ends.getLast());
+
+        Recall recall = Recall.search(reader, new UnsafeBuffer(new byte[GEOMETRY.strideBytes()]), CLIENT, 1);
+
+        assertThat(recall.lacks(1)).isTrue();
+        assertThat(recall.covers(CLIENT, 1, reader.oldest())).isTrue();
+        assertThat(recall.covers(CLIENT, 1, 0)).isFalse();
+    }
+
+    private void appendUntil(long end) {
+        Ledger ledger = new Ledger(42, GEOMETRY);
+        Appender appender = new Appender(GEOMETRY, terms, chain, ledger, () -> 0, 1);
+        ledger.appendMarker(appender, 1);
+        Client client = ledger.appendFence(appender, CLIENT, -1, 0);
+        for (long seq = 1; chain.position() < end; seq++) {
+            positions.add(appender.claim(Frame.MESSAGE, CLIENT, seq, 100));
+            ledger.onMessage(client, seq, positions.getLast());
+            appender.flush();
+            ends.add(chain.position());
+        }
+    }
+}

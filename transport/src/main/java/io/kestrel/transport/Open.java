@@ -1,0 +1,59 @@
+package io.kestrel.transport;
+
+import io.kestrel.log.Ring;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The terms of a {@link Request#OPEN}, which let only a live, newer publisher fence another.
+ *
+ * <p>The request's number is a <i>ticket</i> from an earlier {@link Answer#RACED}: the generation of the client's fence,
+ * and the leader's time. The generation makes the take-over a compare-and-set, so a request that was delayed cannot fence a
+ * successor. The time shows how old the request is, and with the wait in its payload, when its publisher began. No
+ * client's wall clock is involved.
+ */
+public final class Open {
+    public static final int PAYLOAD_BYTES = 24;
+    public static final long NO_TICKET = -1;
+
+    private static final int WAITED_NS = Request.HEADER_BYTES;
+    private static final int VALID_NS = WAITED_NS + Long.BYTES;
+    private static final int FIRST_SEQ = VALID_NS + Long.BYTES;
+    private static final long MILLISECOND_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private Open() {}
+
+    public static long ticket(int generation, long timeNs) {
+        return (timeNs / MILLISECOND_NS) << Integer.SIZE | generation;
+    }
+
+    public static int generation(long ticket) {
+        return (int) ticket;
+    }
+
+    /** A ticket holds only the low 32 bits of its milliseconds, so this is the nearest time that has those. */
+    public static long issuedNs(long ticket, long timeNs) {
+        long nowMs = timeNs / MILLISECOND_NS;
+        return (nowMs - ((int) nowMs - (int) (ticket >>> Integer.SIZE))) * MILLISECOND_NS;
+    }
+
+    public static void putTerms(Ring ring, long request, long waitedNs, long validNs, long firstSeq) {
+        ring.putLong(request + WAITED_NS, waitedNs);
+        ring.putLong(request + VALID_NS, validNs);
+        ring.putLong(request + FIRST_SEQ, firstSeq);
+    }
+
+    /** How long before the ticket reached it the publisher had begun to open. */
+    public static long waitedNs(Ring ring, long request) {
+        return ring.getLong(request + WAITED_NS);
+    }
+
+    /** The request takes nothing over if its ticket is older than this. */
+    public static long validNs(Ring ring, long request) {
+        return ring.getLong(request + VALID_NS);
+    }
+
+    /** The request takes nothing over if this number would skip ahead. */
+    public static long firstSeq(Ring ring, long request) {
+        return ring.getLong(request + FIRST_SEQ);
+    }
+}
