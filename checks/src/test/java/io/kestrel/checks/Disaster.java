@@ -153,6 +153,13 @@ final class Disaster {
             drive.replace(folder.copy());
         }
 
+        /** Keeps the threads whose names start so off the processor. */
+        void hold(String thread, long durationNs) {
+            program.tasks().stream()
+                    .filter(task -> task.name().startsWith(thread))
+                    .forEach(task -> task.hold(durationNs));
+        }
+
         void wipe() {
             comeBackWith(new Folder(world));
         }

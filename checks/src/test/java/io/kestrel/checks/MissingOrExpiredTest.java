@@ -160,7 +160,7 @@ class MissingOrExpiredTest {
     @Test
     void retryThatWaitsForTheStoreDoesNotHoldUpItsClientsRetriesFromTheDisk() {
         publishWithColdTier();
-        cluster.bucket.limitBandwidth(1, Bucket.Sharing.EACH_CALL);
+        cluster.sites.forEach(site -> site.hold("disk-cold", 3600 * SECOND));
         assertThat(retryOfTheFirstNumber()).containsExactly(Failure.TIMED_OUT);
 
         long onDisk =
