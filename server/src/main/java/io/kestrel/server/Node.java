@@ -181,7 +181,7 @@ public final class Node implements AutoCloseable {
                 replica,
                 handoffs,
                 addReplicators(node, storage, peers.challenges),
-                new Recalls(archive, counters),
+                archive,
                 retention,
                 keeping,
                 keeping.coldTierCheck,
