@@ -107,7 +107,7 @@ public final class S3Store implements Store {
     @Override
     public List<String> list(String after, int limit) {
         try {
-            // A page may be short, or empty, and still not be the last.
+            // A page may be short, or empty, and still not be the last. Not every server knows start-after.
             return client()
                     .listObjectsV2Paginator(request -> request.bucket(bucket)
                             .prefix(prefix)
@@ -115,8 +115,9 @@ public final class S3Store implements Store {
                             .maxKeys(limit))
                     .stream()
                     .flatMap(page -> requireWhole(page).contents().stream())
-                    .limit(limit)
                     .map(object -> object.key().substring(prefix.length()))
+                    .filter(name -> name.compareTo(after) > 0)
+                    .limit(limit)
                     .toList();
         } catch (SdkException e) {
             throw failure("list", e);
