@@ -2,6 +2,7 @@ package io.kestrel.sim;
 
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,10 @@ class RecoveringLeaderTest {
         Member rebooted = stage.leader();
         List<Member> others = stage.followers();
         stage.gateway.program.pause();
-        stage.world.runFor(20 * MS);
+        // A marker follows the last commit by 20 ms. A leader that loses that one, and its followers not, cannot win.
+        stage.world.runFor(60 * MS);
+        assertThat(others)
+                .allMatch(other -> other.state().durable() == rebooted.state().durable());
         Faults apart = new Faults(stage.venue);
         apart.partition(List.of(others.getFirst().machine), List.of(others.getLast().machine), LONG);
         boolean[] won = {false};
