@@ -3,12 +3,25 @@
 
 usage: KESTREL_PASSWORD=... publish.py HOST:PORT USER CLIENT-ID
 """
-import os, socket, struct, sys, time
+import os, socket, struct, sys, threading, time
 
 host, port = sys.argv[1].split(":")
 user, client, password = sys.argv[2], sys.argv[3], os.environ["KESTREL_PASSWORD"]
 link, seq = None, 0  # 0 asks the relay for this client's next number.
 unsettled = False  # whether message `seq` has been sent, and has had no answer
+sending = threading.Lock()  # held for each exchange, so that no heartbeat gets inside a packet or before a login
+
+
+def keep_alive():
+    """The relay drops a silent session, and to log in again would fence a standby that has taken over meanwhile."""
+    while True:
+        time.sleep(1)
+        with sending:
+            try:
+                if link is not None:
+                    link.sendall(b"\0\1R")
+            except OSError:
+                pass  # The next exchange finds out why.
 
 
 def give_up(why):
@@ -26,6 +39,8 @@ def exchange(packet):
             why = body.decode()
         if kind == b"+" and body.startswith(b"refused"):
             sys.exit(why)
+        if kind == b"+" and body.startswith((b"fenced", b"expired")):
+            give_up(why)
         if kind == b"J" and not (unsettled and body == b"S"):  # S may pass, as when there is no leader.
             give_up(why)
         if kind in b"AS" and len(body) == length - 1:
@@ -33,7 +48,8 @@ def exchange(packet):
     raise ConnectionError(why)
 
 
-for line in filter(None, (line.rstrip(b"\n") for line in sys.stdin.buffer)):
+def publish(line):
+    global link, incoming, seq, unsettled
     for attempt in range(30):
         try:
             if link is None:
@@ -50,3 +66,9 @@ for line in filter(None, (line.rstrip(b"\n") for line in sys.stdin.buffer)):
             time.sleep(1)
     else:
         give_up("Gave up.")
+
+
+threading.Thread(target=keep_alive, daemon=True).start()
+for line in filter(None, (line.rstrip(b"\n") for line in sys.stdin.buffer)):
+    with sending:
+        publish(line)

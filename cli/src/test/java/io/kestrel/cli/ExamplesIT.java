@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Kestrel;
 import io.kestrel.client.os.KeyFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,23 +49,7 @@ class ExamplesIT {
     @Test
     void pythonPublisherSettlesItsMessageAfterAnOutageInWhichItsLoginWasRejected() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
-            Path key = Files.createDirectory(cluster.folder.resolve("users")).resolve("gw.key");
-            cluster.run("key", "add", "--role=publish", "--client=3", "--out", key)
-                    .succeeds();
-            int port = ProcessCluster.freePorts(2);
-            String soup = "127.0.0.1:" + (port + 1);
-            cluster.run("relay", "--json", "--listen=127.0.0.1:" + port, "--soup=" + soup)
-                    .awaitJson(1);
-            ProcessBuilder python = new ProcessBuilder("python3", "publish.py", soup, "gw", "3")
-                    .directory(Path.of("../examples/python").toFile());
-            python.environment()
-                    .put(
-                            "KESTREL_PASSWORD",
-                            cluster.run("key", "password", key)
-                                    .succeeds()
-                                    .stdout()
-                                    .strip());
-            try (Run writer = new Run(cluster.folder, python)) {
+            try (Run writer = pythonPublisher(cluster)) {
                 writer.type("one\n");
                 Run.until("the first answer", () -> !writer.stdout().isEmpty());
                 int leader = cluster.leader();
@@ -82,6 +67,58 @@ class ExamplesIT {
                 assertThat(cluster.replay()).hasSize(2);
             }
         }
+    }
+
+    @Test
+    void pythonPublisherStopsWhenItIsFenced() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                Run writer = pythonPublisher(cluster)) {
+            writer.type("one\n");
+            Run.until("the first answer", () -> !writer.stdout().isEmpty());
+            cluster.publish(3, "standby\n");
+
+            writer.type("zombie\n").endInput();
+
+            assertThat(writer.exitCode()).isOne();
+            assertThat(writer.stderr()).startsWith("fenced 2");
+        }
+    }
+
+    @Test
+    void engineThatStartsWhileItsResultsClusterIsAwayPublishesOnceThatIsBack()
+            throws IOException, InterruptedException {
+        try (ProcessCluster orders = ProcessCluster.started(3);
+                ProcessCluster results = ProcessCluster.started(3)) {
+            orders.publish(7, "BUY 102 3\n");
+            results.kill(results.ids());
+            try (Run engine = engine(orders, results)) {
+                Run.until("it has started", () -> !engine.stdout().isEmpty());
+                // Nothing shows that its first result has timed out.
+                Thread.sleep(Kestrel.Options.DEFAULTS.timeout().plusSeconds(1));
+
+                results.ids().forEach(results::start);
+                results.awaitHealthy();
+
+                Run reader = results.run("sub", "--from=start");
+                Run.until("a result", () -> reader.stdout().contains("BUY 102 3"));
+            }
+        }
+    }
+
+    /** As client 3, through a relay that it starts. */
+    private static Run pythonPublisher(ProcessCluster cluster) throws IOException {
+        Path key = Files.createDirectory(cluster.folder.resolve("users")).resolve("gw.key");
+        cluster.run("key", "add", "--role=publish", "--client=3", "--out", key).succeeds();
+        int port = ProcessCluster.freePorts(2);
+        String soup = "127.0.0.1:" + (port + 1);
+        cluster.run("relay", "--json", "--listen=127.0.0.1:" + port, "--soup=" + soup)
+                .awaitJson(1);
+        ProcessBuilder python = new ProcessBuilder("python3", "publish.py", soup, "gw", "3")
+                .directory(Path.of("../examples/python").toFile());
+        String password =
+                cluster.run("key", "password", key).succeeds().stdout().strip();
+        python.environment().put("KESTREL_PASSWORD", password);
+        return new Run(cluster.folder, python);
     }
 
     private static Run engine(ProcessCluster orders, ProcessCluster results) throws IOException {

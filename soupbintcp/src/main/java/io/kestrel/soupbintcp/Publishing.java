@@ -1,5 +1,6 @@
 package io.kestrel.soupbintcp;
 
+import io.kestrel.client.Failure;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
@@ -89,7 +90,15 @@ final class Publishing implements Service {
                         .array();
             case Outcome.Refused no -> throw new KestrelException("refused " + no.seq() + ": " + no.reason() + ".");
             case Outcome.Unknown maybe ->
-                throw new KestrelException("unknown " + maybe.seq() + ": " + maybe.reason() + ".");
+                throw new KestrelException(wordFor(maybe) + " " + maybe.seq() + ": " + maybe.reason() + ".");
         };
+    }
+
+    /** A client answers "unknown" by logging in and sending again, which here would fence its successor, or never end. */
+    private static String wordFor(Outcome.Unknown maybe) {
+        if (maybe.reason().equals(Failure.FENCED.reason())) {
+            return "fenced";
+        }
+        return maybe.reason().equals(Failure.EXPIRED.reason()) ? "expired" : "unknown";
     }
 }

@@ -8,8 +8,10 @@ import io.kestrel.log.From;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /**
  * One copy of the matching engine. Every copy numbers its results 1, 2, 3 and publishes them as twins of one client ID,
@@ -20,7 +22,11 @@ public final class Engine {
     private static final int ORDERS_PER_SNAPSHOT = 200;
 
     private final Path snapshotFile;
-    private final List<Pending> pending = new ArrayList<>();
+    /** Results are settled in order, on a thread of their own, as the next order may be long in coming. */
+    private final Executor settler =
+            Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+
+    private CompletableFuture<Void> settled = CompletableFuture.completedFuture(null);
 
     private Engine(Path snapshotFile) {
         this.snapshotFile = snapshotFile;
@@ -50,7 +56,8 @@ public final class Engine {
                     .map(parsed -> book.apply(order.position(), parsed))
                     .orElse(List.of());
             for (Result result : made) {
-                pending.add(Pending.publish(results, ++seq, result.bytes()));
+                Pending pending = Pending.publish(results, ++seq, result.bytes());
+                settled = CompletableFuture.runAsync(() -> settleOrExit(pending), settler);
             }
             if (++handled % ORDERS_PER_SNAPSHOT == 0) {
                 save(new Snapshot(order.nextPosition(), seq, book.resting()));
@@ -60,9 +67,17 @@ public final class Engine {
 
     /** A restart never makes the earlier results again, so they must be in the stream first. */
     private void save(Snapshot snapshot) throws IOException {
-        pending.forEach(Pending::position);
-        pending.clear();
+        settled.join();
         snapshot.write(snapshotFile);
+    }
+
+    private static void settleOrExit(Pending result) {
+        try {
+            result.settle();
+        } catch (RuntimeException e) {
+            System.err.println(e.getMessage());
+            System.exit(1);
+        }
     }
 
     private static void exitAtEndOfInput() {
