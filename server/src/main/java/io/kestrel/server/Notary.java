@@ -80,7 +80,7 @@ final class Notary implements Worker {
         this.history = parts.storage.history().id();
         this.socket = network.open(node.cluster().notaryAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
-        this.peerSeal = new Seal(node.key().write());
+        this.peerSeal = Accounts.seal(node.key(), node.cluster());
         this.accounts = new Accounts(node.host(), network, node.cluster(), node.key(), this::onAccount);
     }
 
@@ -202,6 +202,12 @@ final class Notary implements Worker {
         return allowed ? new Seal(Key.proof(node.key().root(), grant)) : null;
     }
 
+    /** Peers choose where to copy from by this, so a node that has lost its first files must not claim them. */
+    private long firstHeld() {
+        long first = parts.storage.segments.firstFile();
+        return first == Long.MAX_VALUE ? parts.storage.segments.oldest() : first;
+    }
+
     private void answer(long to, Seal seal) {
         ColdTier tier = parts.tier;
         Imprint imprint = query.segment() > sealer.frontier() ? null : sealer.get(query.segment());
@@ -209,7 +215,7 @@ final class Notary implements Worker {
         wire.begin(account)
                 .nonce(query.nonce())
                 .asked(query.segment())
-                .oldest(parts.storage.segments.oldest())
+                .oldest(seal == peerSeal ? firstHeld() : parts.storage.segments.oldest())
                 .commit(parts.storage.terms.commit())
                 .agreedEnd(parts.agreedEnd())
                 .expiredEnd(parts.storage.segments.expiry().end())

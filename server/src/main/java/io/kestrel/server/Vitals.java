@@ -2,6 +2,7 @@ package io.kestrel.server;
 
 import io.kestrel.archive.Shelf;
 import io.kestrel.client.NodeState;
+import io.kestrel.client.Setting;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.Vouching;
@@ -10,12 +11,15 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** What the core tells the other threads, and the operator, of the node's state. */
 final class Vitals {
     private final Context node;
     private final Shelf shelf;
     private final long members;
+    /** By peer, a bit for each {@link Setting} in which it differs from this node. */
+    private final AtomicIntegerArray differences;
 
     private volatile NodeState.Role role = NodeState.Role.RECOVERING;
     private volatile DiskState disk;
@@ -31,6 +35,7 @@ final class Vitals {
         this.node = node;
         this.shelf = shelf;
         this.members = node.cluster().membersChecksum();
+        this.differences = new AtomicIntegerArray(node.cluster().size());
     }
 
     void update(Election election, Replica replica, long newBehindBytes, long newCatchUpNs) {
@@ -50,6 +55,15 @@ final class Vitals {
         catchUpNs = newCatchUpNs;
         node.counters().set(Counter.VOUCHED_UNCONFIRMED, election.vouching() == Vouching.NONE ? 0 : 1);
         node.counters().set(Counter.CUT_OFF_BYTES, Math.max(0, replica.cut().statedCommit() - replica.durable()));
+    }
+
+    /** Returns whether that is a change. */
+    boolean setDifferences(int peer, int bits) {
+        return differences.getAndSet(peer, bits) != bits;
+    }
+
+    int differences(int peer) {
+        return peer < differences.length() ? differences.get(peer) : 0;
     }
 
     boolean leads() {
@@ -75,6 +89,7 @@ final class Vitals {
                 disk,
                 members,
                 history.id(),
+                NodeState.differences(node.cluster().size(), this::differences),
                 counters);
     }
 }
