@@ -8,4 +8,6 @@
 
 **Fix.** The node passes on its `aws.*`, `http.*`, `https.*` and `javax.net.*` properties, over the child's stdin so that no secret is on a command line.
 
-**Test.** `S3AnswersIT.credentialsThatAreGivenAsPropertiesReachANodesClient`. **Cost.** None.
+A check of that fix found that `java.io.tmpdir`, the remedy for [crash-5](crash-5-zstd-could-not-load.md), did not reach the child either. It is now on its command line.
+
+**Tests.** `AgentStoreIT.agentUsesTheNodesTemporaryFolder`, and `S3AnswersIT.credentialsThatAreGivenAsPropertiesReachANodesClient`. **Cost.** None.

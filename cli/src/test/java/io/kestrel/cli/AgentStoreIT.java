@@ -15,6 +15,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AgentStoreIT {
     @Test
+    void agentUsesTheNodesTemporaryFolder(@TempDir Path folder, @TempDir Path temporary) throws IOException {
+        String usual = System.setProperty("java.io.tmpdir", temporary.toString());
+        try (S3Proxy s3 = new S3Proxy(folder);
+                Store store = new AgentStore("s3://archive/orders", s3.endpoint())) {
+            store.delete("0/object");
+
+            assertThat(temporary).isDirectoryContaining("glob:**/kestrel-s3-*");
+        } finally {
+            System.setProperty("java.io.tmpdir", usual);
+        }
+    }
+
+    @Test
     void storeIsReachedAgainAfterItsSocketIsSweptAway(@TempDir Path folder)
             throws IOException, ReflectiveOperationException {
         try (S3Proxy s3 = new S3Proxy(folder);

@@ -21,7 +21,8 @@ import org.agrona.concurrent.NanoClock;
 
 /**
  * The stream, in order and with no gap or repeat, for one thread to read. Reading slowly never slows a publisher:
- * {@link #isBehind} says when the messages are stale, and what has left memory comes from the archive instead.
+ * {@link #isBehind} says when the messages are stale, and what has left memory comes from the archive instead. A
+ * virtual thread that waits looks once a millisecond, so use a platform thread for the lowest latency.
  *
  * <pre>{@code
  * try (Subscription orders = kestrel.subscribe(From.position(saved))) {

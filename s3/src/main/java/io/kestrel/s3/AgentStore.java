@@ -47,6 +47,7 @@ public final class AgentStore implements Store {
                 "-Xmx256m",
                 "-XX:MaxDirectMemorySize=8g",
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "-Djava.io.tmpdir=" + System.getProperty("java.io.tmpdir"),
                 "--class-path=" + System.getProperty("java.class.path"),
                 Agent.class.getName(),
                 location,

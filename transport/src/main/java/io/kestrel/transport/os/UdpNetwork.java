@@ -4,12 +4,16 @@ import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * One thread's UDP sockets, which share a batch each way. Sockets join an epoll set only once {@link #select} is used,
  * because membership costs every sender a callback even while the receiver spins.
  */
 public final class UdpNetwork implements Network {
+    private static final long VIRTUAL_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private final List<UdpSocket> sockets = new ArrayList<>();
     private final Doorbell doorbell = new Doorbell();
     private ReceiveBatch receiveBatch;
@@ -52,7 +56,13 @@ public final class UdpNetwork implements Network {
     public void await(long timeoutNs) {
         requireOpen();
         flush();
-        if (doorbell.sleep(timeoutNs) && epoll != null) {
+        boolean isVirtual = Thread.currentThread().isVirtual();
+        if (isVirtual) {
+            // A native call would keep its carrier from all other virtual threads. If it is interrupted it cannot park.
+            LockSupport.parkNanos(Math.min(timeoutNs, VIRTUAL_NAP_NS));
+            Thread.yield();
+        }
+        if (doorbell.sleep(isVirtual ? 0 : timeoutNs) && epoll != null) {
             epoll.markReadySockets();
         }
     }

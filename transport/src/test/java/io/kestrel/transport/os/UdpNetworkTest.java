@@ -11,7 +11,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +42,32 @@ class UdpNetworkTest {
     @AfterEach
     void close() {
         network.close();
+    }
+
+    @Test
+    void virtualThreadsThatWaitLeaveTheirCarriersToOthers() throws InterruptedException {
+        int waiters = Runtime.getRuntime().availableProcessors() + 1;
+        CountDownLatch started = new CountDownLatch(waiters);
+        AtomicBoolean isOver = new AtomicBoolean();
+        Runnable waiter = () -> {
+            try (Network own = new UdpNetwork()) {
+                started.countDown();
+                while (!isOver.get()) {
+                    own.await(10_000_000);
+                }
+            }
+        };
+        List<Thread> threads = Stream.generate(() -> Thread.startVirtualThread(waiter))
+                .limit(waiters)
+                .toList();
+
+        boolean allHaveRun = started.await(20, TimeUnit.SECONDS);
+
+        isOver.set(true);
+        for (Thread thread : threads) {
+            thread.join();
+        }
+        assertThat(allHaveRun).isTrue();
     }
 
     @Test
