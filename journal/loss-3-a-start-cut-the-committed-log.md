@@ -13,7 +13,11 @@ is written. Within one segment a torn write can leave a later batch, so there is
 votes for no shorter log, which costs a sound cluster nothing. No loss is accepted short of that position; the node with the flag stops and names the file.
 The simulator then found a node that took a leader's seal ahead of its own log, after a failed sync, and marked its sound disk. None is taken so early now (`AgreementTest`).
 
-**Test.** The first three of `DiskEvidenceTest`, and three in `RecoveryTest`, one of which replaces a test that required the deletion. In the model: `cuts`, and `unmarked-cut` without the rule.
+**A second way.** An independent check of that fix zeroed 16 KiB across a stride's start, where the search gave up, and lost 700 messages in silence. The whole rest of the
+segment is now searched, for any header that names its own position, and past blocks that cannot be read. Batches of an earlier epoch than the log's last are
+passed over: left beyond a log that had gone on, they kept a sound cluster from electing anybody.
 
-**Cost.** A start without a witness reads a few more strides. `Announcement` has two more fields. Damage to the last 20 ms of a log, which no later marker covers, or to a batch's header in the
-log's last stride, still looks like a torn write after a reboot.
+**Test.** The first three of `DiskEvidenceTest`, and five in `RecoveryTest`, one of which replaces a test that required the deletion. In the model: `cuts`, and `unmarked-cut` without the rule.
+
+**Cost.** A start without a witness reads the rest of its last segment. `Announcement` has two more fields. A publisher who guesses where a log will end could plant a false batch
+in a message; after a power loss its node would then vote for nobody until the file is cut. Damage to the last 20 ms of a log, or to everything from some point to its end, still looks like a torn write after a reboot.

@@ -9,6 +9,10 @@
 **Fix.** A node that was vouched for counts at once, and asks for a number in its reports. It takes the number from a heartbeat that names its incarnation. Its witness gives
 standing only from then on, so a later process never takes another host's number for its own. `status` warns, across restarts, until a majority without it has saved the number.
 
-**Test.** `DiskEvidenceTest.hostWhoseFolderWasCopiedAndVouchedForNoLongerCounts`, and the test after it. In the model: `trusted-copy`, and `unnumbered-trust` without the rule.
+**A second way.** An independent check of that fix moved two of five nodes together. Each new host helped to save the other's number, which neither old host then knew. An unconfirmed
+node now helps to save a number only if every other node has saved it too, which on three nodes is as before.
 
-**Cost.** One byte in `Report`. A node that is killed before it has met a leader must be vouched for again. While the warning lasts, the old host would still count.
+**Test.** `DiskEvidenceTest.hostWhoseFolderWasCopiedAndVouchedForNoLongerCounts`, and the two after it. In the model: `trusted-copy`, and `unnumbered-trust` without the rule.
+
+**Cost.** One byte in `Report`. A node that is killed before it has met a leader must be vouched for again. While the warning lasts, the old host would still count. On five nodes it may last, and delay a
+recovering node, until all are up.

@@ -102,6 +102,9 @@
 #ifndef VOLATILE_WITNESS
 #define VOLATILE_WITNESS 1 /* A witness counts only if it is in memory, so it is never restored with a disk. */
 #endif
+#ifndef SAVER_CONFIRMED
+#define SAVER_CONFIRMED 1 /* Until its own number is saved, a node that was vouched for makes no majority for another's. */
+#endif
 #ifndef RENUMBERING
 #define RENUMBERING 1    /* A node that the operator has vouched for is given a new admission number. */
 #endif
@@ -139,6 +142,7 @@ typedef Peer {
     /* In a leader's quorum. */
     bit standing;
     bit vouched;              /* that life waits only for a majority to save its number */
+    bit unconfirmed;          /* and has not heard that one has */
     unsigned life : 3;        /* the life that has reported */
     unsigned durable : 3;
     unsigned rejoinAt : 3;    /* the end of the marker at which that life is to be admitted */
@@ -213,7 +217,7 @@ byte committedIn[LOG];        /* the earliest epoch in which that position was c
 
 /* Scratch space, which is not part of a state. */
 hidden Message m;
-hidden byte k, p, n, count, ok, shared, swapped, superseded;
+hidden byte k, p, n, count, onOnlyHost, ok, shared, swapped, superseded;
 hidden byte name[N];          /* what a trace calls each node, however symmetry.h has renamed it */
 
 #define LAST_EPOCH(x) (x.length == 0 -> 0 : x.log[x.length - 1])
@@ -281,7 +285,7 @@ inline checkNotYetRecovered() {
 /* ---- What every role does ---- */
 
 inline forgetReports(x) {
-    x.life = 0; x.standing = 0; x.vouched = 0; x.durable = 0; x.rejoinAt = 0; x.number = 0; x.saved = 0
+    x.life = 0; x.standing = 0; x.vouched = 0; x.unconfirmed = 0; x.durable = 0; x.rejoinAt = 0; x.number = 0; x.saved = 0
 }
 
 inline becomeFollower(i) {
@@ -513,11 +517,15 @@ inline commitNext(i) {
 /* Puts into m where, and under which number, leader i admits node j, if it does. Node j may be the leader itself. */
 inline attachAdmission(i, j) {
     count = i != j && node[i].standing;     /* the other nodes in good standing that have saved the number */
+    onOnlyHost = count && !node[i].vouched;
     ok = VOTED_UNANIMOUSLY(i, j);
     EACH_NODE(k) {
+        onOnlyHost = onOnlyHost + (k != j && node[i].peer[k].standing && node[i].peer[k].saved >= node[i].peer[j].number
+                && !node[i].peer[k].unconfirmed);
         count = count + (k != j && node[i].peer[k].standing && node[i].peer[k].saved >= node[i].peer[j].number);
         ok = ok && (!CONFIRMATION || k == i || node[i].peer[k].savedByVoter >= node[i].peer[j].number)
     }
+    WHEN(SAVER_CONFIRMED && count < N - 1, count = onOnlyHost);
     WHEN(ok || (node[i].commit >= node[i].peer[j].rejoinAt && (!SAVED_NUMBER || count >= MAJORITY)),
         m.position = node[i].peer[j].rejoinAt);
     m.vouched = node[i].peer[j].vouched;
@@ -543,6 +551,7 @@ inline onReport(i, j) {
         WHEN(m.fromLife != node[i].peer[j].life, forgetReports(node[i].peer[j]); node[i].peer[j].life = m.fromLife);
         WHEN(m.standing && (!SUPERSEDING || m.number >= node[i].peer[j].admission), node[i].peer[j].standing = 1);
         WHEN(!node[i].peer[j].standing && node[i].peer[j].number == 0, giveNumber(i, j));
+        node[i].peer[j].unconfirmed = (m.vouched != 0);
         WHEN(m.vouched && node[i].peer[j].number == 0, numberVouched(i, j, m.vouched, m.number));
         WHEN(m.position > node[i].peer[j].durable, node[i].peer[j].durable = m.position);
         WHEN(m.saved > node[i].peer[j].saved, node[i].peer[j].saved = m.saved);
@@ -860,7 +869,7 @@ end:
             losses--; crash(I); count = node[I].length - 1; cutLog(I, count); node[I].faulty = 1)
 #endif
 #if MOVES > 0
-    :: STEP(!COPIED_DISK && moves > 1 && node[I].standing && MAY_BE_WIPED(I), "node %d moves to an empty host",
+    :: STEP(!COPIED_DISK && !(NARROW && TRUST_DISK) && moves > 1 && node[I].standing && MAY_BE_WIPED(I), "node %d moves to an empty host",
             moves--; crash(I); swapHosts(I); wipe(I))
     :: STEP(COPIED_DISK && moves > 1 && node[I].standing, "node %d moves to a new host with a copy of its disk",
             moves--; crash(I); copyToOldHost(I); node[I].standing = 0; node[I].vouched = 0)

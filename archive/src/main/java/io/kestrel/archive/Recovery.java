@@ -47,6 +47,7 @@ public final class Recovery {
     private final UnsafeBuffer strides;
 
     private long end;
+    private int lastEpoch;
 
     public Recovery(Segments segments, Memory memory, long clusterId) {
         this.segments = segments;
@@ -78,7 +79,7 @@ public final class Recovery {
         boolean isDamage = segments.catalog(memory).get(broken) != null;
         Long segment = segments.atOrBefore(Long.MAX_VALUE);
         while (segment != null && segment >= broken) {
-            long stated = statedCommit(segment, Math.max(from, segment));
+            long stated = statedCommit(segment, Math.max(from, segment), segment == broken);
             Long earlier = segments.atOrBefore(segment - 1);
             statedCommit = stated > end ? Math.max(statedCommit, stated) : statedCommit;
             isDamage |= stated > end && segment > broken && earlier != null;
@@ -110,6 +111,7 @@ public final class Recovery {
         long segment = Math.max(first, 0);
         terms.restartAt(segment);
         chain.startAt(segment);
+        lastEpoch = 0;
         listener.onStart(segment);
         while (first >= 0 && load(segment, terms, chain, listener)) {
             segment += geometry.segmentBytes();
@@ -129,6 +131,7 @@ public final class Recovery {
                 int bytes = read(file, start - segment);
                 int offset = 0;
                 while (chain.extend(strides, offset, bytes - offset) == Chain.Link.JOINED) {
+                    lastEpoch = chain.batch().epoch();
                     listener.onBatch(chain.batch());
                     offset = (int) (chain.position() - start);
                 }
@@ -151,40 +154,63 @@ public final class Recovery {
         }
     }
 
-    /** The furthest commit position that a sound batch of that segment states, from that position to the first blank stride. */
-    private long statedCommit(long segment, long from) {
+    /**
+     * The furthest commit position that a sound batch of that segment states, from that position on. Damage may be of any
+     * length, so the segment that breaks off is searched to its end. A later one is most often a spare, and one blank stride shows that.
+     */
+    private long statedCommit(long segment, long from, boolean isBroken) {
         long commit = 0;
         try (Disk.File file = segments.disk().open(Segments.name(segment))) {
-            long stated = 0;
-            for (long at = from;
-                    file != null && stated >= 0 && at < segment + geometry.segmentBytes();
-                    at = geometry.strideEnd(at)) {
-                int bytes = file.read(geometry.strideStart(at) - segment, strides, 0, geometry.strideBytes());
-                stated = Math.max(statedInStride(at, bytes), at == from ? 0 : -1);
+            for (long at = from; file != null && at < segment + geometry.segmentBytes(); at = geometry.strideEnd(at)) {
+                long stated = statedInStride(at, readWhatCanBe(file, geometry.strideStart(at) - segment));
+                if (stated < 0 && !isBroken) {
+                    break;
+                }
                 commit = Math.max(commit, stated);
             }
-        } catch (UncheckedIOException e) {
-            LOG.warn("Cannot read {} beyond the log's end: {}", Segments.name(segment), e.getMessage());
         }
         return commit;
     }
 
-    /** Steps over a batch that fails if its header is in place. Negative if there is no sound batch. */
+    /** One stride. A block that cannot be read is left as zeros. */
+    private int readWhatCanBe(Disk.File file, long offset) {
+        try {
+            return file.read(offset, strides, 0, geometry.strideBytes());
+        } catch (UncheckedIOException e) {
+            LOG.warn("Cannot read all that lies beyond the log's end: {}", e.getMessage());
+        }
+        int blockBytes = segments.disk().blockBytes();
+        strides.setMemory(0, geometry.strideBytes(), (byte) 0);
+        for (int at = 0; at < geometry.strideBytes(); at += blockBytes) {
+            try {
+                file.read(offset + at, strides, at, blockBytes);
+            } catch (UncheckedIOException e) {
+                strides.setMemory(at, blockBytes, (byte) 0);
+            }
+        }
+        return geometry.strideBytes();
+    }
+
+    /**
+     * Finds batches by the positions that they name; negative if there is none. It steps over those of a recycled file, and
+     * over those of an earlier epoch than the log's last, which are the remains of a tail that was given up.
+     */
     private long statedInStride(long from, int bytes) {
         long stride = geometry.strideStart(from);
         Chain probe = new Chain(geometry);
         Batch batch = new Batch();
         long commit = -1;
-        for (long at = from; at + Batch.HEADER_BYTES <= stride + bytes; at += batch.length()) {
+        for (long at = from; at + Batch.HEADER_BYTES <= stride + bytes; ) {
             int offset = (int) (at - stride);
-            batch.wrap(strides, offset);
-            if (batch.position() != at || batch.length() < Batch.HEADER_BYTES || batch.length() % Long.BYTES != 0) {
-                break;
-            }
-            probe.startAt(at);
-            if (probe.extend(strides, offset, bytes - offset) == Chain.Link.JOINED) {
+            long named = batch.wrap(strides, offset).position();
+            probe.startAt(named);
+            boolean isSound = named >= 0
+                    && (named - at) % geometry.segmentBytes() == 0
+                    && probe.extend(strides, offset, bytes - offset) == Chain.Link.JOINED;
+            if (isSound && named == at && batch.epoch() >= lastEpoch) {
                 commit = Math.max(commit, Math.min(statedBy(batch), at));
             }
+            at += isSound ? batch.length() : Frame.ALIGNMENT;
         }
         return commit;
     }

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryTest {
     @TempDir
@@ -117,6 +119,31 @@ class RecoveryTest {
         assertThat(recoveredEnd()).isEqualTo(end);
     }
 
+    /** Strides are 16 KiB, and the log ends in the fourth. */
+    @ParameterizedTest
+    @CsvSource({"12288,20480", "8192,53248", "49152,53248"})
+    void commitThatIsStatedBeyondLostBlocksIsFoundWhereverTheyLie(int from, int to) throws IOException {
+        long commit = commitAndLose(from, to);
+
+        try (Archive archive = new Archive(folder)) {
+            assertThat(archive.end()).isLessThanOrEqualTo(from);
+            assertThat(archive.cut.statedCommit()).isEqualTo(commit);
+        }
+    }
+
+    @Test
+    void whatAnEarlierEpochLeftBeyondALogThatHasGoneOnIsNoEvidence() throws IOException {
+        commitAndLose(12288, 20480);
+        try (Archive archive = new Archive(folder)) {
+            archive.epoch++;
+            archive.commitUntil(24576);
+        }
+
+        try (Archive archive = new Archive(folder)) {
+            assertThat(archive.cut).isEqualTo(Cut.NONE);
+        }
+    }
+
     @Test
     void damageToTheFirstCheckpointDeletesNothing() throws IOException {
         long end;
@@ -182,6 +209,19 @@ class RecoveryTest {
 
         assertThatThrownBy(() -> new Archive(folder, 43)).isInstanceOf(Recovery.ForeignData.class);
         assertThat(recoveredEnd()).isEqualTo(end);
+    }
+
+    private long commitAndLose(int from, int to) throws IOException {
+        long commit;
+        try (Archive archive = new Archive(folder)) {
+            archive.commitUntil(57_000);
+            commit = archive.end();
+            archive.appendMarker();
+        }
+        byte[] bytes = Files.readAllBytes(file(0));
+        Arrays.fill(bytes, from, to, (byte) 0);
+        Files.write(file(0), bytes);
+        return commit;
     }
 
     private Path file(long segment) {

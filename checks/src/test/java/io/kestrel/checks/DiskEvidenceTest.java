@@ -158,6 +158,25 @@ class DiskEvidenceTest extends LossScenario {
         assertThat(vouched).allMatch(site -> count(site, Counter.SUPERSEDED) == 0);
     }
 
+    @Test
+    void twoOfFiveThatAreVouchedForTogetherDoNotConfirmEachOther() {
+        cluster = new Disaster(1, 5, false);
+        writer = cluster.writer(1).publish(10);
+        site(4).kill();
+        List<Site> moved = List.of(site(0), site(1));
+        moved.forEach(site -> site.comeBackWith(site.backUp()));
+        moved.forEach(site -> site.start(cluster.cluster, StartMode.TRUST_DISK));
+        assertThat(writer.publish(10).failures).isEmpty();
+        cluster.world.runFor(SECOND);
+        assertThat(moved).allMatch(site -> count(site, Counter.VOUCHED_UNCONFIRMED) == 1);
+
+        site(4).start();
+
+        cluster.await(
+                "the warnings have gone",
+                () -> moved.stream().allMatch(site -> count(site, Counter.VOUCHED_UNCONFIRMED) == 0));
+    }
+
     /** The folders were copied while the nodes ran, the seals later than the segments. */
     @Test
     void sealsOfALostHistoryAreNotHeldAgainstTheNewOne() {

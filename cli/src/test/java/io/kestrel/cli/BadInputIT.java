@@ -9,6 +9,7 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.log.Memory;
 import io.kestrel.transport.Address;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -140,8 +141,9 @@ class BadInputIT {
         cluster.run("init", "--dir", cluster.folder, "--node=a:100", "--node=b:100", "--node=c:100")
                 .failsWith(1, "exists already");
 
-        assertThat(Hosts.sharedMemoryFolder(cluster.cluster).resolve(Cluster.witnessName(0)))
-                .exists();
+        try (Memory.Region witness = Hosts.of(cluster.cluster).memory().open(Cluster.witnessName(0), false)) {
+            assertThat(witness.buffer().getInt(4)).as("it still gives standing").isEqualTo(2);
+        }
     }
 
     @Test

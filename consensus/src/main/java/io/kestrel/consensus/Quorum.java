@@ -14,6 +14,8 @@ package io.kestrel.consensus;
  * this epoch after the last vote was cast, which a winner that also had a majority has not yet confirmed.
  *
  * <p>A node that the operator has vouched for counts at once. It needs no marker, but its number is saved like any other.
+ * Until then the host with the original of its folder still counts, and knows nothing of what this one saves. So it
+ * helps to save another node's number only if every other node has saved that too.
  */
 public final class Quorum {
     /** No position yet. */
@@ -44,6 +46,8 @@ public final class Quorum {
         long number;
         /** It has its standing already, and waits only for the number to be saved. */
         boolean isVouchedFor;
+        /** It has not yet heard that its number is saved. */
+        boolean isUnconfirmed;
         /** It has saved this leader's admission numbers up to this one. */
         long saved;
         /** The same, as reported by the life that voted in a unanimous election. */
@@ -112,10 +116,17 @@ public final class Quorum {
         peers[node].number = number;
     }
 
-    /** Returns whether that is the first that this leader hears of it, in that life of the node. The leader's own life is 0. */
-    public boolean onVouchedFor(int node, long incarnation) {
+    /**
+     * Takes in whether that life of the node was vouched for and is unconfirmed. Returns whether this is the first that
+     * the leader hears of it. The leader's own life is 0.
+     */
+    public boolean onVouching(int node, long incarnation, Vouching vouching) {
         Peer peer = peers[node];
-        boolean isNews = incarnation == peer.incarnation && !peer.isVouchedFor;
+        if (incarnation != peer.incarnation) {
+            return false;
+        }
+        peer.isUnconfirmed = vouching != Vouching.NONE;
+        boolean isNews = peer.isUnconfirmed && !peer.isVouchedFor;
         peer.isVouchedFor |= isNews;
         return isNews;
     }
@@ -160,16 +171,21 @@ public final class Quorum {
             return UNSET;
         }
         int savedInStanding = 0;
+        int savedOnOnlyHost = 0;
         boolean confirmed = votedUnanimously(node);
         for (int other = 0; other < peers.length; other++) {
-            savedInStanding += other != node && peers[other].standing && peers[other].saved >= peer.number ? 1 : 0;
+            if (other != node && peers[other].standing && peers[other].saved >= peer.number) {
+                savedInStanding++;
+                savedOnOnlyHost += peers[other].isUnconfirmed ? 0 : 1;
+            }
             confirmed &= peers[other].savedAsVoter >= peer.number;
         }
+        boolean isSaved = savedOnOnlyHost > peers.length / 2 || savedInStanding == peers.length - 1;
         if (peer.isVouchedFor && peer.standing) {
-            return confirmed || savedInStanding > peers.length / 2 ? 0 : UNSET;
+            return confirmed || isSaved ? 0 : UNSET;
         }
         long marker = votedUnanimously(node) ? markerEnd : peer.rejoinAt;
-        return confirmed || (commit >= marker && savedInStanding > peers.length / 2) ? marker : UNSET;
+        return confirmed || (commit >= marker && isSaved) ? marker : UNSET;
     }
 
     /**

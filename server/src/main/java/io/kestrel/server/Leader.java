@@ -213,7 +213,7 @@ final class Leader {
 
     /** A node keeps the number that it was given since it was vouched for, unless this leader does not know of it. */
     private void numberVouched(int peer, long incarnation, Vouching vouching, long itsNumber) {
-        if (vouching != Vouching.NONE && quorum.onVouchedFor(peer, incarnation)) {
+        if (quorum.onVouching(peer, incarnation, vouching)) {
             long known = election.state().admissions().of(peer);
             boolean needsNew = vouching == Vouching.UNNUMBERED || itsNumber > known;
             quorum.onNumbered(peer, needsNew ? election.admit(peer) : itsNumber);
@@ -236,6 +236,7 @@ final class Leader {
             Admissions admissions = election.state().admissions();
             numberVouched(node.id(), 0, election.vouching(), admissions.of(node.id()));
             election.onOwnNumber(admissions, quorum.admitAt(node.id()) != Quorum.UNSET);
+            quorum.onVouching(node.id(), 0, election.vouching());
         }
         long previous = reign.commit();
         long commit = quorum.commit();
