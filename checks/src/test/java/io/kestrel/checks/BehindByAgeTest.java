@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -82,6 +83,18 @@ class BehindByAgeTest implements Subscriber.Handler {
         readAll(2);
 
         assertToldOnceAndInTime();
+    }
+
+    @Test
+    void aSubscriberThatHasEveryMessageDoesNotLagForTheMarkerAfterThem() {
+        subscribe(Route.NODE_MEMORY, From.LIVE);
+        sender.publish(1);
+        readAll(2);
+
+        rig.world.runFor(3 * SECOND);
+
+        assertThat(subscriber.lagNs()).isZero();
+        assertThat(subscriber.lagBytes()).isZero();
     }
 
     @ParameterizedTest

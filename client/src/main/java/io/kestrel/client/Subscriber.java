@@ -1,6 +1,8 @@
 package io.kestrel.client;
 
+import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
+import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
@@ -162,7 +164,7 @@ public final class Subscriber implements AutoCloseable {
      * last poll, and may be too low just after a pause. For the thread that polls, which may ask from its handler.
      */
     public long lagBytes() {
-        return located ? backlog.bytes(cursor.offset()) : 0;
+        return mayHaveMessageWaiting() ? backlog.bytes(cursor.offset()) : 0;
     }
 
     /**
@@ -172,7 +174,13 @@ public final class Subscriber implements AutoCloseable {
      * handler; it takes up to a microsecond.
      */
     public long lagNs() {
-        return located ? backlog.ageNs(cursor.offset()) : 0;
+        return mayHaveMessageWaiting() ? backlog.ageNs(cursor.offset()) : 0;
+    }
+
+    /** A marker follows the last commit, and a reader that has every message does not lag for want of that. */
+    private boolean mayHaveMessageWaiting() {
+        boolean isAtBatchStart = !cursor.isInBatch() && cursor.offset() == chain.position();
+        return located && !(isAtBatchStart && backlog.bytes(cursor.offset()) <= Batch.HEADER_BYTES + Frame.bytes(0));
     }
 
     /** Whether it has been level, and has not fallen behind since. */
