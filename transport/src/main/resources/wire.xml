@@ -266,5 +266,6 @@
     <field name="node" id="13" type="int32"/>
     <field name="leads" id="14" type="int8"/>
     <field name="fitToUpload" id="15" type="int8"/>
+    <field name="expectsStoreIdentity" id="20" type="int8"/>
   </sbe:message>
 </sbe:messageSchema>

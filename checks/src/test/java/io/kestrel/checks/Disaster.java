@@ -113,7 +113,8 @@ final class Disaster {
 
         void format() {
             Program format = host.start("format");
-            Node.format(cluster, id, drive.mount(format), format.host().memory());
+            var store = cluster.settings().cold().exists() ? bucket.connect(format) : null;
+            Node.format(cluster, id, drive.mount(format), store, format.host());
             format.kill();
         }
 

@@ -5,6 +5,7 @@ import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.server.Node;
+import io.kestrel.transport.Host;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Option;
             "",
             "Never format to replace a lost disk: run `kestrel node` on an empty folder.",
             "With a cold tier, it waits for the store, and refuses if that holds the stream.",
+            "Otherwise it marks the store as this cluster's, so see that it is mounted.",
             "",
             "Example:",
             "  kestrel format --cluster venue/cluster.toml --id 0 --data /data/kestrel"
@@ -43,13 +45,14 @@ final class FormatCommand implements Runnable {
     }
 
     static void format(Cluster cluster, int id, Path data) {
-        try (Store store = ColdStores.open(cluster, -1)) {
+        Host host = Hosts.of(cluster);
+        try (Store store = ColdStores.open(cluster, id)) {
             if (store != null) {
-                Node.requireUnused(cluster, store, Hosts.of(cluster).memory());
+                Node.requireUnused(cluster, store, host.memory());
             }
-        }
-        try (FolderDisk disk = new FolderDisk(data)) {
-            Node.format(cluster, id, disk, Hosts.of(cluster).memory());
+            try (FolderDisk disk = new FolderDisk(data)) {
+                Node.format(cluster, id, disk, store, host);
+            }
         }
     }
 }

@@ -27,6 +27,7 @@ public final class Main {
             DemoCommand.class,
             InitCommand.class,
             FormatCommand.class,
+            ClaimStoreCommand.class,
             NodeCommand.class,
             RelayCommand.class,
             PubCommand.class,

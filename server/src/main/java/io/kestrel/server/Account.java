@@ -6,6 +6,7 @@ import io.kestrel.archive.Imprint;
  * What a node says of its archive.
  *
  * @param fitToUpload it has the stream, and its uploads have neither failed lately nor hung
+ * @param expectsStoreIdentity it knows that the cluster's store has been given an identity
  * @param oldest the start of its own disk's segments
  * @param agreedEnd how far it has segments that a majority has sealed alike, and so could upload
  * @param expiredEnd as far as it knows, some node has let all before this go, for its age or size
@@ -20,6 +21,7 @@ public record Account(
         int node,
         boolean leads,
         boolean fitToUpload,
+        boolean expectsStoreIdentity,
         long oldest,
         long commit,
         long agreedEnd,

@@ -80,6 +80,7 @@ public final class Accounts {
                 node,
                 account.leads() != 0,
                 account.fitToUpload() != 0,
+                account.expectsStoreIdentity() != 0,
                 account.oldest(),
                 account.commit(),
                 account.agreedEnd(),

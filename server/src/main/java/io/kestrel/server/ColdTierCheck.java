@@ -31,6 +31,7 @@ final class ColdTierCheck {
 
     private volatile Evidence evidence = new Evidence(0, 0, 0);
     private long dueNs = Long.MIN_VALUE;
+    private long claimedNs;
 
     ColdTierCheck(Context node, Storage storage) {
         this.node = node;
@@ -55,11 +56,19 @@ final class ColdTierCheck {
 
     /** Takes a step, and returns whether there was one. Failures are left to the cold tier's upkeep to report. */
     boolean advance() {
+        long seenNs = claimedNs;
+        claimedNs = storage.guard.claimedNs();
+        if (seenNs != 0 && seenNs != claimedNs) {
+            // This may be another store than the last look saw, as when the cluster was formatted before it was
+            // mounted.
+            lookFrom(storage.terms.commit());
+        }
         long from = wantedFrom.get();
         if (node.nowNs() < dueNs) {
             return false;
         }
         try {
+            storage.guard.record();
             if (storage.history().isBegunBy(storage.terms.commit())) {
                 storage.store.recordHistory();
             }

@@ -9,6 +9,7 @@ import io.kestrel.archive.Spares;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeState;
@@ -24,6 +25,7 @@ import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.storage.Scrubber;
+import io.kestrel.server.tiering.GuardedStore;
 import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
@@ -72,16 +74,40 @@ public final class Node implements AutoCloseable {
 
     /** Makes an empty folder a founding member's. */
     public static void format(Cluster cluster, int id, Disk disk, Memory memory) {
-        if (disk.list().stream().anyMatch(name -> !name.equals("lost+found"))) {
-            throw new KestrelException("The data folder is not empty; format a new one, or just start the node.");
-        }
+        requireEmpty(disk);
         new Identity(cluster, id, disk, memory).save(HardState.blank(DiskState.FORMATTED));
+    }
+
+    /** As the other {@link #format}, and gives the cold tier, unless that is null, its identity if it has none. */
+    public static void format(Cluster cluster, int id, Disk disk, Store store, Host host) {
+        requireEmpty(disk);
+        if (store != null && identityOf(store, host.memory()) == null) {
+            claimStore(cluster, store, host, true);
+        }
+        format(cluster, id, disk, host.memory());
+        if (store != null) {
+            GuardedStore.expectIdentity(disk, host.memory());
+        }
+    }
+
+    /** The operator's word that the store is this cluster's, and belongs to the members that the cluster file now lists. */
+    public static void claimStore(Cluster cluster, Store store, Host host, boolean mayBeEmpty) {
+        if (!mayBeEmpty && store.list(1).isEmpty() && identityOf(store, host.memory()) == null) {
+            throw new KestrelException("The cold store has nothing of this cluster's; mount it or correct cold_store,"
+                    + " and only if it is meant to be empty, add --empty.");
+        }
+        new StoreIdentity(
+                        cluster.id(),
+                        cluster.membersChecksum(),
+                        host.wallClock().nanoTime())
+                .writeTo(store, host.memory().allocate(StoreIdentity.BYTES));
     }
 
     /** Before {@link #format}: waits for the cold tier, and throws if it shows that the cluster was founded already. */
     public static void requireUnused(Cluster cluster, Store store, Memory memory) {
         HistoryStore view = new HistoryStore(store, cluster.settings().geometry(), memory, () -> History.ORIGINAL);
-        if (!store.list(1).isEmpty() || view.readHistory().id() != 0) {
+        if (store.list(2).stream().anyMatch(name -> !name.equals(StoreIdentity.NAME))
+                || view.readHistory().id() != 0) {
             throw new KestrelException(
                     "The cold tier holds this cluster's stream, whose positions formatting would use again;"
                             + " start the nodes on empty folders instead, and if most disks are lost, one with --accept-loss.");
@@ -110,6 +136,16 @@ public final class Node implements AutoCloseable {
     @Override
     public void close() {
         resources.close();
+    }
+
+    private static void requireEmpty(Disk disk) {
+        if (disk.list().stream().anyMatch(name -> !name.equals("lost+found"))) {
+            throw new KestrelException("The data folder is not empty; format a new one, or just start the node.");
+        }
+    }
+
+    private static StoreIdentity identityOf(Store store, Memory memory) {
+        return StoreIdentity.readFrom(store, memory.allocate(StoreIdentity.BYTES));
     }
 
     private void assemble(Context node, Disk disk, Store store, StartMode mode) {

@@ -142,6 +142,9 @@ final class Notary implements Worker {
             return;
         }
         parts.storage.segments.expiry().extendTo(heard.expiredEnd());
+        if (parts.storage.guard != null) {
+            parts.storage.guard.onAccount(heard);
+        }
         parts.peers.onAccount(heard);
         try {
             parts.agreement.onAccount(heard);
@@ -198,7 +201,8 @@ final class Notary implements Worker {
                 .lastDamaged(parts.storage.segments.lastDamaged())
                 .node(node.id())
                 .leads(Wire.flag(parts.leads.getAsBoolean()))
-                .fitToUpload(Wire.flag(parts.lease.isFit()));
+                .fitToUpload(Wire.flag(parts.lease.isFit()))
+                .expectsStoreIdentity(Wire.flag(tier != null && parts.storage.guard.expectsIdentity()));
         if (imprint != null) {
             imprint.write(wire.out(), wire.extend(Imprint.BYTES));
         }

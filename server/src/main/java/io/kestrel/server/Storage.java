@@ -23,6 +23,7 @@ import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
+import io.kestrel.server.tiering.GuardedStore;
 import io.kestrel.transport.Network;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     /** Null without a cold tier. */
     final HistoryStore store;
 
+    /** What {@link #store} goes through; null without a cold tier. */
+    final GuardedStore guard;
+
     private final Context node;
     private final SharedStream stream;
 
@@ -64,7 +68,8 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         this.witness = new Witness(memory, node.cluster().id(), node.id());
         this.chain = new Chain(node.geometry());
         this.ledger = new Ledger(node.cluster().id(), node.geometry());
-        this.store = coldStore == null ? null : new HistoryStore(coldStore, node.geometry(), memory, this::history);
+        this.guard = coldStore == null ? null : new GuardedStore(node, coldStore, disk, segments, this::history);
+        this.store = coldStore == null ? null : new HistoryStore(guard, node.geometry(), memory, this::history);
         this.stream = new SharedStream(memory, node.settings(), node.cluster().feedAddress(node.id()));
         this.terms = stream.terms;
         this.scheduler = new DiskScheduler(node.host().clock(), node.settings(), terms::commit, node.counters());
@@ -213,6 +218,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     /** Makes this node's log at least as long as what the cold tier holds without a gap. */
     private void takeFromColdTier() {
         LOG.info("Looking in the cold tier for more of the stream than this disk has");
+        guard.requireKnown();
         History stored = store.readHistory();
         if (stored.id() > history.id()) {
             if (ledger.epochs().last() != 0) {

@@ -66,7 +66,8 @@ class AgreementTest {
     }
 
     private void hear(boolean leads, Imprint theirs) {
-        agreement.onAccount(new Account(1, leads, false, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, sealer.frontier(), theirs));
+        agreement.onAccount(
+                new Account(1, leads, false, false, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, sealer.frontier(), theirs));
     }
 
     private static Imprint imprint(long index) {

@@ -75,7 +75,8 @@ final class Member {
 
     void format() {
         Program format = machine.start("format");
-        Node.format(venue.cluster, id, drive.mount(format), format.host().memory());
+        Store store = venue.plan.settings().cold().exists() ? venue.bucket.connect(format) : null;
+        Node.format(venue.cluster, id, drive.mount(format), store, format.host());
         format.kill();
     }
 

@@ -44,6 +44,7 @@ class UploadLeaseTest {
                     id,
                     leader == id,
                     lease.isFit(),
+                    true,
                     0,
                     0,
                     agreedEnd,

@@ -1,0 +1,54 @@
+package io.kestrel.archive.cold;
+
+import java.util.zip.CRC32C;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The object that says whose a store is. Without it, an empty mount point or a mistyped bucket would look like a store that
+ * has nothing yet, and a copy of the cluster on other hosts would look like the cluster itself.
+ *
+ * @param members the checksum of the list of members that may use the store
+ * @param claimedNs when it was written, by the wall clock
+ */
+public record StoreIdentity(long clusterId, long members, long claimedNs) {
+    public static final String NAME = "identity";
+    public static final int BYTES = 36;
+
+    /** Stands for an object of that name which does not verify. */
+    public static final StoreIdentity DAMAGED = new StoreIdentity(0, 0, 0);
+
+    private static final long MAGIC_AND_VERSION = 0x4B45_5354_5354_0001L;
+    private static final int CLUSTER = 8;
+    private static final int MEMBERS = 16;
+    private static final int CLAIMED = 24;
+    private static final int CHECKSUM = 32;
+
+    /** Null if the store has none. The buffer holds at least {@link #BYTES}. */
+    public static StoreIdentity readFrom(Store store, UnsafeBuffer buffer) {
+        int length = store.get(NAME, 0, buffer, BYTES);
+        if (length == Store.MISSING) {
+            return null;
+        }
+        return length == BYTES && buffer.getLong(0) == MAGIC_AND_VERSION && buffer.getInt(CHECKSUM) == checksum(buffer)
+                ? new StoreIdentity(buffer.getLong(CLUSTER), buffer.getLong(MEMBERS), buffer.getLong(CLAIMED))
+                : DAMAGED;
+    }
+
+    /** Replaces whatever identity the store has. */
+    public void writeTo(Store store, UnsafeBuffer buffer) {
+        buffer.putLong(0, MAGIC_AND_VERSION);
+        buffer.putLong(CLUSTER, clusterId);
+        buffer.putLong(MEMBERS, members);
+        buffer.putLong(CLAIMED, claimedNs);
+        buffer.putInt(CHECKSUM, checksum(buffer));
+        store.put(NAME, buffer, BYTES);
+    }
+
+    private static int checksum(UnsafeBuffer buffer) {
+        byte[] bytes = new byte[CHECKSUM];
+        buffer.getBytes(0, bytes);
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue();
+    }
+}

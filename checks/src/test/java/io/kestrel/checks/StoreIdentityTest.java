@@ -1,0 +1,206 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.client.Cluster;
+import io.kestrel.log.From;
+import io.kestrel.server.Node;
+import io.kestrel.server.StartMode;
+import io.kestrel.sim.world.Program;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store that cannot be shown to be the cluster's own is down, however well it answers. */
+class StoreIdentityTest {
+    private final Disaster cluster = new Disaster(1, 3, true);
+    private final Map<String, byte[]> visible = cluster.bucket.objects();
+    private final TreeMap<Long, String> acknowledged = new TreeMap<>();
+
+    private int clients;
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 3000})
+    void nothingGoesIntoABareMountPoint(int messagesBefore) {
+        publish(messagesBefore);
+        Map<String, byte[]> real = unmount();
+
+        publish(1500);
+
+        assertThat(visible).isEmpty();
+        assertThat(cluster.trace).anyMatch(line -> line.contains("has no object named identity"));
+        mount(real);
+        requireWholeStream();
+    }
+
+    @Test
+    void restartedAndWipedNodesStillKnowThatTheStoreHadAnIdentity() {
+        publish(10);
+        Map<String, byte[]> real = unmount();
+        for (Site site : cluster.sites) {
+            site.kill();
+            site.wipe();
+            site.start();
+            cluster.world.runFor(2 * SECOND);
+            cluster.awaitHealthy();
+        }
+        restartAll(cluster.cluster);
+
+        publish(1500);
+
+        assertThat(visible).isEmpty();
+        mount(real);
+        requireWholeStream();
+    }
+
+    @Test
+    void lossIsNotAcceptedWithoutTheStore() {
+        publish(3000);
+        wipeAll();
+        Map<String, byte[]> real = unmount();
+        Site first = cluster.sites.getFirst();
+
+        assertThatThrownBy(() -> first.start(cluster.cluster, StartMode.acceptLossIn(0)))
+                .hasStackTraceContaining("has no object named identity");
+
+        mount(real);
+        cluster.sites.forEach(
+                site -> site.start(cluster.cluster, site == first ? StartMode.acceptLossIn(0) : StartMode.NORMAL));
+        cluster.awaitHealthy();
+        long middle = acknowledged.higherKey(acknowledged.lastKey() / 2);
+        assertThat(cluster.reader(From.START).awaitOrError(middle).delivered)
+                .containsAllEntriesOf(acknowledged.headMap(middle));
+    }
+
+    @Test
+    void clusterThatWasFormattedWithoutItsStoreStopsWhenThatIsBack() {
+        publish(3000);
+        wipeAll();
+        Map<String, byte[]> real = unmount();
+        cluster.sites.forEach(Site::format);
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
+
+        mount(real);
+
+        cluster.await("a node stops", () -> cluster.sites.stream().anyMatch(site -> site.lastWords != null));
+    }
+
+    @Test
+    void otherMembersLeaveTheStoreAloneUntilItIsHandedToThem() {
+        publish(3000);
+        Map<String, byte[]> before = Map.copyOf(visible);
+        Cluster own = cluster.cluster;
+        Cluster other = new Cluster(own.id(), own.nodes(), own.relays(), own.settings(), List.of("a:1", "b:1", "c:1"));
+        restartAll(other);
+
+        publish(1500);
+
+        assertThat(visible).isEqualTo(before);
+        assertThat(cluster.trace).anyMatch(line -> line.contains("belongs to another list of members"));
+        claim(other, false);
+        requireWholeStream();
+    }
+
+    @Test
+    void emptyStoreIsClaimedOnlyIfTheOperatorSaysThatItIsMeantToBe() {
+        unmount();
+
+        assertThatThrownBy(() -> claim(cluster.cluster, false)).hasMessageContaining("--empty");
+
+        claim(cluster.cluster, true);
+        requireWholeStream();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 3000})
+    void storeOfAnEarlierBuildIsAdopted(int messagesBefore) {
+        publish(messagesBefore);
+        forgetIdentity();
+        restartAll(cluster.cluster);
+
+        requireWholeStream();
+
+        assertThat(visible).containsKey(StoreIdentity.NAME);
+    }
+
+    @Test
+    void bareMountPointIsNotAdoptedOnceSomethingHasGoneCold() {
+        publish(3000);
+        forgetIdentity();
+        Map<String, byte[]> real = unmount();
+        restartAll(cluster.cluster);
+
+        publish(1500);
+
+        assertThat(visible).isEmpty();
+        mount(real);
+        requireWholeStream();
+    }
+
+    /** Some may be refused for want of room. */
+    private void publish(int count) {
+        Disaster.Writer writer = cluster.writer(++clients).publish(1);
+        while (writer.failures.isEmpty() && writer.acknowledged.size() < count) {
+            writer.publish(10);
+        }
+        cluster.world.runFor(SECOND);
+        acknowledged.putAll(writer.acknowledged);
+    }
+
+    private void requireWholeStream() {
+        cluster.world.runFor(12 * SECOND);
+        int before = acknowledged.size();
+        publish(2000);
+        assertThat(acknowledged.size() - before).isGreaterThanOrEqualTo(2000);
+        Disaster.Reader reader = cluster.reader(From.START).awaitOrError(acknowledged.lastKey());
+        assertThat(reader.error).isNull();
+        assertThat(reader.delivered.entrySet().containsAll(acknowledged.entrySet()))
+                .isTrue();
+    }
+
+    private Map<String, byte[]> unmount() {
+        Map<String, byte[]> real = Map.copyOf(visible);
+        visible.clear();
+        return real;
+    }
+
+    private void mount(Map<String, byte[]> real) {
+        visible.clear();
+        visible.putAll(real);
+    }
+
+    private void claim(Cluster file, boolean mayBeEmpty) {
+        Program tool = cluster.outside.start("claim-store");
+        Node.claimStore(file, cluster.bucket.connect(tool), tool.host(), mayBeEmpty);
+    }
+
+    private void forgetIdentity() {
+        visible.remove(StoreIdentity.NAME);
+        for (Site site : cluster.sites) {
+            site.kill();
+            Program earlierBuild = site.host.start("earlier build");
+            site.drive.mount(earlierBuild).delete("store");
+            earlierBuild.kill();
+        }
+    }
+
+    private void wipeAll() {
+        cluster.sites.forEach(Site::kill);
+        cluster.sites.forEach(Site::wipe);
+    }
+
+    private void restartAll(Cluster file) {
+        cluster.sites.forEach(Site::kill);
+        cluster.sites.forEach(site -> site.start(file, StartMode.NORMAL));
+        cluster.awaitHealthy();
+    }
+}
