@@ -131,6 +131,11 @@ final class Notary implements Worker {
         askedFrontier = sealer.frontier();
         askedOldest = parts.storage.segments.oldest();
         accounts.ask(askedFrontier, node.id());
+        try {
+            sealer.review(nowNs);
+        } catch (UncheckedIOException e) {
+            complain(e);
+        }
         Long doubted;
         for (int i = 0; i < DOUBTS_PER_ROUND && (doubted = sealer.nextDoubt()) != null; i++) {
             accounts.ask(doubted, node.id());
