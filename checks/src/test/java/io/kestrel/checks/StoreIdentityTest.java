@@ -14,6 +14,7 @@ import io.kestrel.sim.world.Program;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +26,11 @@ class StoreIdentityTest {
     private final TreeMap<Long, String> acknowledged = new TreeMap<>();
 
     private int clients;
+
+    @BeforeEach
+    void putTheStoreOnAMount() {
+        cluster.bucket.mount();
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {10, 3000})
@@ -108,6 +114,20 @@ class StoreIdentityTest {
         assertThat(cluster.trace).anyMatch(line -> line.contains("belongs to another list of members"));
         claim(other, false);
         requireWholeStream();
+    }
+
+    @Test
+    void anotherBucketIsLeftAlone() {
+        Disaster inCloud = new Disaster(1, 3, true);
+        inCloud.writer(1).publish(3000);
+        inCloud.sites.forEach(Site::kill);
+        inCloud.bucket.objects().clear();
+        inCloud.sites.forEach(Site::start);
+
+        inCloud.writer(2).send(100, 500);
+        inCloud.world.runFor(3 * SECOND);
+
+        assertThat(inCloud.bucket.objects()).isEmpty();
     }
 
     @Test

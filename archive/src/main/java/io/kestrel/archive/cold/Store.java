@@ -31,6 +31,11 @@ public interface Store extends AutoCloseable {
      */
     default void paceUploads(IntUnaryOperator pacer) {}
 
+    /** Whether another store can take this one's place between two calls, as the folder under a mount does when the mount goes. */
+    default boolean isMounted() {
+        return false;
+    }
+
     /** Makes the calls that are waiting fail, if it can. */
     @Override
     default void close() {}

@@ -115,6 +115,11 @@ public final class FolderStore implements Store {
         }
     }
 
+    @Override
+    public boolean isMounted() {
+        return true;
+    }
+
     /** The cached pages are dropped, so that reading back asks the device. */
     private static void write(Path path, UnsafeBuffer from, int length) {
         int descriptor = require(Descriptors.open(path, O_RDWR | O_CREAT), "create " + path);

@@ -5,7 +5,6 @@ import io.kestrel.archive.Segments;
 import io.kestrel.archive.Slots;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
-import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.log.History;
@@ -27,8 +26,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's way to the store. Every call fails, as in an outage, unless the store has this cluster's {@link StoreIdentity}.
  *
- * <p>A mount can go at any time, so the identity is read again before each change that counts, and after each answer that
- * something is absent. A read that finds its object needs only the last check, as the object speaks for itself.
+ * <p>The identity is read at the first call, after a refusal, with each listing, and before each deletion. A mount can go at
+ * any time, so there it is also read before each write, and after each answer that an object is absent. A read that finds
+ * its object needs only the last check, as the object speaks for itself.
  *
  * <p>A cluster that has never had an identity, because an earlier build founded it or its cold tier came later, adopts its
  * store: if an index there has this node's seal, or at the first upload if nothing has left the disks for a store yet.
@@ -106,11 +106,9 @@ public final class GuardedStore implements Store {
         }
     }
 
-    /** An upload counts only once it has an index, so the upload itself needs no check of its own. */
     @Override
     public void put(String name, UnsafeBuffer from, int length) {
-        boolean isUpload = Index.segmentOf(name) >= 0 && !Index.isName(name);
-        if (!isUpload || !passedLastCheck || !expectsIdentity) {
+        if (store.isMounted() || !passedLastCheck || !expectsIdentity) {
             requireIdentity();
         }
         store.put(name, from, length);
@@ -122,7 +120,7 @@ public final class GuardedStore implements Store {
             check();
         }
         int count = store.get(name, offset, into, length);
-        if (count == MISSING) {
+        if (count == MISSING && store.isMounted()) {
             check();
         }
         return count;

@@ -35,6 +35,7 @@ public final class Bucket {
     private double failures;
     private long slownessNs;
     private double damagedUploads;
+    private boolean isMounted;
     private Sharing sharing;
     private long bytesPerSecond;
     /** When each direction has carried all that is waiting for it. */
@@ -61,6 +62,11 @@ public final class Bucket {
     public void limitBandwidth(long newBytesPerSecond, Sharing newSharing) {
         bytesPerSecond = newBytesPerSecond;
         sharing = newSharing;
+    }
+
+    /** From now on it stands for a folder on a mount, which may be swapped for another between two calls. */
+    public void mount() {
+        isMounted = true;
     }
 
     public void heal() {
@@ -136,6 +142,11 @@ public final class Bucket {
             world.note("expires %s", name);
             world.mark(Mark.EXPIRED_IN_STORE);
             step();
+        }
+
+        @Override
+        public boolean isMounted() {
+            return isMounted;
         }
 
         private void transfer(int bytes, boolean isUpload) {
