@@ -10,6 +10,7 @@
       <type name="version" primitiveType="uint16"/>
     </composite>
     <type name="perNode" primitiveType="int64" length="5"/>
+    <type name="perHop" primitiveType="int32" length="8"/>
   </types>
 
   <!-- The handshake, with a lane or a feed. No answer is longer than the Hello that caused it. -->
@@ -93,6 +94,8 @@
     <field name="timeNs" id="10" type="int64"/>
     <field name="echoNs" id="11" type="int64"/>
     <field name="expiredEnd" id="12" type="int64"/>
+    <field name="currentForNs" id="13" type="int64"/>
+    <field name="relays" id="14" type="perHop"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>
@@ -118,7 +121,7 @@
     <field name="position" id="3" type="int64"/>
     <field name="commit" id="4" type="int64"/>
   </sbe:message>
-  <sbe:message name="Heartbeat" id="31">
+  <sbe:message name="Heartbeat" id="31" description="Followed by the ages of the commits that the receiver lacks">
     <field name="sender" id="1" type="int32"/>
     <field name="epoch" id="2" type="int32"/>
     <field name="timeNs" id="3" type="int64"/>
@@ -128,6 +131,8 @@
     <field name="admitAt" id="7" type="int64"/>
     <field name="admissions" id="8" type="perNode"/>
         <field name="reportQueueNs" id="9" type="int64" description="The least queueing delay of the receiver's reports since the last heartbeat; negative if none came"/>
+    <field name="receiversTimeNs" id="20" type="int64" description="The least that the receiver's clock can show when this is sent"/>
+    <field name="currentForNs" id="21" type="int64"/>
   </sbe:message>
   <sbe:message name="Report" id="32" description="To the core: what is synced">
     <field name="sender" id="1" type="int32"/>
@@ -222,6 +227,7 @@
     <field name="role" id="4" type="int32"/>
     <field name="firstClient" id="5" type="int32"/>
     <field name="lastClient" id="6" type="int32"/>
+    <field name="stampNs" id="7" type="int64"/>
   </sbe:message>
   <sbe:message name="State" id="41" description="Followed by the counters">
     <field name="nonce" id="1" type="int64"/>
@@ -238,6 +244,7 @@
     <field name="disk" id="12" type="int8"/>
     <field name="members" id="13" type="int64"/>
     <field name="history" id="14" type="int64"/>
+    <field name="stampedEnd" id="30" type="int64"/>
   </sbe:message>
 
   <!-- With a node's notary, without a session. The Query is padded to the size of its answer. -->

@@ -15,7 +15,6 @@ import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,8 +34,7 @@ final class SubCommand implements Runnable {
     private static final Duration LEADER_PATIENCE = Duration.ofSeconds(5);
     private static final Duration SOURCE_PATIENCE = Duration.ofSeconds(15);
     private static final Duration LOOK_AROUND = Duration.ofMillis(200);
-    /** How far the leader's clock may trail this host's without {@code --to TIME} stopping early. */
-    private static final long CLOCK_MARGIN_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final Duration EARLY_ASK_GAP = Duration.ofSeconds(1);
 
     @Mixin
     ClientOptions options;
@@ -78,6 +76,8 @@ final class SubCommand implements Runnable {
 
     @Mixin
     Output output;
+
+    private Deadline nextEarlyAsk = new Deadline(EARLY_ASK_GAP);
 
     static From parsePlace(String text) {
         try {
@@ -176,15 +176,12 @@ final class SubCommand implements Runnable {
         }
     }
 
-    /** A quiet stream has no later message to show that a time has passed, so the leader is asked where it ends. */
+    /** A quiet stream has no later message to show that a time has passed, so the leader is asked. This host's clock only says how often. */
     private void settleEndTime(Host host, StreamPrinter printer) {
-        boolean passed =
-                to != null && to.kind() == From.Kind.TIME && host.wallClock().nanoTime() - CLOCK_MARGIN_NS > to.value();
-        if (passed) {
-            options.operator()
-                    .survey(answers -> answers.leader().isPresent(), LOOK_AROUND)
-                    .leader()
-                    .ifPresent(leader -> printer.stopBefore(leader.commit()));
+        boolean endsAtTime = to != null && to.kind() == From.Kind.TIME;
+        if (endsAtTime && (host.wallClock().nanoTime() > to.value() || nextEarlyAsk.hasPassed())) {
+            options.operator().stampedEnd(to.value(), LOOK_AROUND).ifPresent(printer::stopBefore);
+            nextEarlyAsk = new Deadline(EARLY_ASK_GAP);
         }
     }
 }

@@ -32,6 +32,7 @@ final class LocalStream implements AutoCloseable {
 
     private long retryDueNs = Long.MIN_VALUE;
     private long damagedAt = -1;
+    private long tendedNs;
 
     LocalStream(Memory memory, List<Long> feeds, Geometry geometry) {
         this.memory = memory;
@@ -60,8 +61,11 @@ final class LocalStream implements AutoCloseable {
         return terms.historyId() == history;
     }
 
-    /** Looks, now and then, for buffers that hold the position (any, if negative) and are not about to lose it. */
-    boolean tryAttach(long position, long nowNs) {
+    /**
+     * Looks, now and then, for buffers that hold the position (any, if negative) and are not about to lose it. Unless the reader
+     * is desperate, they must be {@linkplain #isTended tended}.
+     */
+    boolean tryAttach(long position, boolean isDesperate, long nowNs) {
         if (nowNs < retryDueNs) {
             return false;
         }
@@ -69,9 +73,11 @@ final class LocalStream implements AutoCloseable {
         for (String name : names) {
             region = memory.open(name, false);
             terms = region == null ? null : TermBuffers.attach(region.buffer());
-            boolean serves = terms != null && (position < 0 ? terms.isCurrent(nowNs) : canServe(position, nowNs));
+            boolean serves =
+                    terms != null && (position < 0 ? terms.isCurrent(nowNs) : canServe(position, isDesperate, nowNs));
             if (serves && (isOfOwnHistory() || laterHistory(nowNs) != null)) {
                 retryDueNs = Long.MIN_VALUE;
+                tendedNs = nowNs;
                 return true;
             }
             close();
@@ -117,6 +123,12 @@ final class LocalStream implements AutoCloseable {
         return terms.isCurrent(nowNs) || terms.isServed(nowNs);
     }
 
+    /** For how long it has not been seen to be {@linkplain #isTended tended}. */
+    long untendedNs(long nowNs) {
+        tendedNs = isTended(nowNs) ? nowNs : tendedNs;
+        return nowNs - tendedNs;
+    }
+
     @Override
     public void close() {
         if (region != null) {
@@ -126,10 +138,10 @@ final class LocalStream implements AutoCloseable {
         terms = null;
     }
 
-    private boolean canServe(long position, long nowNs) {
+    private boolean canServe(long position, boolean isDesperate, long nowNs) {
         long aheadBytes = terms.commit() - position;
         boolean soonHasIt = terms.isServed(nowNs) && -aheadBytes <= marginBytes;
-        return (aheadBytes > 0 || terms.isCurrent(nowNs) || soonHasIt)
+        return ((aheadBytes > 0 && isDesperate) || terms.isCurrent(nowNs) || soonHasIt)
                 && position >= terms.floor()
                 && position > damagedAt
                 && aheadBytes <= terms.ring().capacity() - marginBytes;

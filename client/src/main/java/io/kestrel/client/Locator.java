@@ -16,6 +16,10 @@ final class Locator implements AutoCloseable {
 
     private History history = History.ORIGINAL;
     private Survey survey;
+
+    /** Where a confirmed leader first said that the stream ends. A source that trails would never reach what it says later. */
+    private long confirmedEnd = Long.MAX_VALUE;
+
     private long seekDueNs = Long.MIN_VALUE;
 
     Locator(From from, Supplier<Survey> surveys) {
@@ -103,9 +107,8 @@ final class Locator implements AutoCloseable {
     private void retryAhead(Place place, long nowNs) {
         survey = survey == null ? surveys.get() : survey;
         seekDueNs = nowNs + RETRY_NS;
-        if (survey.confirmedLeader()
-                .filter(leader -> leader.commit() <= history.positionOf(place.position()))
-                .isPresent()) {
+        survey.confirmedLeader().ifPresent(leader -> confirmedEnd = Math.min(confirmedEnd, leader.commit()));
+        if (confirmedEnd <= history.positionOf(place.position())) {
             throw new KestrelException("That is past the end of the stream, which is at position "
                     + history.positionOf(place.position()) + "; start at or before it.");
         }

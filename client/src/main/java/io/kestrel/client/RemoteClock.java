@@ -7,14 +7,14 @@ package io.kestrel.client;
  * <p>The estimate is the best lower bound so far, so an answer that waited in a queue does not spoil it, and nothing
  * looks older than it is. It is lowered only when an upper bound proves it wrong, as after drift or a reboot.
  */
-final class RemoteClock {
+public final class RemoteClock {
     /** An estimate that is out by more than this was made for another clock, and is dropped. */
     private static final long MAX_DRIFT_NS = 10_000_000;
 
     /** The source's clock less this host's. */
     private long offsetNs = Long.MIN_VALUE;
 
-    void onAnswer(long askedNs, long remoteNs, long nowNs) {
+    public void onAnswer(long askedNs, long remoteNs, long nowNs) {
         long leastNs = remoteNs - nowNs;
         long mostNs = remoteNs - askedNs;
         boolean hasJumped = offsetNs > mostNs + MAX_DRIFT_NS;
@@ -22,7 +22,7 @@ final class RemoteClock {
     }
 
     /** Only after an answer. */
-    long toLocalNs(long remoteNs) {
+    public long toLocalNs(long remoteNs) {
         return remoteNs - offsetNs;
     }
 }

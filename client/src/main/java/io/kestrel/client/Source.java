@@ -17,6 +17,8 @@ final class Source {
         LACKING,
         /** It has lost touch with the leader, and has nothing more to give. */
         STALE,
+        /** It has more, but has lately supplied none of it. */
+        STALLED,
         /** It has lost touch with the leader, but has more. */
         USEFUL,
         LEADER,
@@ -30,9 +32,14 @@ final class Source {
 
     private static final long SHUN_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
+    private static final long FIRST_AVOIDED_NS = TimeUnit.SECONDS.toNanos(8);
+    private static final long MAX_AVOIDED_NS = TimeUnit.MINUTES.toNanos(2);
+
     final long address;
     final Handshake handshake;
     final RemoteClock clock = new RemoteClock();
+    final int[] relays = new int[Feeds.MAX_HOPS];
+
     Session session;
     long heardNs;
     long serial;
@@ -45,6 +52,12 @@ final class Source {
     long offerAskedNs = Long.MIN_VALUE;
 
     int flags;
+
+    /** By this host's clock. */
+    long currentUntilNs = Long.MIN_VALUE;
+
+    /** The reader is a relay, and this source takes the stream from it. */
+    boolean isDownstream;
     /** Its last offer was of another history than the reader's. */
     boolean isOfOtherHistory;
     /** The position that it last failed to read. */
@@ -63,6 +76,8 @@ final class Source {
     /** Since when an answer has been owed; {@link Long#MAX_VALUE} if none is. */
     private long askedSinceNs = Long.MAX_VALUE;
 
+    private long stalledUntilNs = Long.MIN_VALUE;
+    private long avoidedNs = FIRST_AVOIDED_NS;
     private long askedNs;
     private long shunnedUntilNs = Long.MIN_VALUE;
 
@@ -108,6 +123,16 @@ final class Source {
         missingUntilNs = has(Feeds.MISSING) ? nowNs + Feeds.MISSING_LASTS_NS : Long.MIN_VALUE;
     }
 
+    /** Each return to a source that is still stalled costs the reader its patience, so it backs off exponentially. */
+    void onStalled(long nowNs) {
+        stalledUntilNs = nowNs + avoidedNs;
+        avoidedNs = Math.min(MAX_AVOIDED_NS, 2 * avoidedNs);
+    }
+
+    void onProgress() {
+        stalledUntilNs = Long.MIN_VALUE;
+    }
+
     void shun(long nowNs) {
         shunnedUntilNs = nowNs + SHUN_NS;
     }
@@ -127,6 +152,10 @@ final class Source {
         flags = offer.flags();
         offerAskedNs = offer.echoNs();
         clock.onAnswer(offer.echoNs(), offer.timeNs(), nowNs);
+        currentUntilNs = clock.toLocalNs(offer.timeNs()) + offer.currentForNs();
+        for (int hop = 0; hop < relays.length; hop++) {
+            relays[hop] = offer.relays(hop);
+        }
     }
 
     /** Tells it to forget this reader. */
@@ -147,6 +176,15 @@ final class Source {
         return serial != 0;
     }
 
+    boolean comesThrough(int relay) {
+        for (int hop = 0; hop < relays.length; hop++) {
+            if (relays[hop] == relay) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean holds(long position) {
         return oldest <= position && position < commit;
     }
@@ -157,11 +195,14 @@ final class Source {
 
     /** {@code needed} is negative if it is not known yet. */
     Fitness fitness(long needed, boolean isActive, long silenceNs, long nowNs) {
-        if (session == null || !hasOffered() || isOfOtherHistory || isSilentFor(silenceNs, nowNs)) {
+        if (session == null || !hasOffered() || isOfOtherHistory || isDownstream || isSilentFor(silenceNs, nowNs)) {
             return Fitness.SILENT;
         }
         if ((needed >= 0 && needed < oldest) || hasDeclined || isShunned(nowNs)) {
             return Fitness.LACKING;
+        }
+        if (nowNs < stalledUntilNs && commit > needed) {
+            return Fitness.STALLED;
         }
         if (!has(Feeds.CURRENT)) {
             if (has(Feeds.RELAY) && has(Feeds.MOVING) && needed >= 0 && (isActive || commit > needed)) {

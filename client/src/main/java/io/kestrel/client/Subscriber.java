@@ -33,6 +33,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class Subscriber implements AutoCloseable {
     private static final int POLL_BYTES = 256 << 10;
+    /** A node that is not current but still moves is given this long, as all its readers would otherwise cross the network for a hiccup. */
+    private static final long TRAILING_NS = TimeUnit.MILLISECONDS.toNanos(700);
+
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -265,7 +268,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private int locate(long nowNs) {
-        if (from.kind() == From.Kind.LIVE && local.tryAttach(-1, nowNs)) {
+        if (from.kind() == From.Kind.LIVE && local.tryAttach(-1, false, nowNs)) {
             enter(local.laterHistory(nowNs));
             long commit = local.terms().commit();
             if (local.terms().isCurrent(nowNs) && local.isOfOwnHistory()) {
@@ -300,13 +303,17 @@ public final class Subscriber implements AutoCloseable {
         long start = chain.position();
         long commit = terms.commit();
         long endAskedNs = cursor.isLive() || terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE;
+        boolean standsStill = commit <= start && nowNs - busyNs >= standstillNs;
+        if (start >= terms.floor() && local.untendedNs(nowNs) > (standsStill ? 0 : TRAILING_NS)) {
+            // Its writer is dead, cut off or trailing, and another source may be current.
+            leaveMemory(nowNs);
+            return 0;
+        }
         if (commit <= start) {
             if (start < terms.floor()) {
                 // A relay that starts again further on has nothing to publish until the stream moves.
                 leaveMemory(nowNs);
                 cursor.fallBehind(handler);
-            } else if (!local.isTended(nowNs) && nowNs - busyNs >= standstillNs) {
-                leaveMemory(nowNs);
             } else {
                 cursor.noteProgress(handler, commit, endAskedNs);
             }
@@ -349,13 +356,14 @@ public final class Subscriber implements AutoCloseable {
     private void leaveMemory(long nowNs) {
         backlog.leaveSource(cursor.offset());
         local.close();
-        if (!local.tryAttach(chain.position(), nowNs)) {
+        if (!local.tryAttach(chain.position(), false, nowNs)) {
             upstream().follow(ring, chain.position(), nowNs);
         }
     }
 
     private int pollUpstream(Handler handler, long nowNs) {
-        if (via != Via.UDP && local.tryAttach(chain.position(), nowNs)) {
+        boolean isDesperate = nowNs - busyNs >= standstillNs && !upstream.isServed();
+        if (via != Via.UDP && local.tryAttach(chain.position(), isDesperate, nowNs)) {
             stopUpstream();
             return 1;
         }

@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import io.kestrel.log.Batch;
+import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.log.os.LentMemory;
 import io.kestrel.transport.Host;
@@ -114,11 +116,20 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     }
 
     /**
-     * For how long the next message has been committed, or zero if none is known to be waiting. It has the limits of
+     * For how long the next message has been committed, or zero if none is known to be waiting. It takes in what has arrived, and so may throw as {@link #next} does. It has the limits of
      * {@link Subscriber#lagNs}. For the thread that reads: any other would wait until {@link #next} returns.
      */
     public Duration lag() {
-        return Duration.ofNanos(measure(subscriber.backlog()::ageNs));
+        reading.lock();
+        try {
+            // What lies at the subscriber's position may be the marker that followed the last message, which is older
+            // than the next.
+            pollUntil(() -> !ready.isEmpty(), 0);
+            int markerBytes = ready.isEmpty() ? Batch.HEADER_BYTES + Frame.bytes(0) : 0;
+            return Duration.ofNanos(measure(offset -> subscriber.backlog().ageNs(offset + markerBytes)));
+        } finally {
+            reading.unlock();
+        }
     }
 
     /** Any thread may close it, which ends the reader's wait. */

@@ -14,6 +14,7 @@ import io.kestrel.transport.wire.StateDecoder;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
@@ -35,6 +36,8 @@ public final class Survey implements AutoCloseable {
 
     private long dueNs = Long.MIN_VALUE;
     private NodeState confirmed;
+    private long stampNs = Long.MIN_VALUE;
+    private long stampedEnd = -1;
 
     public Survey(Host host, Network network, Cluster cluster, Key key) {
         this.clock = host.clock();
@@ -56,6 +59,7 @@ public final class Survey implements AutoCloseable {
             wire.begin(new InquiryEncoder())
                     .clusterId(key.clusterId())
                     .nonce(nonce)
+                    .stampNs(stampNs)
                     .keyId(grant.keyId())
                     .role(grant.role().ordinal())
                     .firstClient(grant.firstClient())
@@ -67,6 +71,16 @@ public final class Survey implements AutoCloseable {
             socket.flush();
         }
         return work;
+    }
+
+    /** Before the first poll: also asks for the {@link #stampedEnd} of that time, in nanoseconds since 1970. */
+    public void askWhereTimeEnds(long timeNs) {
+        stampNs = timeNs;
+    }
+
+    /** Every message that is, or will ever be, stamped before the time that was asked about is before this position. */
+    public OptionalLong stampedEnd() {
+        return stampedEnd < 0 ? OptionalLong.empty() : OptionalLong.of(stampedEnd);
     }
 
     /** The node's latest answer. */
@@ -118,6 +132,7 @@ public final class Survey implements AutoCloseable {
                 decoder.history(),
                 counters);
         states[state.node()] = state;
+        stampedEnd = Math.max(stampedEnd, decoder.stampedEnd());
         if (state.confirmed() && (confirmed == null || state.epoch() >= confirmed.epoch())) {
             confirmed = state;
         }

@@ -26,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
 
 /**
  * Pulls the committed stream over UDP from the fittest of several feeds, into a ring. Subscribers, relays, and nodes
@@ -37,7 +38,10 @@ public final class Upstream implements AutoCloseable {
 
     private static final long NEVER = Long.MAX_VALUE;
 
+    private final NanoClock clock;
     private final RandomGenerator random;
+    private final Progress progress;
+    private final boolean keepsCopy;
     private final Socket socket;
     private final Wire wire;
     private final Scout scout;
@@ -62,6 +66,7 @@ public final class Upstream implements AutoCloseable {
 
     private long spreadNs;
     private int flow;
+    private int ownRelay;
     private Ring ring;
     private long limit;
     private long archiveEnd;
@@ -82,6 +87,9 @@ public final class Upstream implements AutoCloseable {
             boolean wantsRelay,
             Borrower borrower) {
         this.random = new SplittableRandom(host.random().nextLong());
+        this.clock = host.clock();
+        this.progress = new Progress(random);
+        this.keepsCopy = key.grant().keepsCopy();
         this.socket = network.open(0);
         this.wire = new Wire(settings.datagramBytes());
         Source[] sources = addresses.stream()
@@ -106,6 +114,16 @@ public final class Upstream implements AutoCloseable {
                 source.isOfOtherHistory = true;
             }
         }
+    }
+
+    /** For a relay: uses no source whose stream comes through the relay with that ID, which is not 0. */
+    public void avoidRelay(int id) {
+        ownRelay = id;
+    }
+
+    /** The ID of a relay that the stream comes through, counted from the source; 0 if there is none. */
+    public int relayAt(int hop) {
+        return scout.active().isDownstream ? 0 : scout.active().relays[hop];
     }
 
     /** Stops any flow and looks for a place, which {@link #place} then returns. */
@@ -172,6 +190,11 @@ public final class Upstream implements AutoCloseable {
         return isServed() && scout.active().has(Feeds.CURRENT);
     }
 
+    /** Until when a copy that reaches {@link #commit} is current, by this host's clock. */
+    public long currentUntilNs() {
+        return scout.active().currentUntilNs;
+    }
+
     /** Whether the source is answering, and has what is needed or may yet get it. */
     public boolean isServed() {
         return judge().fitness().compareTo(Source.Fitness.STALE) >= 0;
@@ -206,6 +229,8 @@ public final class Upstream implements AutoCloseable {
         int datagrams = socket.receive(receiver);
         if (datagrams == 0) {
             scout.lag.onIdle(limit - before, atNs);
+        } else if (inflow.received() > before) {
+            scout.active().onProgress();
         }
         if (isWanted() && (datagrams > 0 || moved || atNs >= dueNs)) {
             if (atNs >= reviewDueNs) {
@@ -244,6 +269,7 @@ public final class Upstream implements AutoCloseable {
 
     private void newFlow() {
         flow++;
+        progress.restart();
         inflow.restartAt(inflow.received());
         demands.onNewFlow();
         scout.active().askSoon(nowNs);
@@ -266,6 +292,10 @@ public final class Upstream implements AutoCloseable {
     /** Keeps in touch with the present source, and with the others while that one is less than ideal. */
     private void review() {
         Source left = scout.active();
+        boolean isOwed = ring == null || (left.holds(inflow.received()) && limit > inflow.received());
+        if (progress.isStalled(isOwed && judge().fitness() != Source.Fitness.SILENT, inflow.received(), nowNs)) {
+            left.onStalled(nowNs);
+        }
         judge().choose();
         if (scout.active() != left) {
             newFlow();
@@ -278,7 +308,8 @@ public final class Upstream implements AutoCloseable {
         }
         long gapNs = ASK_GAP_NS + spreadNs;
         // While bytes keep coming, they show that the source lives and reveal any loss, so a busy one is asked less.
-        long activeGapNs = ring != null && nowNs - suppliedNs < gapNs ? gapNs + 4 * spreadNs : gapNs;
+        // A relay asks all the same, as only an offer renews its lease.
+        long activeGapNs = ring != null && !keepsCopy && nowNs - suppliedNs < gapNs ? gapNs + 4 * spreadNs : gapNs;
         for (Source source : scout.sources) {
             long ownGapNs =
                     source == scout.active() ? activeGapNs : scout.gapNs(source, gapNs, nowNs - startedNs < ASK_GAP_NS);
@@ -382,7 +413,10 @@ public final class Upstream implements AutoCloseable {
         if (!source.hasOffered() || source != scout.active() || offer.flags() != source.flags) {
             reviewDueNs = Long.MIN_VALUE;
         }
-        source.onOffer(offer, nowNs);
+        // This thread may have been paused since its poll began, and the source's clock would then seem to be ahead.
+        source.onOffer(offer, clock.nanoTime());
+        source.isDownstream = ownRelay != 0 && source.comesThrough(ownRelay);
+
         if (!source.isOfOtherHistory) {
             recordCommit(source, offer.knownCommit(), offer.timeNs());
         }

@@ -78,7 +78,7 @@ public final class CommitTimes {
         return generation;
     }
 
-    /** How far the stream is known to be committed. On a relay that trails, this is beyond what the relay has. */
+    /** How far the stream is known to be committed. On a follower or relay that trails, this is beyond what it has. */
     public long end() {
         return endAt(NEWEST);
     }
@@ -98,6 +98,21 @@ public final class CommitTimes {
             long end = endAt(at);
             long timeNs = samples.getLong(at + TIME);
             if (end > Math.max(0, position) && (!found || timeNs < into.timeNs)) {
+                into.end = end;
+                into.timeNs = timeNs;
+                found = true;
+            }
+        }
+        return found;
+    }
+
+    /** Finds how far the stream is known to have been committed by that time, and returns false if no sample is so old. It reads every slot. */
+    public boolean findFurthest(long byNs, Sample into) {
+        boolean found = false;
+        for (int at = 0; at < GENERATION; at += SAMPLE_BYTES) {
+            long end = endAt(at);
+            long timeNs = samples.getLong(at + TIME);
+            if (end > 0 && timeNs <= byNs && (!found || end > into.end || (end == into.end && timeNs < into.timeNs))) {
                 into.end = end;
                 into.timeNs = timeNs;
                 found = true;

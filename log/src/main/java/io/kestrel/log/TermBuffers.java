@@ -76,9 +76,14 @@ public final class TermBuffers {
         return header.getLongVolatile(COMMIT);
     }
 
-    /** Whether the writer is alive and was in touch with a leader moments ago, by this host's monotonic clock. */
+    /** Whether the writer is alive and has what a leader had committed when a majority confirmed it moments ago, by this host's monotonic clock. */
     public boolean isCurrent(long nowNs) {
         return nowNs < header.getLongVolatile(CURRENT_UNTIL);
+    }
+
+    /** For how much longer it is {@linkplain #isCurrent current}; 0 if it is not. */
+    public long currentForNs(long nowNs) {
+        return Math.max(nowNs, header.getLongVolatile(CURRENT_UNTIL)) - nowNs;
     }
 
     /** Whether the writer is a relay that is alive and has a source, however far it trails. */

@@ -94,6 +94,9 @@ final class Feed implements Worker {
     private final DemandDecoder demand = new DemandDecoder();
     private final OfferEncoder offer = new OfferEncoder();
 
+    /** This relay's ID, and then those of the relays that its stream has come through. A node has none. */
+    private volatile int[] relays = new int[Feeds.MAX_HOPS];
+
     private long nowNs;
     private long sweepDueNs;
     private long serial;
@@ -149,6 +152,11 @@ final class Feed implements Worker {
         if (outlets.isPrompt()) {
             network.wake();
         }
+    }
+
+    /** For the mirror's thread, which must not change the array afterwards. */
+    void setRelays(int[] path) {
+        relays = path;
     }
 
     /** After its thread and the readers' have stopped. */
@@ -257,7 +265,11 @@ final class Feed implements Worker {
         if (history == null) {
             return;
         }
-        int flags = (terms.isCurrent(nowNs) ? Feeds.CURRENT : 0)
+        // In this order, so that the known position was committed by that time, and the lease is for no later a commit.
+        long knownCommit = terms.commitTimes().end();
+        long timeNs = clock.nanoTime();
+        long currentForNs = terms.currentForNs(timeNs);
+        int flags = (currentForNs > 0 ? Feeds.CURRENT : 0)
                 | (leads() ? Feeds.LEADING : 0)
                 | (outlet.isStuck() ? Feeds.STUCK : 0)
                 | (outlet.isMissing() ? Feeds.MISSING : 0)
@@ -272,10 +284,15 @@ final class Feed implements Worker {
                 .flow(outlet.flow)
                 .spreadUs(outlets.spreadUs())
                 .flags((byte) flags)
-                .knownCommit(terms.commitTimes().end())
-                .timeNs(clock.nanoTime())
+                .knownCommit(knownCommit)
+                .timeNs(timeNs)
+                .currentForNs(currentForNs)
                 .echoNs(echoNs)
                 .expiredEnd(archive.expiredEnd());
+        int[] path = relays;
+        for (int hop = 0; hop < path.length; hop++) {
+            offer.relays(hop, path[hop]);
+        }
         history.write(wire.out(), wire.extend(history.bytes()));
         outlet.session.send(wire, socket);
     }

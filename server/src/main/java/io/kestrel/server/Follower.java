@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.Retention;
+import io.kestrel.client.RemoteClock;
 import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.Quorum;
@@ -53,6 +54,9 @@ final class Follower {
     private final ReportEncoder report = new ReportEncoder();
     private final WantEncoder want = new WantEncoder();
     private final BaseDelay heartbeatDelay = new BaseDelay();
+    private final RemoteClock leadersClock = new RemoteClock();
+    private final ReadLease lease = new ReadLease();
+    private final CommitAges commitAges;
     private final long replicatorAddress;
 
     private Stage stage = Stage.MATCHING;
@@ -61,7 +65,7 @@ final class Follower {
     private long echoNs = Long.MIN_VALUE;
     private long heartbeatQueueNs = -1;
     private long leaderCommit;
-    private long awaitedCommit;
+
     private long leaderFloor;
     private long offeredEnd;
     private long admitAt = Quorum.UNSET;
@@ -85,6 +89,7 @@ final class Follower {
         this.node = node;
         this.replica = parts.replica();
         this.retention = parts.retention();
+        this.commitAges = new CommitAges(replica.terms.commitTimes());
         this.custody = parts.custody();
         this.peers = peers;
         this.election = election;
@@ -125,13 +130,21 @@ final class Follower {
             admitAt = heartbeat.admitAt();
             admission = admissions.of(node.id());
         }
-        boolean knowsCommit = replica.ledger.epochs().before(replica.commit()) == epoch;
-        // A node whose reports are lost still hears heartbeats, but gets no further.
-        boolean keepsUp = replica.end() >= awaitedCommit && behindBytes() <= windowBytes;
-        if (stage == Stage.LIVE && replica.hasStanding() && knowsCommit && keepsUp) {
-            replica.terms.markCurrentUntil(nowNs + SharedStream.leaseNs(node.settings()));
+        date(heartbeat);
+    }
+
+    /** A heartbeat may have waited in the socket through a pause, so what it says counts from when it was sent. */
+    private void date(HeartbeatDecoder heartbeat) {
+        long sentNs = node.nowNs();
+        if (heartbeat.incarnation() == election.incarnation()) {
+            leadersClock.onAnswer(heartbeat.receiversTimeNs(), heartbeat.timeNs(), sentNs);
+            sentNs = leadersClock.toLocalNs(heartbeat.timeNs());
+            lease.offer(heartbeat.commit(), heartbeat.receiversTimeNs() + heartbeat.currentForNs());
         }
-        awaitedCommit = replica.end() >= awaitedCommit ? leaderCommit : awaitedCommit;
+        if (heartbeat.commit() > replica.terms.commitTimes().end()) {
+            replica.terms.commitTimes().record(heartbeat.commit(), sentNs);
+        }
+        commitAges.read(peers.wire, sentNs);
     }
 
     /** The bytes are next in the wire. */
@@ -176,6 +189,10 @@ final class Follower {
         if (stage != Stage.MATCHING) {
             replica.commitTo(leaderCommit);
             seekStanding();
+            long currentUntilNs = lease.reach(replica.terms.commit(), nowNs);
+            if (currentUntilNs > nowNs && replica.hasStanding()) {
+                replica.terms.markCurrentUntil(currentUntilNs);
+            }
         }
         boolean synced = stage != Stage.MATCHING && replica.durable() != toldDurable;
         if (reportOwed || synced) {

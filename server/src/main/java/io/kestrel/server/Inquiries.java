@@ -21,7 +21,7 @@ final class Inquiries {
     /** Checking a key costs the core some microseconds, and anyone can make it do so. */
     private static final int CHECKS_PER_SECOND = 4000;
 
-    private record Waiting(long from, long nonce, Seal seal, long sinceNs, int bodyBytes) {}
+    private record Waiting(long from, long nonce, Seal seal, long sinceNs, int bodyBytes, long stampNs) {}
 
     private final Context node;
     private final Peers peers;
@@ -64,7 +64,12 @@ final class Inquiries {
         }
         if (waiting.size() < MAX_WAITING) {
             waiting.add(new Waiting(
-                    from, inquiry.nonce(), seal, nowNs, InquiryDecoder.BLOCK_LENGTH + peers.wire.restBytes()));
+                    from,
+                    inquiry.nonce(),
+                    seal,
+                    nowNs,
+                    InquiryDecoder.BLOCK_LENGTH + peers.wire.restBytes(),
+                    inquiry.stampNs()));
         }
         return true;
     }
@@ -78,14 +83,16 @@ final class Inquiries {
                 leader.seekConfirmation();
                 return;
             }
-            send(waiting.remove(), vitals.state(confirmed && vitals.leads()));
+            Waiting asker = waiting.remove();
+            send(asker, vitals.state(confirmed && vitals.leads()), confirmed ? leader.stampedEnd(asker.stampNs) : -1);
         }
     }
 
-    private void send(Waiting asker, NodeState state) {
+    private void send(Waiting asker, NodeState state, long stampedEnd) {
         Wire wire = peers.wire;
         wire.begin(new StateEncoder())
                 .nonce(asker.nonce)
+                .stampedEnd(stampedEnd)
                 .commit(state.commit())
                 .durable(state.durable())
                 .oldest(state.oldest())

@@ -29,6 +29,7 @@ final class Leader {
     private static final int TIMEOUTS_WITHOUT_ADMISSION = 20;
     private static final long MIN_HEARTBEAT_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    private static final long STAMP_GAP_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Context node;
@@ -53,6 +54,14 @@ final class Leader {
     /** For each follower, the least queueing delay of its reports since the last heartbeat, or -1. */
     private final long[] reportQueuesNs;
 
+    /** Each follower's monotonic clock less this node's, or less than that by the delay of its last report. */
+    private final long[] clockOffsetsNs;
+
+    private final CommitAges commitAges;
+    private final Retention retention;
+
+    private long wantedStampNs = Long.MIN_VALUE;
+    private long stampDueNs = Long.MIN_VALUE;
     private boolean clockIsWrong;
     private long heartbeatNs;
     private long heartbeatDueNs = Long.MIN_VALUE;
@@ -74,6 +83,9 @@ final class Leader {
         this.reportQueuesNs = new long[node.cluster().size()];
         this.node = node;
         this.replica = parts.replica();
+        this.clockOffsetsNs = new long[node.cluster().size()];
+        this.commitAges = new CommitAges(replica.terms.commitTimes());
+        this.retention = parts.retention();
         this.custody = parts.custody();
         this.handoffs = parts.handoffs();
         this.peers = peers;
@@ -118,12 +130,27 @@ final class Leader {
         heartbeatDueNs = Math.min(heartbeatDueNs, heartbeatNs + MIN_HEARTBEAT_GAP_NS);
     }
 
+    /**
+     * A position before which is every message that will ever be stamped before that time; or -1 if that is not settled yet.
+     * It is once a later stamp is committed, as stamps never go back. On a quiet stream the leader appends a marker for that.
+     */
+    long stampedEnd(long stampNs) {
+        if (replica.chain.timeNs() < stampNs) {
+            wantedStampNs = clock.nanoTime() >= stampNs ? Math.max(wantedStampNs, stampNs) : wantedStampNs;
+            return -1;
+        }
+        return reign.commit() == replica.end() ? replica.history().positionOf(replica.end()) : -1;
+    }
+
     void onReport(ReportDecoder report, long nowNs) {
         int sender = report.sender();
         boolean standing = report.standing() != 0
                 && report.admission() >= election.state().admissions().of(sender);
         quorum.onReport(sender, report.incarnation(), standing, report.durable(), report.echoNs(), nowNs);
         quorum.onSaved(sender, report.incarnation(), report.admissionsSaved());
+        if (report.incarnation() == quorum.incarnation(sender)) {
+            clockOffsetsNs[sender] = report.timeNs() - nowNs;
+        }
         numberAdmission(sender);
         handover.onRoom(sender, report.roomEnd());
         clock.onPeerTime(sender, report.wallTimeNs(), nowNs);
@@ -163,6 +190,7 @@ final class Leader {
         }
         if (!handover.isUnderWay() && replica.ledger.epochs().last() == reign.epoch) {
             work += sequencer.sequence(nowNs);
+            stampIfWanted(nowNs);
         }
         if (committed || replica.end() != reign.end()) {
             reign.onAppended(replica.end());
@@ -180,6 +208,17 @@ final class Leader {
 
     long dueNs() {
         return heartbeatDueNs;
+    }
+
+    /** Any subscriber can ask for these markers, so they are rare, and take little of the room that is kept for the node's own. */
+    private void stampIfWanted(long nowNs) {
+        if (replica.chain.timeNs() < wantedStampNs
+                && nowNs >= stampDueNs
+                && replica.end() < retention.room().end() + node.geometry().strideBytes()
+                && sequencer.appendMarker()) {
+            stampDueNs = nowNs + STAMP_GAP_NS;
+            wantedStampNs = Long.MIN_VALUE;
+        }
     }
 
     private void numberAdmission(int peer) {
@@ -231,8 +270,9 @@ final class Leader {
             return;
         }
 
-        if (reign.commit() >= 0 && replica.hasStanding()) {
-            replica.terms.markCurrentUntil(quorum.heardNs(nowNs) + SharedStream.leaseNs(node.settings()));
+        long currentForNs = Math.max(nowNs, confirmedNs(nowNs) + SharedStream.leaseNs(node.settings())) - nowNs;
+        if (currentForNs > 0 && replica.hasStanding()) {
+            replica.terms.markCurrentUntil(nowNs + currentForNs);
         }
         compareClocks(nowNs);
         node.counters().set(Counter.BOTTLENECK, sequencer.bottleneck(nowNs).ordinal());
@@ -248,11 +288,14 @@ final class Leader {
                         .floor(replica.terms.floor())
                         .incarnation(quorum.incarnation(peer))
                         .admitAt(quorum.admitAt(peer))
-                        .reportQueueNs(reportQueuesNs[peer]);
+                        .reportQueueNs(reportQueuesNs[peer])
+                        .receiversTimeNs(nowNs + clockOffsetsNs[peer])
+                        .currentForNs(currentForNs);
                 reportQueuesNs[peer] = -1;
                 for (int admitted = 0; admitted < Admissions.MAX_NODES; admitted++) {
                     heartbeat.admissions(admitted, election.state().admissions().of(admitted));
                 }
+                commitAges.write(peers.wire, quorum.durable(peer), nowNs);
                 peers.send(peer);
             }
         }

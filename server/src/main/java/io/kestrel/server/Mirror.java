@@ -9,6 +9,8 @@ import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Feeds;
+import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.concurrent.TimeUnit;
@@ -37,19 +39,24 @@ final class Mirror implements Worker {
     private final int windowBytes;
     private final long leaseNs;
 
+    private ReadLease lease = new ReadLease();
+    private int[] relays = new int[Feeds.MAX_HOPS];
     private boolean located;
     private long nowNs;
     private long hopefulUntilNs = Long.MIN_VALUE;
 
     Mirror(
-            NanoClock clock,
+            Host host,
             Settings settings,
             Network network,
             Upstream upstream,
             TermBuffers terms,
             Ledger ledger,
             Feed feed) {
-        this.clock = clock;
+        this.clock = host.clock();
+        this.relays[0] = host.random().nextInt() | 1;
+        feed.setRelays(relays);
+        upstream.avoidRelay(relays[0]);
         this.network = network;
         this.upstream = upstream;
         this.terms = terms;
@@ -82,7 +89,9 @@ final class Mirror implements Worker {
             upstream.keepTo(terms.historyId());
             locateAgain();
         }
-        return located ? copy() : locate();
+        int work = located ? copy() : locate();
+        passOnPath();
+        return work;
     }
 
     @Override
@@ -98,8 +107,20 @@ final class Mirror implements Worker {
 
     private void locateAgain() {
         located = false;
+        lease = new ReadLease();
         terms.markCurrentUntil(Long.MIN_VALUE);
         upstream.seek(From.LIVE, nowNs);
+    }
+
+    /** As in path-vector routing, no relay takes the stream from one whose path leads through itself. */
+    private void passOnPath() {
+        for (int hop = 1; hop < relays.length; hop++) {
+            if (relays[hop] != upstream.relayAt(hop - 1)) {
+                relays = relays.clone();
+                relays[hop] = upstream.relayAt(hop - 1);
+                feed.setRelays(relays);
+            }
+        }
     }
 
     private int locate() {
@@ -143,8 +164,12 @@ final class Mirror implements Worker {
             upstream.distrust(chain.position(), nowNs);
         } else if (upstream.goneBefore() >= 0) {
             locateAgain();
-        } else if (upstream.isCurrent() && upstream.commit() - chain.position() <= windowBytes && terms.commit() > 0) {
-            terms.markCurrentUntil(nowNs + leaseNs);
+        } else if (upstream.isCurrent()) {
+            lease.offer(upstream.commit(), upstream.currentUntilNs());
+        }
+        long currentUntilNs = lease.reach(terms.commit(), nowNs);
+        if (currentUntilNs > nowNs) {
+            terms.markCurrentUntil(currentUntilNs);
         }
         hopefulUntilNs = upstream.isServed() ? nowNs + SEARCH_NS : hopefulUntilNs;
         if (nowNs < hopefulUntilNs) {

@@ -70,7 +70,7 @@ public final class Relay implements AutoCloseable {
             this.workers = List.of(
                     archive.addThread(resources.network()),
                     feed,
-                    new Mirror(clock, settings, network, upstream, terms, ledger, feed));
+                    new Mirror(host, settings, network, upstream, terms, ledger, feed));
         } catch (RuntimeException e) {
             resources.close();
             throw e;

@@ -21,7 +21,7 @@ final class SharedStream implements AutoCloseable {
         this.terms = TermBuffers.create(region.buffer(), settings.segmentBytes());
     }
 
-    /** How long after the last word from a leader, or from upstream, readers should still rely on this source. */
+    /** How long after a majority has confirmed a leader, readers may take its commit position for the end of the stream. */
     static long leaseNs(Settings settings) {
         return 4 * settings.electionTimeoutNs();
     }

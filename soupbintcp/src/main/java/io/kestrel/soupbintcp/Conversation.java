@@ -49,6 +49,10 @@ final class Conversation {
                     link.flush();
                     payload = service.next(PATIENCE);
                 }
+                Optional<String> notice = service.notice();
+                if (notice.isPresent()) {
+                    link.send(Link.DEBUG, notice.get());
+                }
                 if (payload.isPresent()) {
                     link.send(Link.SEQUENCED_DATA, payload.get());
                 }

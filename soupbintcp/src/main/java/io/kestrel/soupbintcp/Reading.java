@@ -14,6 +14,7 @@ final class Reading implements Service {
     private final long first;
     private final Subscription subscription;
     private long number;
+    private boolean wasBehind;
 
     Reading(Kestrel kestrel, String name, long requested) {
         this.name = name;
@@ -40,6 +41,15 @@ final class Reading implements Service {
     @Override
     public Optional<byte[]> next(Duration patience) {
         return subscription.next(patience).map(this::payload);
+    }
+
+    @Override
+    public Optional<String> notice() {
+        if (subscription.isBehind() == wasBehind) {
+            return Optional.empty();
+        }
+        wasBehind = !wasBehind;
+        return Optional.of(wasBehind ? "Fell behind: what follows is stale, but nothing is skipped." : "Caught up.");
     }
 
     @Override

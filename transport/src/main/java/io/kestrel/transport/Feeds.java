@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /** What a feed and its readers agree on besides the schema. */
 public final class Feeds {
-    /** The source was in touch with a leader moments ago, and has what that leader had committed. */
+    /** The source has what a leader had committed when a majority confirmed it moments ago. */
     public static final int CURRENT = 1;
     /** The source leads, so readers should spare it. */
     public static final int LEADING = 2;
@@ -17,6 +17,9 @@ public final class Feeds {
     public static final int MOVING = 16;
     /** The source is stuck because its cold tier has lost that part of the stream. */
     public static final int MISSING = 32;
+
+    /** How many of the relays that a stream has come through an offer names. */
+    public static final int MAX_HOPS = 8;
 
     /** A feed forgets a reader, and a lane a connection, after this much silence. */
     public static final long SESSION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
