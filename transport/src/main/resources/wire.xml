@@ -10,7 +10,6 @@
       <type name="version" primitiveType="uint16"/>
     </composite>
     <type name="perNode" primitiveType="int64" length="5"/>
-    <type name="perHop" primitiveType="int32" length="8"/>
   </types>
 
   <!-- The handshake, with a lane or a feed. No answer is longer than the Hello that caused it. -->
@@ -81,7 +80,7 @@
     <field name="history" id="7" type="int64"/>
     <field name="timeNs" id="8" type="int64"/>
   </sbe:message>
-  <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its history">
+  <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its path, if it is a relay, and its history">
     <field name="session" id="1" type="int64"/>
     <field name="oldest" id="2" type="int64"/>
     <field name="commit" id="3" type="int64"/>
@@ -95,7 +94,6 @@
     <field name="echoNs" id="11" type="int64"/>
     <field name="expiredEnd" id="12" type="int64"/>
     <field name="currentForNs" id="13" type="int64"/>
-    <field name="relays" id="14" type="perHop"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,20 @@ class BehindByAgeIT {
 
             Run.until("it has caught up", () -> slow.next(Duration.ofMillis(10)).isEmpty() && !slow.isBehind());
             assertThat(slow.lag()).isZero();
+        }
+    }
+
+    @Test
+    void aSubscriptionThatHasReadEveryMessageHasNoLag() {
+        try (Kestrel kestrel = cluster.connect(Via.SHM)) {
+            Subscription level = kestrel.subscribe(From.LIVE);
+            Subscription witness = kestrel.subscribe(From.LIVE);
+            kestrel.gateway(30).publish(new byte[1]);
+            assertThat(level.next(Run.PATIENCE)).isPresent();
+
+            Run.until("the marker after that message is old", () -> hasWaited(witness));
+
+            assertThat(level.lag()).isZero();
         }
     }
 

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.Subscription;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.log.From;
 import io.kestrel.soupbintcp.Users;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -17,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -183,6 +188,43 @@ class SoupBinTcpIT {
     }
 
     @Test
+    void aReaderThatStallsIsToldThatItFellBehind() throws IOException {
+        try (Socket reader = new Socket(InetAddress.getLoopbackAddress(), port + 1);
+                Kestrel kestrel = cluster.connect(Via.AUTO)) {
+            reader.setSoTimeout((int) Run.PATIENCE.toMillis());
+            DataInputStream in = new DataInputStream(reader.getInputStream());
+            DataOutputStream out = new DataOutputStream(reader.getOutputStream());
+            out.writeUTF("L" + String.format(Locale.ROOT, "%-6s%-10s%10s%20d", "feed", PASSWORDS.get("feed"), "", 0));
+            assertThat(nextPacket(in)).startsWith("A");
+            Gateway gateway = kestrel.gateway(41);
+            Subscription witness = kestrel.subscribe(From.LIVE);
+            gateway.publish(new byte[1]);
+            while (!nextPacket(in).startsWith("S")) {
+                out.writeUTF("R");
+            }
+            // Far more than the sockets' buffers hold.
+            for (int i = 0; i < 500; i++) {
+                gateway.publish(new byte[50_000]);
+                out.writeUTF("R");
+            }
+            for (int i = 0; i < 500; i++) {
+                assertThat(witness.next(Run.PATIENCE)).isPresent();
+            }
+            Run.until("even the last is stale", () -> witness.lag().toSeconds() >= 2);
+
+            List<String> notices = new ArrayList<>();
+            for (int messages = 0; messages < 500; ) {
+                String packet = nextPacket(in);
+                messages += packet.startsWith("S") ? 1 : 0;
+                if (packet.startsWith("+")) {
+                    notices.add(packet);
+                }
+            }
+            assertThat(notices).anyMatch(notice -> notice.startsWith("+Fell behind"));
+        }
+    }
+
+    @Test
     void strangersThatSayNothingAreFewAtATimeAndLockNobodyOut() throws IOException {
         List<Socket> strangers = new ArrayList<>();
         try {
@@ -247,6 +289,10 @@ class SoupBinTcpIT {
 
     private static SoupClient logIn(String user, String session, long next) throws IOException {
         return new SoupClient(port + 1, user, PASSWORDS.get(user), session, next);
+    }
+
+    private static String nextPacket(DataInputStream in) throws IOException {
+        return new String(in.readNBytes(in.readUnsignedShort()), StandardCharsets.ISO_8859_1);
     }
 
     private static char rejection(String user, String password, String session, long next) throws IOException {

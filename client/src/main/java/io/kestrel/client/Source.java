@@ -153,9 +153,6 @@ final class Source {
         offerAskedNs = offer.echoNs();
         clock.onAnswer(offer.echoNs(), offer.timeNs(), nowNs);
         currentUntilNs = clock.toLocalNs(offer.timeNs()) + offer.currentForNs();
-        for (int hop = 0; hop < relays.length; hop++) {
-            relays[hop] = offer.relays(hop);
-        }
     }
 
     /** Tells it to forget this reader. */

@@ -404,9 +404,15 @@ public final class Upstream implements AutoCloseable {
         if (!wire.read(offer) || offer.serial() <= source.serial) {
             return;
         }
-        History history = History.read(wire.in(), wire.restOffset(), wire.restBytes());
+        int pathBytes = (offer.flags() & Feeds.RELAY) == 0 ? 0 : Feeds.MAX_HOPS * Integer.BYTES;
+        History history = wire.restBytes() < pathBytes
+                ? null
+                : History.read(wire.in(), wire.restOffset() + pathBytes, wire.restBytes() - pathBytes);
         if (history == null) {
             return;
+        }
+        for (int at = 0; at < pathBytes; at += Integer.BYTES) {
+            source.relays[at / Integer.BYTES] = wire.in().getInt(wire.restOffset() + at);
         }
         onHistory(history);
         source.isOfOtherHistory = history.id() != demands.history;

@@ -95,7 +95,7 @@ final class Feed implements Worker {
     private final OfferEncoder offer = new OfferEncoder();
 
     /** This relay's ID, and then those of the relays that its stream has come through. A node has none. */
-    private volatile int[] relays = new int[Feeds.MAX_HOPS];
+    private volatile int[] relays = {};
 
     private long nowNs;
     private long sweepDueNs;
@@ -289,9 +289,8 @@ final class Feed implements Worker {
                 .currentForNs(currentForNs)
                 .echoNs(echoNs)
                 .expiredEnd(archive.expiredEnd());
-        int[] path = relays;
-        for (int hop = 0; hop < path.length; hop++) {
-            offer.relays(hop, path[hop]);
+        for (int relay : relays) {
+            wire.out().putInt(wire.extend(Integer.BYTES), relay);
         }
         history.write(wire.out(), wire.extend(history.bytes()));
         outlet.session.send(wire, socket);

@@ -1,0 +1,309 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Message;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Upstream;
+import io.kestrel.client.Via;
+import io.kestrel.log.From;
+import io.kestrel.log.Ring;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.server.Relay;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A source that is stale does not pass for current, and readers do not stay with one that supplies nothing. All times are virtual. */
+class CurrentSourceTest implements Subscriber.Handler {
+    private static final int RELAY_PORT = 8000;
+
+    private final Rig rig = new Rig();
+    private final Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+    private final int follower = rig.follower();
+    private final Machine followerHost = rig.hosts.get(follower);
+    private final List<Long> delivered = new ArrayList<>();
+
+    private int deliveredBeforeNotice = -1;
+
+    @Test
+    void liveStartAtARelayThatIsStillCopyingIsNotInThePast() {
+        sender.publish(12);
+        Machine host = rig.fabric.addMachine();
+        rig.hosts.forEach(node -> rig.fabric.throttle(node, host, 32 << 10, 64 << 10));
+        Subscriber subscriber = subscribe(host, From.LIVE, Via.SHM, host.address(RELAY_PORT));
+
+        startRelay(host);
+
+        requireStartsAtTheEnd(subscriber);
+    }
+
+    @Test
+    void liveStartAtAFollowerThatWakesIsNotInThePast() {
+        rig.programs[follower].pause();
+        rig.world.runFor(200 * MS);
+        sender.publish(12);
+        rig.world.runFor(2 * SECOND);
+        Subscriber subscriber = subscribe(followerHost, From.LIVE, Via.SHM, rig.cluster.feedAddress(follower));
+        // It reads the heartbeats that have waited, and is slow to get anything newer.
+        Machine leader = rig.hosts.get(rig.leader());
+        rig.fabric.cut(leader, followerHost);
+        rig.world.after(100 * MS, () -> rig.fabric.mend(leader, followerHost));
+
+        rig.programs[follower].resume();
+
+        requireStartsAtTheEnd(subscriber);
+    }
+
+    @Test
+    void deposedLeaderThatWakesWhileCutOffIsNotCurrent() {
+        int old = rig.leader();
+        Machine host = rig.hosts.get(old);
+        rig.programs[old].pause();
+        rig.hosts.forEach(other -> rig.fabric.cut(other, host));
+        rig.world.runFor(2 * SECOND);
+        Host local = host.start("onlooker").host();
+        TermBuffers terms = TermBuffers.attach(local.memory()
+                .open(Cluster.streamName(rig.cluster.feedAddress(old)), false)
+                .buffer());
+
+        rig.programs[old].resume();
+
+        assertThat(rig.world.runUntil(() -> terms.isCurrent(local.clock().nanoTime()), SECOND))
+                .isFalse();
+    }
+
+    @Test
+    void relayThatHearsOfBytesButGetsNoneIsNotCurrent() {
+        Machine host = rig.fabric.addMachine();
+        Relay relay = startRelay(host);
+        rig.await("it is current", relay::isCurrent);
+        rig.hosts.forEach(node -> dropLargeDatagrams(node, host));
+
+        sender.publish(3);
+        rig.world.runFor(500 * MS);
+
+        assertThat(rig.world.runUntil(relay::isCurrent, 5 * SECOND)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void relaysThatNameEachOtherInARingKeepTheStreamMoving(int count) {
+        List<Machine> hosts = new ArrayList<>();
+        while (hosts.size() < count) {
+            hosts.add(rig.fabric.addMachine());
+        }
+        List<Relay> relays = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            relays.add(startRelay(hosts.get(i), hosts.get((i + 1) % count).address(RELAY_PORT)));
+        }
+        rig.world.runFor(5 * SECOND);
+
+        for (int i = 0; i < 30; i++) {
+            long position = sender.publish(1).positions.get(i + 1L);
+            rig.world.runFor(100 * MS);
+            assertThat(relays).allMatch(relay -> relay.commit() > position && relay.isCurrent());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void subscriberOfAFollowerThatWasAwayIsToldBeforeItsFirstStaleMessage(boolean restarts) {
+        Subscriber subscriber = subscribe(rig.outside, From.LIVE, Via.UDP, rig.cluster.feedAddress(follower));
+        rig.await("it has found its place", subscriber::isLocated);
+        if (restarts) {
+            rig.programs[follower].kill();
+        } else {
+            rig.hosts.forEach(other -> rig.fabric.cut(other, followerHost));
+        }
+        sender.publish(5);
+        rig.world.runFor(3 * SECOND);
+
+        if (restarts) {
+            rig.start(follower);
+        } else {
+            rig.hosts.forEach(other -> rig.fabric.mend(other, followerHost));
+        }
+
+        rig.await("it has them all", () -> delivered.size() == 5);
+        assertThat(deliveredBeforeNotice).isZero();
+    }
+
+    @Test
+    void readerOfSharedMemoryLeavesANodeThatTrailsEverFurther() {
+        Subscriber subscriber = subscribe(followerHost, From.LIVE, Via.AUTO);
+        rig.await("it reads shared memory", () -> subscriber.isLocated() && subscriber.via() == Via.SHM);
+        rig.drives.get(follower).limitTo(400 << 10);
+
+        for (int i = 0; i < 400; i++) {
+            sender.publish(10);
+            rig.world.runFor(10 * MS);
+        }
+
+        assertThat(delivered.size()).isGreaterThan(sender.positions.size() - 100);
+    }
+
+    @Test
+    void pauseInTheMiddleOfAPollMakesNothingLookOlder() {
+        sender.publish(1);
+        Host host = rig.outside.start("reader").host();
+        Upstream upstream = new Upstream(
+                host,
+                host.networks().get(),
+                rig.cluster.settings(),
+                rig.key(Grant.Role.SUBSCRIBE, 0),
+                List.of(rig.cluster.feedAddress(follower)),
+                false);
+        upstream.follow(
+                new Ring(host.memory().allocate(8 << 10)), 0, host.clock().nanoTime());
+        rig.await("it is in touch", () -> upstream.poll(8 << 10, host.clock().nanoTime()) == 0 && upstream.isCurrent());
+        rig.world.runFor(100 * MS);
+
+        // Its source is paused too, and answers its last question only just before it wakes.
+        rig.programs[follower].pause();
+        long pollBeganNs = host.clock().nanoTime();
+        upstream.poll(8 << 10, pollBeganNs);
+        rig.world.runFor(300 * MS);
+        rig.programs[follower].resume();
+        rig.world.runFor(10 * MS);
+        long publishedNs = host.clock().nanoTime();
+        long position = sender.publish(1).positions.get(2L);
+        rig.world.runFor(10 * MS);
+        for (int i = 0; i < 10; i++) {
+            upstream.poll(8 << 10, pollBeganNs);
+        }
+
+        assertThat(upstream.received()).isGreaterThan(position);
+        assertThat(upstream.commitTimes().newestNs()).isGreaterThanOrEqualTo(publishedNs);
+    }
+
+    @Test
+    void replayLeavesASourceThatAnswersButSuppliesNothing() {
+        sender.publish(300);
+        dropLargeDatagrams(followerHost, rig.outside);
+
+        subscribe(
+                rig.outside,
+                From.START,
+                Via.UDP,
+                rig.cluster.feedAddress(follower),
+                rig.cluster.feedAddress(rig.leader()));
+
+        rig.await("it has them all", () -> delivered.size() == 300);
+    }
+
+    @Test
+    void searchLeavesASourceWhoseDiskHangs() {
+        sender.publish(300);
+        rig.programs[follower].tasks().stream()
+                .filter(task -> task.name().startsWith("disk-reader"))
+                .forEach(task -> task.hold(3600 * SECOND));
+
+        subscribe(
+                rig.outside,
+                From.number(1),
+                Via.UDP,
+                rig.cluster.feedAddress(follower),
+                rig.cluster.feedAddress(rig.leader()));
+
+        rig.await("it has them all", () -> delivered.size() == 300);
+    }
+
+    @Test
+    void catchUpLeavesAFollowerWhoseDiskHangs() {
+        int away = (follower + 1) % Rig.NODES;
+        rig.programs[away].kill();
+        sender.publish(300);
+        rig.programs[follower].tasks().stream()
+                .filter(task -> task.name().startsWith("disk-reader"))
+                .forEach(task -> task.hold(3600 * SECOND));
+
+        rig.start(away);
+
+        rig.await("it has caught up", () -> rig.nodes[away].state().commit() > sender.positions.get(300L));
+    }
+
+    @Test
+    void startPastTheEndIsRefusedThoughTheSourceTrailsAMovingStream() {
+        Machine far = rig.fabric.addMachine();
+        rig.hosts.forEach(node -> {
+            rig.fabric.cut(node, far);
+            rig.tap(datagram -> {
+                if (isOn(node, datagram.from()) && isOn(far, datagram.to())) {
+                    rig.fabric.deliver(datagram, 40 * MS);
+                }
+            });
+        });
+        rig.await("the relay is current", startRelay(far)::isCurrent);
+        Program program = rig.outside.start("subscriber");
+        program.mayDieOf(failure ->
+                failure instanceof KestrelException && failure.getMessage().contains("past the end"));
+        sender.onAcknowledged = sender::offer;
+        sender.offer();
+        rig.world.runFor(200 * MS);
+
+        rig.subscribe(
+                program,
+                From.position(1L << 40),
+                new Subscriber.Options(Via.UDP, List.of(far.address(RELAY_PORT))),
+                this);
+
+        assertThat(rig.world.runUntil(() -> !program.isAlive(), 2 * SECOND)).isTrue();
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        delivered.add(message.position());
+    }
+
+    @Override
+    public void onFellBehind(long position) {
+        deliveredBeforeNotice = deliveredBeforeNotice < 0 ? delivered.size() : deliveredBeforeNotice;
+    }
+
+    private void requireStartsAtTheEnd(Subscriber subscriber) {
+        rig.await("it has found its place", subscriber::isLocated);
+        rig.world.runFor(SECOND);
+        assertThat(delivered).isEmpty();
+    }
+
+    private Subscriber subscribe(Machine host, From from, Via via, Long... feeds) {
+        return rig.subscribe(host.start("subscriber"), from, new Subscriber.Options(via, List.of(feeds)), this);
+    }
+
+    private Relay startRelay(Machine host, Long... upstreams) {
+        Program program = host.start("relay");
+        Relay relay = new Relay(
+                program.host(),
+                rig.cluster,
+                rig.key(Grant.Role.RELAY, 0),
+                host.address(RELAY_PORT),
+                List.of(upstreams));
+        relay.workers().forEach(program::run);
+        return relay;
+    }
+
+    private void dropLargeDatagrams(Machine from, Machine to) {
+        rig.fabric.cut(from, to);
+        rig.tap(datagram -> {
+            if (isOn(from, datagram.from()) && isOn(to, datagram.to()) && datagram.bytes().length < 600) {
+                rig.fabric.deliver(datagram, 50_000);
+            }
+        });
+    }
+
+    private static boolean isOn(Machine host, long address) {
+        return Address.ip(address) == Address.ip(host.address(0));
+    }
+}

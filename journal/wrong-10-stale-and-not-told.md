@@ -1,0 +1,18 @@
+# wrong-10 and wrong-19: a message's age was too low, or too high
+
+**Found by** an independent check of 9013643.
+
+**How it showed.** Subscribers got messages that were seconds old with no notice: behind a follower that had been cut off or restarted, over the shared memory of a node that trailed ever further, and over
+SoupBinTCP. `Subscription.lag` gave seconds on a quiet stream, and a subscriber that was paused with its source was falsely told that it fell behind.
+
+**Causes and fixes.**
+
+- A follower dated commits from when it learned of them. It now dates them from when the heartbeat was sent, and a heartbeat to a follower that trails carries the ages of what it lacks (`CommitAges`).
+- A reader of shared memory left its node only when nothing came. It now also leaves one that has not been current for 700 ms, and attaches to such a node only if no source serves it over UDP.
+- A SoupBinTCP reader now gets a Debug packet when it falls behind, and when it has caught up.
+- `lag` measured the marker that follows each commit. It now takes in what has arrived, and measures the next message.
+- An offer was dated from the start of the poll that read it. The clock is now read again.
+
+**Tests.** `CurrentSourceTest`, `aSubscriptionThatHasReadEveryMessageHasNoLag`, `aReaderThatStallsIsToldThatItFellBehind`.
+
+**Cost.** A heartbeat to a follower that trails is up to 672 bytes longer. A SoupBinTCP client that takes every Debug packet for an error must learn these two. `lag` may throw as `next` does.
