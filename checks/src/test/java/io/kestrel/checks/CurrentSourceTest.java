@@ -53,7 +53,7 @@ class CurrentSourceTest implements Subscriber.Handler {
     void liveStartAtAFollowerThatWakesIsNotInThePast() {
         rig.programs[follower].pause();
         rig.world.runFor(200 * MS);
-        sender.publish(12);
+        sender.publish(60);
         rig.world.runFor(2 * SECOND);
         Subscriber subscriber = subscribe(followerHost, From.LIVE, Via.SHM, rig.cluster.feedAddress(follower));
         // It reads the heartbeats that have waited, and is slow to get anything newer.
@@ -249,8 +249,9 @@ class CurrentSourceTest implements Subscriber.Handler {
         Program program = rig.outside.start("subscriber");
         program.mayDieOf(failure ->
                 failure instanceof KestrelException && failure.getMessage().contains("past the end"));
-        sender.onAcknowledged = sender::offer;
-        sender.offer();
+        for (int i = 0; i < 600; i++) {
+            rig.world.after(i * 5 * MS, sender::offer);
+        }
         rig.world.runFor(200 * MS);
 
         rig.subscribe(

@@ -72,6 +72,9 @@ final class Core implements Worker, Election.Member {
     private String stopping;
 
     private long nowNs;
+    /** When the cycle before this one began. What is read in this one has come since. */
+    private long previousNs;
+
     private long leaderlessSinceNs;
     private long vitalsDueNs = Long.MIN_VALUE;
     private int dataReceived;
@@ -94,11 +97,14 @@ final class Core implements Worker, Election.Member {
                 random.nextLong() | 1,
                 storage.state(),
                 storage.hasStanding(),
-                storage.isVouchedFor());
+                storage.vouching());
         this.election =
                 new Election(start, timeoutNs, new SplittableRandom(random.nextLong()), this, node.counters(), nowNs);
-        this.clock =
-                new MajorityClock(node.id(), node.cluster().size(), node.host().wallClock());
+        this.clock = new MajorityClock(
+                node.id(),
+                node.cluster().size(),
+                node.host().wallClock(),
+                node.host().clock());
         this.lossAcceptance =
                 new LossAcceptance(node, storage, replica, election, peers, mode, why -> stop(DiskState.LOST, why));
 
@@ -127,6 +133,9 @@ final class Core implements Worker, Election.Member {
         int datagrams = peers.socket.receive(receiver);
         if (replica.poll()) {
             election.onSaved(nowNs);
+        }
+        if (election.isSaved()) {
+            replica.setVouching(election.vouching());
         }
         if (leader != null) {
             requireLogReachesColdTier();
@@ -165,6 +174,11 @@ final class Core implements Worker, Election.Member {
     }
 
     @Override
+    public long missingCommit() {
+        return replica.cut().statedCommit();
+    }
+
+    @Override
     public void save(HardState state) {
         replica.save(state);
     }
@@ -175,7 +189,7 @@ final class Core implements Worker, Election.Member {
                 "Another host has been node {} since this disk was written, so it must catch up before it counts",
                 node.id());
         node.counters().increment(Counter.SUPERSEDED);
-        // A vote that was cast earlier in this cycle must not leave after the witness has gone.
+        // A vote that was cast earlier in this cycle must not leave after the witness is withdrawn.
         peers.socket.flush();
         replica.loseStanding();
     }
@@ -246,7 +260,7 @@ final class Core implements Worker, Election.Member {
      * That quarter still counts, or a node that is held up in every cycle would never miss its leader.
      */
     private void readClock() {
-        long previousNs = nowNs;
+        previousNs = nowNs;
         nowNs = node.nowNs();
         if (nowNs - previousNs > timeoutNs / 2) {
             election.onStall(nowNs - previousNs - timeoutNs / 4, nowNs);
@@ -370,7 +384,7 @@ final class Core implements Worker, Election.Member {
         if (!wire.read(vote)) {
             return false;
         }
-        clock.onPeerTime(vote.sender(), vote.wallTimeNs(), nowNs);
+        clock.onPeerTime(vote.sender(), vote.wallTimeNs(), previousNs);
         election.onVote(Peers.voteOf(vote), nowNs);
         return true;
     }

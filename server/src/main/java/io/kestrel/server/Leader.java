@@ -8,6 +8,7 @@ import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Quorum;
+import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Counter;
 import io.kestrel.server.egress.BaseDelay;
@@ -45,6 +46,7 @@ final class Leader {
     private final Replicator[] replicators;
     private final Handover handover;
     private final long timeoutNs;
+    private final long leadsSinceNs;
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
 
     /** How far each follower had synced at the last heartbeat. */
@@ -98,7 +100,8 @@ final class Leader {
         this.handover = new Handover(node, parts, peers, quorum, epoch);
         this.sequencer = new Sequencer(
                 node, parts, reign, clock, successor -> handover.start(successor, "the operator asked", node.nowNs()));
-        clock.compare(nowNs);
+        this.leadsSinceNs = nowNs;
+        clock.compare();
         LOG.info("Node {} leads epoch {} from position {}", node.id(), epoch, replica.end());
         announce(reign);
     }
@@ -151,9 +154,10 @@ final class Leader {
         if (report.incarnation() == quorum.incarnation(sender)) {
             clockOffsetsNs[sender] = report.timeNs() - nowNs;
         }
+        numberVouched(sender, report.incarnation(), Vouching.of(report.vouching()), report.admission());
         numberAdmission(sender);
         handover.onRoom(sender, report.roomEnd());
-        clock.onPeerTime(sender, report.wallTimeNs(), nowNs);
+        clock.onPeerTime(sender, report.wallTimeNs(), Math.max(leadsSinceNs, report.echoNs()));
         long queueNs = reportDelays[sender].queueNs(nowNs - report.timeNs(), nowNs);
         reportQueuesNs[sender] = reportQueuesNs[sender] < 0 ? queueNs : Math.min(reportQueuesNs[sender], queueNs);
         if (report.heartbeatQueueNs() >= 0) {
@@ -182,7 +186,6 @@ final class Leader {
 
     /** Answers come first, as they have waited longest. */
     int doWork(long nowNs) {
-        clock.advanceTo(nowNs);
         int work = advanceCommit(nowNs);
         boolean committed = work > 0;
         if (quorum.needsMarker() && sequencer.appendMarker()) {
@@ -228,6 +231,16 @@ final class Leader {
         }
     }
 
+    /** A node keeps the number that it was given since it was vouched for, unless this leader does not know of it. */
+    private void numberVouched(int peer, long incarnation, Vouching vouching, long itsNumber) {
+        if (vouching != Vouching.NONE && quorum.onVouchedFor(peer, incarnation)) {
+            long known = election.state().admissions().of(peer);
+            boolean needsNew = vouching == Vouching.UNNUMBERED || itsNumber > known;
+            quorum.onNumbered(peer, needsNew ? election.admit(peer) : itsNumber);
+            seekConfirmation();
+        }
+    }
+
     private int advanceCommit(long nowNs) {
         if (election.isSaved()) {
             quorum.onSaved(node.id(), 0, election.state().admissions().latest());
@@ -239,6 +252,11 @@ final class Leader {
         }
         quorum.onOwnProgress(replica.hasStanding(), replica.durable());
         numberAdmission(node.id());
+        if (election.vouching() != Vouching.NONE) {
+            Admissions admissions = election.state().admissions();
+            numberVouched(node.id(), 0, election.vouching(), admissions.of(node.id()));
+            election.onOwnNumber(admissions, quorum.admitAt(node.id()) != Quorum.UNSET);
+        }
         long previous = reign.commit();
         long commit = quorum.commit();
         if (commit == previous) {
@@ -274,7 +292,7 @@ final class Leader {
         if (currentForNs > 0 && replica.hasStanding()) {
             replica.terms.markCurrentUntil(nowNs + currentForNs);
         }
-        compareClocks(nowNs);
+        compareClocks();
         node.counters().set(Counter.BOTTLENECK, sequencer.bottleneck(nowNs).ordinal());
         for (int peer = 0; peer < node.cluster().size(); peer++) {
             if (peer != node.id()) {
@@ -313,8 +331,8 @@ final class Leader {
         durableAtHeartbeat[peer] = durable;
     }
 
-    private void compareClocks(long nowNs) {
-        long aheadNs = clock.compare(nowNs);
+    private void compareClocks() {
+        long aheadNs = clock.compare();
         node.counters().set(Counter.CLOCK_SKEW_MILLISECONDS, Math.abs(TimeUnit.NANOSECONDS.toMillis(aheadNs)));
         boolean isWrong = aheadNs > MajorityClock.TOLERANCE_NS || aheadNs < -MajorityClock.TOLERANCE_NS;
         if (isWrong && !clockIsWrong) {
