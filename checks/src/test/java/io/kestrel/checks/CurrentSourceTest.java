@@ -11,6 +11,7 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.client.Upstream;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.Relay;
@@ -155,6 +156,43 @@ class CurrentSourceTest implements Subscriber.Handler {
     }
 
     @Test
+    void sharedMemoryWhoseLeaseIsByAnotherClockIsNotUsed() {
+        long feed = rig.cluster.feedAddress(follower);
+        Host host = rig.outside.start("dead writer").host();
+        Memory.Region region =
+                host.memory().create(Cluster.streamName(feed), TermBuffers.regionBytes(Rig.SEGMENT_BYTES, 4));
+        TermBuffers.create(region.buffer(), Rig.SEGMENT_BYTES)
+                .markCurrentUntil(host.clock().nanoTime() + 3600 * SECOND);
+        rig.await("it has found its place", subscribe(rig.outside, From.LIVE, Via.AUTO)::isLocated);
+
+        sender.publish(1);
+
+        rig.await("it gets the message", () -> delivered.size() == 1);
+    }
+
+    @Test
+    void subscriberThatIsDrainedOnlyNowAndThenGetsWhatIsWaiting() {
+        Host host = rig.outside.start("periodic job").host();
+        Subscriber subscriber = new Subscriber(
+                host,
+                host.networks().get(),
+                rig.cluster,
+                rig.key(Grant.Role.SUBSCRIBE, 0),
+                From.LIVE,
+                new Subscriber.Options(Via.UDP, List.of()));
+        rig.await("it has found its place", () -> subscriber.poll(this) == 0 && subscriber.isLocated());
+
+        for (int round = 1; round <= 3; round++) {
+            rig.world.runFor(11 * SECOND);
+            sender.publish(1);
+            while (subscriber.poll(this) > 0) {
+                rig.world.runFor(MS);
+            }
+            assertThat(delivered).hasSize(round);
+        }
+    }
+
+    @Test
     void pauseInTheMiddleOfAPollMakesNothingLookOlder() {
         sender.publish(1);
         Host host = rig.outside.start("reader").host();
@@ -250,7 +288,7 @@ class CurrentSourceTest implements Subscriber.Handler {
         program.mayDieOf(failure ->
                 failure instanceof KestrelException && failure.getMessage().contains("past the end"));
         for (int i = 0; i < 600; i++) {
-            rig.world.after(i * 5 * MS, sender::offer);
+            rig.world.after(5 * MS * i, sender::offer);
         }
         rig.world.runFor(200 * MS);
 

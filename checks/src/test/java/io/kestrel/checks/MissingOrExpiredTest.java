@@ -15,8 +15,11 @@ import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.FoundDecoder;
 import java.util.List;
 import java.util.TreeMap;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** Only what is on record as expired, and is kept by no node, is skipped or called expired. The rest is missing. */
@@ -59,6 +62,23 @@ class MissingOrExpiredTest {
         publishWithBudgets(12, 20, 30);
 
         requireStartHasExpired(cluster.sites.get(2).state().oldest());
+    }
+
+    @Test
+    void readerFromTheStartLooksAgainIfThatExpiresBeforeItHasReadAnything() {
+        publishWithBudgets(12, 12, 12);
+        Wire wire = new Wire(cluster.cluster.settings().datagramBytes());
+        Reader reader = cluster.new Reader(cluster.outside, From.START, feeds(0, 1, 2));
+        boolean[] wasTold = {false};
+        cluster.fabric.tap(datagram -> wasTold[0] |=
+                wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length) == FoundDecoder.TEMPLATE_ID);
+        cluster.await("it is told where the start is", () -> wasTold[0]);
+
+        reader.program.pause();
+        long last = cluster.writer(2).publish(500).acknowledged.lastKey();
+        reader.program.resume();
+
+        assertThat(reader.awaitOrError(last).error).isNull();
     }
 
     @Test

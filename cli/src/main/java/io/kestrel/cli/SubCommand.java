@@ -55,7 +55,10 @@ final class SubCommand implements Runnable {
     @Option(names = "--node", paramLabel = "N", description = "Read from that node only.")
     Integer node;
 
-    @Option(names = "--relay", paramLabel = "HOST:PORT", description = "Read from that relay only.")
+    @Option(
+            names = "--relay",
+            paramLabel = "HOST:PORT",
+            description = "Read from that relay; the nodes stand in whenever it cannot serve, as it has no archive.")
     Endpoint relay;
 
     @Option(names = "--client", paramLabel = "ID", description = "Print only that client's messages. Repeatable.")

@@ -14,6 +14,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class LocalStream implements AutoCloseable {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** The writer may have a longer election timeout in its cluster file than the reader. */
+    private static final long LEASE_SLACK_NS = TimeUnit.SECONDS.toNanos(5);
+
     /** Small enough to stay in the nearest cache while it is verified and handled. */
     private static final int COPY_BYTES = 16 << 10;
 
@@ -24,6 +27,7 @@ final class LocalStream implements AutoCloseable {
     private final Geometry geometry;
     private final List<String> names;
     private final int marginBytes;
+    private final long longestLeaseNs;
 
     private Memory.Region region;
     private TermBuffers terms;
@@ -34,8 +38,9 @@ final class LocalStream implements AutoCloseable {
     private long damagedAt = -1;
     private long tendedNs;
 
-    LocalStream(Memory memory, List<Long> feeds, Geometry geometry) {
+    LocalStream(Memory memory, List<Long> feeds, Geometry geometry, long leaseNs) {
         this.memory = memory;
+        this.longestLeaseNs = leaseNs + LEASE_SLACK_NS;
         this.geometry = geometry;
         this.names = feeds.stream().map(Cluster::streamName).toList();
         this.marginBytes = 2 * geometry.segmentBytes();
@@ -75,7 +80,8 @@ final class LocalStream implements AutoCloseable {
             terms = region == null ? null : TermBuffers.attach(region.buffer());
             boolean serves =
                     terms != null && (position < 0 ? terms.isCurrent(nowNs) : canServe(position, isDesperate, nowNs));
-            if (serves && (isOfOwnHistory() || laterHistory(nowNs) != null)) {
+            // A lease from another clock, as in a time namespace, would outlast its writer.
+            if (serves && !isTended(nowNs + longestLeaseNs) && (isOfOwnHistory() || laterHistory(nowNs) != null)) {
                 retryDueNs = Long.MIN_VALUE;
                 tendedNs = nowNs;
                 return true;

@@ -27,7 +27,7 @@ final class Locator implements AutoCloseable {
         this.surveys = surveys;
     }
 
-    /** What has been asked so far was asked in an earlier history. */
+    /** Asks afresh, in that history. */
     void enter(History later) {
         history = later;
         seekDueNs = Long.MIN_VALUE;

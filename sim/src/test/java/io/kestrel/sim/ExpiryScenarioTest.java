@@ -198,7 +198,8 @@ class ExpiryScenarioTest {
 
     @Test
     void damagedObjectIsNotTakenForAGapAfterClocksWereBrieflyAhead() {
-        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
+        // A third of this disk is free, which lasts through the outage.
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE, 30 * DAY_NS, 24));
         stage.awaitSegments(30);
         stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 2 * SECOND);
         stage.awaitSegments(7);

@@ -32,6 +32,7 @@ public final class Bucket {
     private final Set<Task> callers = new LinkedHashSet<>();
 
     private Predicate<Machine> affected = machine -> false;
+    private Predicate<String> isHeld = name -> false;
     private double failures;
     private long slownessNs;
     private double damagedUploads;
@@ -67,6 +68,11 @@ public final class Bucket {
     /** From now on it stands for a folder on a mount, which may be swapped for another between two calls. */
     public void mount() {
         isMounted = true;
+    }
+
+    /** Objects of those names can never be deleted. */
+    public void hold(Predicate<String> names) {
+        isHeld = names;
     }
 
     public void heal() {
@@ -138,6 +144,9 @@ public final class Bucket {
         @Override
         public void delete(String name) {
             step();
+            if (isHeld.test(name)) {
+                throw new UncheckedIOException("it is under a legal hold", new IOException());
+            }
             objects.remove(name);
             world.note("expires %s", name);
             world.mark(Mark.EXPIRED_IN_STORE);
