@@ -130,6 +130,7 @@ public final class Survey implements AutoCloseable {
                 DiskState.of(decoder.disk()),
                 decoder.members(),
                 decoder.history(),
+                NodeState.differences(states.length, decoder::differences),
                 counters);
         states[state.node()] = state;
         stampedEnd = Math.max(stampedEnd, decoder.stampedEnd());
