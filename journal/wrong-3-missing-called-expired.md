@@ -22,6 +22,6 @@ until the others have failed too. Bisection gallops past holes in the store. A s
 
 **Test.** `MissingOrExpiredTest`. All but its test of old folders fail without the fix.
 
-**Cost.** `Offer` has 8 more bytes, and `Found` a new result. Every node has an `expired` file. Once something has expired, a node that has just started
+**Cost.** `Offer` has 4 more bytes, and `Found` a new result. Every node has an `expired` file. Once something has expired, a node that has just started
 answers no question about the start until it has heard all peers, or 20 election timeouts have passed. Under `expire_by_size` it must also hear a majority.
 What only a node that is down keeps under `expire_by_size` counts as expired until that node is back.

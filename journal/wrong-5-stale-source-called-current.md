@@ -14,5 +14,5 @@ from the offer's time, so waiting in a socket uses it up. A relay's offers also 
 
 **Test.** `CurrentSourceTest`.
 
-**Cost.** 16 more bytes in a `Heartbeat`, 8 in an `Offer`, and 32 more in a relay's. A source that trails by more than the lease is no longer current, however few bytes that is, and each hop of
+**Cost.** 16 more bytes in a `Heartbeat`, 2 in an `Offer`, and 32 more in a relay's. A source that trails by more than the lease is no longer current, however few bytes that is, and each hop of
 relays uses up some 20 ms of it. `From.LIVE` can still be as old as the lease. A ring of more than eight relays is broken only when its lease runs out, again and again.

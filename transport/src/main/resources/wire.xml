@@ -93,8 +93,9 @@
     <field name="knownCommit" id="9" type="int64"/>
     <field name="timeNs" id="10" type="int64"/>
     <field name="echoNs" id="11" type="int64"/>
-    <field name="expiredEnd" id="12" type="int64"/>
-    <field name="currentForNs" id="13" type="int64"/>
+    <!-- Narrow, as a crowd's offers take much of a thin link. -->
+    <field name="expiredSegments" id="12" type="int32"/>
+    <field name="currentForMs" id="13" type="int16"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>

@@ -70,11 +70,16 @@ class MissingOrExpiredTest {
         Wire wire = new Wire(cluster.cluster.settings().datagramBytes());
         Reader reader = cluster.new Reader(cluster.outside, From.START, feeds(0, 1, 2));
         boolean[] wasTold = {false};
-        cluster.fabric.tap(datagram -> wasTold[0] |=
-                wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length) == FoundDecoder.TEMPLATE_ID);
+        cluster.fabric.tap(datagram -> {
+            if (!wasTold[0]
+                    && wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length)
+                            == FoundDecoder.TEMPLATE_ID) {
+                wasTold[0] = true;
+                reader.program.pause();
+            }
+        });
         cluster.await("it is told where the start is", () -> wasTold[0]);
 
-        reader.program.pause();
         long last = cluster.writer(2).publish(500).acknowledged.lastKey();
         reader.program.resume();
 

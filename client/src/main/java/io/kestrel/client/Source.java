@@ -141,18 +141,18 @@ final class Source {
         return nowNs < shunnedUntilNs;
     }
 
-    void onOffer(OfferDecoder offer, long nowNs) {
+    void onOffer(OfferDecoder offer, int segmentBytes, long nowNs) {
         serial = offer.serial();
         heardNs = nowNs;
         askedSinceNs = Long.MAX_VALUE;
         handshake.abandon();
         oldest = offer.oldest();
         commit = offer.commit();
-        expiredEnd = offer.expiredEnd();
+        expiredEnd = (long) offer.expiredSegments() * segmentBytes;
         flags = offer.flags();
         offerAskedNs = offer.echoNs();
         clock.onAnswer(offer.echoNs(), offer.timeNs(), nowNs);
-        currentUntilNs = clock.toLocalNs(offer.timeNs()) + offer.currentForNs();
+        currentUntilNs = clock.toLocalNs(offer.timeNs()) + TimeUnit.MILLISECONDS.toNanos(offer.currentForMs());
     }
 
     /** Tells it to forget this reader. */

@@ -42,6 +42,7 @@ public final class Upstream implements AutoCloseable {
     private final RandomGenerator random;
     private final Progress progress;
     private final boolean keepsCopy;
+    private final int segmentBytes;
     private final Socket socket;
     private final Wire wire;
     private final Scout scout;
@@ -88,6 +89,7 @@ public final class Upstream implements AutoCloseable {
             Borrower borrower) {
         this.random = new SplittableRandom(host.random().nextLong());
         this.clock = host.clock();
+        this.segmentBytes = settings.segmentBytes();
         this.progress = new Progress(random);
         this.keepsCopy = key.grant().keepsCopy();
         this.socket = network.open(0);
@@ -420,7 +422,7 @@ public final class Upstream implements AutoCloseable {
             reviewDueNs = Long.MIN_VALUE;
         }
         // This thread may have been paused since its poll began, and the source's clock would then seem to be ahead.
-        source.onOffer(offer, clock.nanoTime());
+        source.onOffer(offer, segmentBytes, clock.nanoTime());
         source.isDownstream = ownRelay != 0 && source.comesThrough(ownRelay);
 
         if (!source.isOfOtherHistory) {

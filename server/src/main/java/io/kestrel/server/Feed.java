@@ -286,9 +286,10 @@ final class Feed implements Worker {
                 .flags((byte) flags)
                 .knownCommit(knownCommit)
                 .timeNs(timeNs)
-                .currentForNs(currentForNs)
+                .currentForMs((short) Math.min(Short.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(currentForNs)))
                 .echoNs(echoNs)
-                .expiredEnd(archive.expiredEnd());
+                .expiredSegments((int)
+                        Math.floorDiv(archive.expiredEnd(), reader.geometry().segmentBytes()));
         for (int relay : relays) {
             wire.out().putInt(wire.extend(Integer.BYTES), relay);
         }
