@@ -9,6 +9,7 @@ import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -35,6 +36,15 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class Subscriber implements AutoCloseable {
     private static final int POLL_BYTES = 256 << 10;
+    /** A node that is not current but still moves is given this long, as all its readers would otherwise cross the network for a hiccup. */
+    private static final long TRAILING_NS = TimeUnit.MILLISECONDS.toNanos(700);
+
+    /** After such a gap between polls its sessions may have timed out, and nothing would be waiting in its socket. */
+    private static final long LONG_GAP_NS = Feeds.SESSION_TIMEOUT_NS / 2;
+
+    private static final long RETURN_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long NOT_RETURNING = Long.MIN_VALUE;
+
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -81,6 +91,11 @@ public final class Subscriber implements AutoCloseable {
     /** Its history has changed, and no batch of the new one has been joined to what it had read. */
     private boolean isUnjoined;
 
+    /** It has read a batch, so its place is fixed. */
+    private boolean hasBegun;
+
+    private long polledNs;
+    private long returnedNs = NOT_RETURNING;
     private boolean polling;
     private long busyNs;
 
@@ -93,6 +108,7 @@ public final class Subscriber implements AutoCloseable {
         Geometry geometry = cluster.settings().geometry();
         this.standstillNs = 4 * cluster.settings().electionTimeoutNs();
         this.from = from;
+        this.polledNs = clock.nanoTime();
         this.via = options.via();
         this.upstreams = () -> new Upstream(
                 host,
@@ -103,7 +119,8 @@ public final class Subscriber implements AutoCloseable {
                 feeds.wantsRelay(),
                 via == Via.UDP ? null : new Borrower(host.memory(), geometry));
         this.locator = new Locator(from, () -> new Survey(host, network, cluster, key));
-        this.local = new LocalStream(host.memory(), via == Via.UDP ? List.of() : feeds.mapped(), geometry);
+        this.local =
+                new LocalStream(host.memory(), via == Via.UDP ? List.of() : feeds.mapped(), geometry, standstillNs);
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.chain = new Chain(geometry);
         this.backlog = new Backlog(clock, cluster.settings().behindAfterNs());
@@ -146,12 +163,29 @@ public final class Subscriber implements AutoCloseable {
             work = local.terms() != null ? pollMemory(handler, nowNs) : pollUpstream(handler, nowNs);
         }
         busyNs = work > 0 ? nowNs : busyNs;
-        return work;
+        return isReturning(nowNs) ? Math.max(1, work) : work;
+    }
+
+    /**
+     * A caller that polls now and then, until there is nothing to do, would take one step of a handshake each time, and its
+     * cookie would never be fresh. So after a long gap there is something to do until it has what a source says is waiting.
+     */
+    private boolean isReturning(long nowNs) {
+        returnedNs = nowNs - polledNs > LONG_GAP_NS ? nowNs : returnedNs;
+        polledNs = nowNs;
+        if (returnedNs != NOT_RETURNING
+                && (upstream == null
+                        || cursor.isClosed()
+                        || nowNs - returnedNs > RETURN_NS
+                        || (located && upstream.endAskedNs() >= returnedNs && chain.position() >= upstream.commit()))) {
+            returnedNs = NOT_RETURNING;
+        }
+        return returnedNs != NOT_RETURNING;
     }
 
     /** Whether the starting place has been found, so that {@link #position} means something. */
     public boolean isLocated() {
-        return located;
+        return located && (hasBegun || from.kind() != From.Kind.START);
     }
 
     /** Every message before this has been delivered. A new subscriber can resume here. */
@@ -273,7 +307,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private int locate(long nowNs) {
-        if (from.kind() == From.Kind.LIVE && local.tryAttach(-1, nowNs)) {
+        if (from.kind() == From.Kind.LIVE && local.tryAttach(-1, false, nowNs)) {
             enter(local.laterHistory(nowNs));
             long commit = local.terms().commit();
             if (local.terms().isCurrent(nowNs) && local.isOfOwnHistory()) {
@@ -308,13 +342,17 @@ public final class Subscriber implements AutoCloseable {
         long start = chain.position();
         long commit = terms.commit();
         long endAskedNs = cursor.isLive() || terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE;
+        boolean standsStill = commit <= start && nowNs - busyNs >= standstillNs;
+        if (start >= terms.floor() && local.untendedNs(nowNs) > (standsStill ? 0 : TRAILING_NS)) {
+            // Its writer is dead, cut off or trailing, and another source may be current.
+            leaveMemory(nowNs);
+            return 0;
+        }
         if (commit <= start) {
             if (start < terms.floor()) {
                 // A relay that starts again further on has nothing to publish until the stream moves.
                 leaveMemory(nowNs);
                 cursor.fallBehind(handler);
-            } else if (!local.isTended(nowNs) && nowNs - busyNs >= standstillNs) {
-                leaveMemory(nowNs);
             } else {
                 cursor.noteProgress(handler, commit, endAskedNs);
             }
@@ -345,6 +383,7 @@ public final class Subscriber implements AutoCloseable {
             return false;
         }
         isUnjoined = false;
+        hasBegun = true;
         cursor.beginBatch(handler);
         UnsafeBuffer copy = local.copy;
         while (!cursor.isClosed() && chain.position() < soundEnd) {
@@ -357,13 +396,14 @@ public final class Subscriber implements AutoCloseable {
     private void leaveMemory(long nowNs) {
         backlog.leaveSource(cursor.offset());
         local.close();
-        if (!local.tryAttach(chain.position(), nowNs)) {
+        if (!local.tryAttach(chain.position(), false, nowNs)) {
             upstream().follow(ring, chain.position(), nowNs);
         }
     }
 
     private int pollUpstream(Handler handler, long nowNs) {
-        if (via != Via.UDP && local.tryAttach(chain.position(), nowNs)) {
+        boolean isDesperate = nowNs - busyNs >= standstillNs && !upstream.isServed();
+        if (via != Via.UDP && local.tryAttach(chain.position(), isDesperate, nowNs)) {
             stopUpstream();
             return 1;
         }
@@ -386,11 +426,18 @@ public final class Subscriber implements AutoCloseable {
                 break;
             }
             isUnjoined = false;
+            hasBegun = true;
             cursor.beginBatch(handler);
             work++;
         }
         if (!cursor.isClosed() && upstream.isCurrent() && !upstream.cameFromArchive(chain.position() - 1)) {
             cursor.noteProgress(handler, upstream.commit(), upstream.endAskedNs());
+        }
+        if (!isLocated() && upstream.goneBefore() >= 0) {
+            // The start of the stream has moved on since it was found.
+            located = false;
+            locator.enter(cursor.history());
+            return 1;
         }
         if (!cursor.isClosed() && work == 0 && upstream.expiredBefore() >= 0) {
             throw Locator.expired(cursor.history().positionOf(upstream.expiredBefore()));

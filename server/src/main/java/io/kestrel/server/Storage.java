@@ -26,6 +26,7 @@ import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
+import io.kestrel.server.tiering.GuardedStore;
 import io.kestrel.transport.Network;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -47,6 +48,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     final Ledger ledger;
     /** Null without a cold tier. */
     final HistoryStore store;
+
+    /** What {@link #store} goes through; null without a cold tier. */
+    final GuardedStore guard;
 
     private final Context node;
     private final SharedStream stream;
@@ -70,7 +74,8 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         this.witness = new Witness(memory, node.cluster().id(), node.id());
         this.chain = new Chain(node.geometry());
         this.ledger = new Ledger(node.cluster().id(), node.geometry());
-        this.store = coldStore == null ? null : new HistoryStore(coldStore, node.geometry(), memory, this::history);
+        this.guard = coldStore == null ? null : new GuardedStore(node, coldStore, disk, segments, this::history);
+        this.store = coldStore == null ? null : new HistoryStore(guard, node.geometry(), memory, this::history);
         this.stream = new SharedStream(memory, node.settings(), node.cluster().feedAddress(node.id()));
         this.terms = stream.terms;
         this.scheduler = new DiskScheduler(node.host().clock(), node.settings(), terms::commit, node.counters());
@@ -287,6 +292,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     /** Makes this node's log at least as long as what the cold tier holds without a gap. */
     private void takeFromColdTier() {
         LOG.info("Looking in the cold tier for more of the stream than this disk has");
+        guard.requireKnown();
         History stored = store.readHistory();
         if (stored.id() > history.id()) {
             if (ledger.epochs().last() != 0) {
