@@ -24,18 +24,21 @@
     <field name="lastClient" id="7" type="int32"/>
     <field name="attempt" id="8" type="int32"/>
     <field name="shared" id="9" type="int8"/>
+    <field name="datagramBytes" id="10" type="int32" description="The longest that the client sends or takes"/>
   </sbe:message>
   <sbe:message name="Challenge" id="2">
     <field name="session" id="1" type="int64"/>
     <field name="cookie" id="2" type="int64"/>
     <field name="attempt" id="3" type="int32"/>
     <field name="port" id="4" type="int32"/>
+    <field name="windowBytes" id="5" type="int32" description="The size of a shared pipe's ring of requests; 0 from a feed"/>
   </sbe:message>
   <sbe:message name="Welcome" id="3">
     <field name="session" id="1" type="int64"/>
     <field name="nonce" id="2" type="int64"/>
     <field name="attempt" id="3" type="int32"/>
     <field name="shared" id="4" type="int8"/>
+    <field name="datagramBytes" id="5" type="int32" description="The lesser of the two ends'"/>
   </sbe:message>
   <sbe:message name="Reject" id="4" description="A hint for an error message; only a revocation is sealed and believed">
     <field name="session" id="1" type="int64"/>
@@ -159,6 +162,7 @@
     <field name="echoNs" id="5" type="int64"/>
     <field name="window" id="6" type="int32"/>
     <field name="flow" id="7" type="int32"/>
+    <field name="datagramBytes" id="8" type="int32" description="The longest that the follower takes"/>
   </sbe:message>
   <sbe:message name="Probe" id="33" description="Where does the leader's log leave this one?">
     <field name="sender" id="1" type="int32"/>

@@ -9,6 +9,7 @@ import io.kestrel.client.os.KeyFile;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -95,6 +96,10 @@ class ClusterOption {
                     keyFile + " is another cluster's key; use one that was made for " + file() + ".");
         }
         return key;
+    }
+
+    final boolean hasNodeKey() {
+        return Files.isReadable(file().resolveSibling(KeyFile.NODE));
     }
 
     /** As {@link #key(Path, String)}, for what only the nodes' key can do. */

@@ -5,6 +5,7 @@ import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.os.FileKind;
 import io.kestrel.soupbintcp.Users;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -144,9 +145,15 @@ final class KeyCommand {
                 throw new KestrelException(
                         "A key cannot revoke itself; make another admin key, and pass it with --key.");
             }
-            client.operator().command(connection -> connection.revoke(keyId), timeout);
+            new Operator(client.cluster(), revoker()).command(connection -> connection.revoke(keyId), timeout);
             String id = HexFormat.of().toHexDigits(keyId);
             output.print("Revoked key " + id + ".", Output.object().put("revoked", id));
+        }
+
+        /** The nodes' key, if it is named or at hand, as no other key can use up its reserve. Lanes take it as an admin key with its ID. */
+        private Key revoker() {
+            Key key = client.keyFile == null && client.hasNodeKey() ? client.nodeKey(null) : client.key();
+            return key.grant().role() == Grant.Role.NODE ? key.issue(new Grant(0, Grant.Role.ADMIN, 0, 0)) : key;
         }
     }
 }

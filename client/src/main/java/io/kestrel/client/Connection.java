@@ -10,6 +10,7 @@ import io.kestrel.transport.Request;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,7 @@ public final class Connection implements AutoCloseable {
     private final Prober prober = new Prober();
     private final Socket.Listener receiver = this::onDatagram;
     private final int maxPayloadBytes;
+    private final boolean hasNodesKeyId;
 
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
@@ -72,6 +74,7 @@ public final class Connection implements AutoCloseable {
         this.socket = network.open(0);
         this.wire = new Wire(cluster.settings().datagramBytes());
         this.maxPayloadBytes = cluster.settings().geometry().maxPayloadBytes();
+        this.hasNodesKeyId = key.grant().keyId() == 0;
         this.requests = new Requests(host, key.grant(), options, maxPayloadBytes);
         this.lines = new Line[cluster.size()];
         Arrays.setAll(lines, node -> new Line(host, cluster, node, key, options.via(), wire, socket));
@@ -101,7 +104,7 @@ public final class Connection implements AutoCloseable {
     /** Revokes a key on every node and relay. Needs an admin key. */
     public CompletableFuture<Void> revoke(long keyId) {
         touch();
-        return requests.command(Request.REVOKE, 0, keyId);
+        return requests.command(Request.REVOKE, hasNodesKeyId ? Request.FROM_RESERVE : 0, keyId);
     }
 
     /** Sends, receives and calls the listeners. Returns 0 if there was nothing to do. If a listener throws, the next poll goes on with the outcome after. */
@@ -169,7 +172,7 @@ public final class Connection implements AutoCloseable {
         return Arrays.stream(lines)
                 .map(line -> line.handshake.rejection())
                 .filter(Objects::nonNull)
-                .findFirst();
+                .min(Comparator.comparing(why -> why != Rejection.REVOKED));
     }
 
     public int maxPayloadBytes() {

@@ -24,6 +24,8 @@ final class Line {
     private static final long KEEP_ALIVE_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long MAX_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final int MIN_WINDOW_BYTES = 1 << 10;
+    private static final int MAX_WINDOW_BYTES = 256 << 20;
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
     final Handshake handshake;
@@ -35,7 +37,6 @@ final class Line {
     private final Wire wire;
     private final Socket socket;
     private final Via via;
-    private final int windowBytes;
     private final Ring out;
     private final Ring in;
 
@@ -45,6 +46,7 @@ final class Line {
     private Memory.Region region;
     private Memory.Region offered;
     private int offeredAttempt;
+    private int offeredWindowBytes;
     private long probedNs;
     private long silentSinceNs = NOT_WAITING;
 
@@ -53,7 +55,7 @@ final class Line {
         this.wire = wire;
         this.socket = socket;
         this.via = via;
-        this.windowBytes = cluster.settings().sessionWindowBytes();
+        int windowBytes = cluster.settings().sessionWindowBytes();
         this.out = new Ring(memory.allocate(windowBytes));
         this.in = new Ring(memory.allocate(Answer.ringBytes(windowBytes)));
         this.handshake =
@@ -135,7 +137,7 @@ final class Line {
         if (handshake.sharesMemory() && offered != null && offeredAttempt == opened.attempt()) {
             region = offered;
             offered = null;
-            pipe = MemoryPipe.asking(region.buffer(), windowBytes);
+            pipe = MemoryPipe.asking(region.buffer(), offeredWindowBytes);
         }
         withdrawOffer();
         silentSinceNs = NOT_WAITING;
@@ -147,11 +149,15 @@ final class Line {
         if (via != Via.UDP && offeredAttempt != handshake.attempt()) {
             withdrawOffer();
             offeredAttempt = handshake.attempt();
+            offeredWindowBytes = handshake.windowBytes();
+            if (Integer.bitCount(offeredWindowBytes) != 1 || offeredWindowBytes < MIN_WINDOW_BYTES || offeredWindowBytes > MAX_WINDOW_BYTES) {
+                return false;
+            }
             try {
                 offered = memory.offer(
                         Cluster.inboxName(handshake.target()),
                         Session.regionName(handshake.id(), offeredAttempt),
-                        MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes)));
+                        MemoryPipe.regionBytes(offeredWindowBytes, Answer.ringBytes(offeredWindowBytes)));
             } catch (UncheckedIOException e) {
                 return false;
             }

@@ -4,6 +4,7 @@ import io.kestrel.client.Source.Fitness;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Rejection;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -159,13 +160,14 @@ final class Scout {
     }
 
     Optional<Rejection> rejection() {
-        // Anyone can claim that a key is bad, but one that has opened a session is not.
+        // Anyone can claim that a key is bad, but one that has opened a session is not. Only a revocation is
+        // sealed, so no mere hint may hide it.
         return Arrays.stream(sources)
                 .map(source -> source.handshake.rejection())
                 .filter(Objects::nonNull)
                 .filter(why ->
                         why != Rejection.BAD_KEY || Arrays.stream(sources).allMatch(it -> it.session == null))
-                .findFirst();
+                .min(Comparator.comparing(why -> why != Rejection.REVOKED));
     }
 
     private void moveTo(Source next) {

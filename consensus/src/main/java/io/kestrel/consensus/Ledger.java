@@ -70,8 +70,9 @@ public final class Ledger implements Appender.Checkpoints {
         return clients.size() < maxClients;
     }
 
-    public boolean hasRoomForRevocation() {
-        return revoked.size() < maxRevoked;
+    /** An admin key can fill the table with made-up IDs, so the holder of the nodes' key has a reserve of half as many again. */
+    public boolean hasRoomForRevocation(boolean mayUseReserve) {
+        return revoked.size() < maxRevoked + (mayUseReserve ? maxRevoked / 2 : 0);
     }
 
     /** For any thread. */

@@ -86,7 +86,7 @@ class LedgerTest {
         for (int i = 1; ledger.hasRoomForClient(); i++) {
             ledger.onFence(i, i);
             ledger.onBatch(i, i);
-            if (ledger.hasRoomForRevocation()) {
+            if (ledger.hasRoomForRevocation(true)) {
                 ledger.onRevocation(i);
             }
         }
@@ -150,7 +150,7 @@ class LedgerTest {
             long word = random.nextLong();
             if (dice < 20) {
                 appender.flush();
-            } else if (dice < 22 && leader.hasRoomForRevocation()) {
+            } else if (dice < 22 && leader.hasRoomForRevocation(true)) {
                 appender.claim(Frame.REVOCATION, 0, word, 0);
                 leader.onRevocation(word);
                 everRevoked.add(word);

@@ -4,7 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * A feed that has just started, or woken from a long pause, may have missed a key's revocation. So it sends clients nothing
- * until it is in touch again. It does not wait long: without a majority, what was committed must still be readable.
+ * until it is in touch again. It does not wait long: without a majority, what was committed must still be readable by
+ * those that were let in. But it lets in no new reader unless it has been in touch within that time.
  */
 final class Absence {
     private static final long LONG_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
@@ -17,6 +18,7 @@ final class Absence {
     private long lastNs;
     private long returnedNs;
     private long doubtNs;
+    private long inTouchUntilNs = Long.MIN_VALUE;
 
     Absence(long leaseNs) {
         this.leaseNs = leaseNs;
@@ -26,7 +28,13 @@ final class Absence {
         return isOver;
     }
 
-    void onCycle(boolean isCurrent, long nowNs) {
+    boolean isInTouch() {
+        return lastNs < inTouchUntilNs;
+    }
+
+    /** @param isServed for a relay: it has a source, however far it trails */
+    void onCycle(boolean isCurrent, boolean isServed, long nowNs) {
+        inTouchUntilNs = isCurrent || isServed ? nowNs + MAX_WAIT_NS : inTouchUntilNs;
         if (!hasRun || nowNs - lastNs > LONG_PAUSE_NS) {
             // What was sent to it during a pause is read first, and makes it seem current.
             doubtNs = hasRun ? 2 * leaseNs : 0;

@@ -169,7 +169,7 @@ final class Feed implements Worker {
     @Override
     public int doWork() {
         nowNs = clock.nanoTime();
-        absence.onCycle(terms.isCurrent(nowNs), nowNs);
+        absence.onCycle(terms.isCurrent(nowNs), terms.isServed(nowNs), nowNs);
         int receives = 1;
         while (socket.receive(receiver) > 0 && receives < RECEIVES_PER_CYCLE) {
             receives++;

@@ -321,7 +321,8 @@ final class Follower {
                 .received(toldReceived)
                 .echoNs(echoNs)
                 .window(stage == Stage.LIVE ? (int) (limit() - toldReceived) : 0)
-                .flow(flow);
+                .flow(flow)
+                .datagramBytes(peers.wire.datagramBytes());
         inflow.writeGaps(peers.wire, nowNs);
         peers.send(replicatorAddress, peers.seal, peers.challenges.of(leader));
     }

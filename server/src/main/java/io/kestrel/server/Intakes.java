@@ -43,6 +43,7 @@ final class Intakes implements Gate.Sessions {
     private final int windowBytes;
     private final int maxSessions;
     private final Long2ObjectHashMap<Intake> byId = new Long2ObjectHashMap<>();
+    private final SessionCounts counts = new SessionCounts();
     private final Queue<UnsafeBuffer> spareRings = new ArrayDeque<>();
 
     private int assigned;
@@ -76,6 +77,11 @@ final class Intakes implements Gate.Sessions {
     }
 
     @Override
+    public int windowBytes() {
+        return windowBytes;
+    }
+
+    @Override
     public Session find(long id) {
         Intake intake = byId.get(id);
         return intake == null ? null : intake.session;
@@ -90,7 +96,11 @@ final class Intakes implements Gate.Sessions {
             sweep(nowNs, CROWDED_TIMEOUT_NS);
         }
         if (byId.size() >= maxSessions) {
-            return false;
+            if (!counts.isOwedAPlace(session.grant().keyId())) {
+                return false;
+            }
+            long greediest = counts.greediestKey();
+            close(slots.reversed().stream().filter(it -> it.keyId() == greediest).findFirst().orElseThrow());
         }
         int slot = slots.indexOf(null);
         if (slot < 0) {
@@ -102,6 +112,7 @@ final class Intakes implements Gate.Sessions {
                 new Intake(session, slot, lane, region, region == null ? takeRings() : null, node.settings(), nowNs);
         slots.set(slot, intake);
         byId.put(session.id(), intake);
+        counts.add(intake.keyId());
         if (region != null) {
             inMemory.add(intake);
         }
@@ -141,6 +152,8 @@ final class Intakes implements Gate.Sessions {
         intake.isClosed = true;
         byId.remove(intake.session.id());
         slots.set(intake.slot, null);
+        counts.remove(intake.keyId());
+        lane.handoff.queue(intake.slot).onSessionEnded();
         if (intake.region == null) {
             spareRings.add(intake.rings);
         } else {

@@ -132,7 +132,8 @@ final class Outlet implements Outflow.Source {
         }
         if (demand.flow() == flow && flowing) {
             borrows = demand.borrows() != 0;
-            repairs.spend(-Math.max(0, Math.min(demand.received(), outflow.sent()) - outflow.acknowledged()));
+            long received = Math.max(outflow.acknowledged(), Math.min(demand.received(), outflow.sent()));
+            repairs.spend(outflow.acknowledged() - received);
             outflow.onStatus(demand.received(), Math.min(demand.window(), feed.outlets.windowBytesFor(this)));
             strides.onReceived(outflow.acknowledged());
             if (timedPosition >= 0 && demand.received() > timedPosition) {
@@ -195,7 +196,7 @@ final class Outlet implements Outflow.Source {
         CommitTimes.Sample committed = feed.commitTimes.covering(position);
         Wire wire = beginSupply(position, false, committed.timeNs);
         // A datagram has one commit time, so old bytes and new ones do not share it.
-        int bytes = (int) Math.min(Math.min(maxBytes, wire.room()), committed.end - position);
+        int bytes = (int) Math.min(Math.min(maxBytes, wire.roomWithin(session.datagramBytes())), committed.end - position);
         // In this order: the ledger knows of a revocation before anything after it is published.
         if (position + bytes > feed.terms.commit() || feed.outlets.isRevoked(session.grant())) {
             return 0;
@@ -285,7 +286,7 @@ final class Outlet implements Outflow.Source {
             // A relay passes these times on to readers that are live, so here too old bytes and new share no datagram.
             CommitTimes.Sample committed = feed.commitTimes.covering(stride + at);
             Wire wire = beginSupply(stride + at, true, committed.timeNs);
-            int bytes = (int) Math.min(Math.min(to - at, wire.room()), committed.end - (stride + at));
+            int bytes = (int) Math.min(Math.min(to - at, wire.roomWithin(session.datagramBytes())), committed.end - (stride + at));
             wire.out().putBytes(wire.extend(bytes), slot.bytes, at, bytes);
             session.send(wire, feed.socket);
             at += bytes;

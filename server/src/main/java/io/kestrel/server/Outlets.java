@@ -11,6 +11,7 @@ import io.kestrel.transport.Session;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -152,13 +153,16 @@ final class Outlets implements Gate.Sessions {
         int behind = 0;
         int flowing = 0;
         Arrays.fill(isInUse, false);
+        OptionalLong displaced = feed.switchboard.keyToDisplace();
         for (int i = inTurn.size() - 1; i >= 0; i--) {
             Outlet outlet = inTurn.get(i);
             behind += outlet.isBehind() ? 1 : 0;
             flowing += outlet.isFlowing() ? 1 : 0;
             noteClassOf(outlet);
-            if (nowNs - outlet.heardNs > Feeds.SESSION_TIMEOUT_NS || screen(outlet.session.grant()) != null) {
+            boolean isDisplaced = displaced.isPresent() && displaced.getAsLong() == outlet.session.grant().keyId();
+            if (isDisplaced || nowNs - outlet.heardNs > Feeds.SESSION_TIMEOUT_NS || screen(outlet.session.grant()) != null) {
                 close(outlet);
+                displaced = feed.switchboard.keyToDisplace();
             }
         }
         feed.counters.add(Counter.SUBSCRIBERS, flowing - readers);
@@ -177,7 +181,7 @@ final class Outlets implements Gate.Sessions {
         byId.remove(outlet.session.id());
         inTurn.remove(outlet);
         outlet.leaveQueues();
-        feed.switchboard.leavePlace();
+        feed.switchboard.leavePlace(outlet.session.grant());
         onChanged();
     }
 
@@ -187,6 +191,12 @@ final class Outlets implements Gate.Sessions {
             return Rejection.BAD_KEY;
         }
         return isRevoked(grant) ? Rejection.REVOKED : null;
+    }
+
+    /** A node's key cannot be revoked, and an operator must be able to read what is committed when there is no majority. */
+    @Override
+    public boolean canVouchFor(Grant grant) {
+        return feed.absence.isInTouch() || grant.role() == Grant.Role.NODE || grant.role() == Grant.Role.ADMIN;
     }
 
     @Override

@@ -209,13 +209,13 @@ final class Registrar {
         return measured;
     }
 
-    private Answer command(int type, int successor, long argument) {
+    private Answer command(int type, int client, long argument) {
         if (type == Request.STEP_DOWN) {
             if (argument == epoch) {
-                stepDown.to(successor);
+                stepDown.to(client);
             }
         } else if (!ledger.isRevoked(argument)) {
-            if (!ledger.hasRoomForRevocation()) {
+            if (!ledger.hasRoomForRevocation(client == Request.FROM_RESERVE)) {
                 return Answer.FULL;
             }
             appender.claim(Frame.REVOCATION, 0, argument, 0);

@@ -42,8 +42,6 @@ final class Replicator implements Worker, Outflow.Source {
     private final Challenges challenges;
     private final ReplayWindow fromFollower = new ReplayWindow();
 
-    private final int payloadBytes;
-    private final int burstBytes;
     private final Outflow outflow = new Outflow();
     private final Socket.Listener receiver = this::onDatagram;
     private final ReplicateEncoder replicate = new ReplicateEncoder();
@@ -58,6 +56,9 @@ final class Replicator implements Worker, Outflow.Source {
     private long echoNs;
     /** The follower's number for the flow; 0 if it has asked for none. */
     private int flow;
+
+    private int payloadBytes;
+    private int burstBytes;
 
     private long nowNs;
     private long commit;
@@ -78,9 +79,6 @@ final class Replicator implements Worker, Outflow.Source {
         this.seal = Peers.seal(node, history);
         this.challenges = challenges;
         this.number = node.host().random().nextLong();
-        wire.begin(replicate);
-        this.payloadBytes = wire.room() - Wire.TRAILER_BYTES;
-        this.burstBytes = Math.clamp(BURST_BYTES / payloadBytes, 1, BURST_DATAGRAMS) * payloadBytes;
     }
 
     /** For the core; null when it stops leading, which it says before it touches the log as a follower. */
@@ -199,6 +197,9 @@ final class Replicator implements Worker, Outflow.Source {
         if (want.flow() > flow) {
             flow = want.flow();
             outflow.restartAt(want.received());
+            wire.begin(replicate);
+            payloadBytes = wire.roomWithin(wire.agreeOn(want.datagramBytes())) - Wire.TRAILER_BYTES;
+            burstBytes = Math.clamp(BURST_BYTES / payloadBytes, 1, BURST_DATAGRAMS) * payloadBytes;
         }
         if (want.flow() == flow) {
             heardNs = nowNs;

@@ -6,6 +6,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Secret;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * What the feeds of one node or relay share. The first has the well-known port and deals new readers out, as one
@@ -14,12 +15,15 @@ import java.util.List;
 final class Switchboard {
     private static final int CROWD = 64;
     private static final int PLACES_FOR_PEERS = 64;
+    /** A session can be closed only by its own feed, so one that displaces it is let in first. */
+    private static final int MAX_DISPLACING = 16;
 
     final Secret cookies;
 
     private final List<Long> addresses;
     private final int maxSessions;
-    private int sessions;
+    private final SessionCounts clients = new SessionCounts();
+    private int peers;
     private int busyFeeds;
     private long dealt;
 
@@ -49,13 +53,30 @@ final class Switchboard {
 
     /** A peer that must catch up is let in even when subscribers have taken every place. */
     synchronized boolean takePlace(Grant grant) {
-        boolean free = sessions < maxSessions + (grant.role() == Grant.Role.NODE ? PLACES_FOR_PEERS : 0);
-        sessions += free ? 1 : 0;
+        if (grant.role() == Grant.Role.NODE) {
+            boolean free = peers + Math.min(clients.total(), maxSessions) < maxSessions + PLACES_FOR_PEERS;
+            peers += free ? 1 : 0;
+            return free;
+        }
+        boolean free = peers + clients.total() < maxSessions
+                || (clients.total() < maxSessions + MAX_DISPLACING && clients.isOwedAPlace(grant.keyId()));
+        if (free) {
+            clients.add(grant.keyId());
+        }
         return free;
     }
 
-    synchronized void leavePlace() {
-        sessions--;
+    synchronized void leavePlace(Grant grant) {
+        if (grant.role() == Grant.Role.NODE) {
+            peers--;
+        } else {
+            clients.remove(grant.keyId());
+        }
+    }
+
+    /** The key that must give up a place, if more are taken than there are. */
+    synchronized OptionalLong keyToDisplace() {
+        return clients.total() > maxSessions ? OptionalLong.of(clients.greediestKey()) : OptionalLong.empty();
     }
 
     private int nextFeed() {

@@ -29,6 +29,16 @@ public final class Gate {
         boolean admit(Session session, boolean offersSharedMemory, long nowNs);
 
         boolean sharesMemory(long id);
+
+        /** The size of window with which it shares memory; 0 if it never does. */
+        default int windowBytes() {
+            return 0;
+        }
+
+        /** Whether it knows enough of revocations to open a first session for that grant. */
+        default boolean canVouchFor(Grant grant) {
+            return true;
+        }
     }
 
     private final long clusterId;
@@ -83,7 +93,8 @@ public final class Gate {
                     .session(hello.session())
                     .cookie(cookie(from, period))
                     .attempt(hello.attempt())
-                    .port(sessions.assignPort());
+                    .port(sessions.assignPort())
+.windowBytes(sessions.windowBytes());
             wire.send(socket, from, seal);
         }
         return true;
@@ -94,8 +105,12 @@ public final class Gate {
         if (session != null && (!session.grant().equals(grant) || session.attempt() > hello.attempt())) {
             return;
         }
+        if (session == null && !sessions.canVouchFor(grant)) {
+            reject(from, Rejection.OUT_OF_TOUCH);
+            return;
+        }
         if (session == null || session.attempt() < hello.attempt()) {
-            session = Session.of(hello.session(), hello.attempt(), random.nextLong(), grant, from, proof);
+            session = Session.of(hello.session(), hello.attempt(), random.nextLong(), grant, from, wire.agreeOn(hello.datagramBytes()), proof);
             if (!sessions.admit(session, hello.shared() != 0, nowNs)) {
                 reject(from, Rejection.FULL);
                 return;
@@ -105,7 +120,8 @@ public final class Gate {
                 .session(session.id())
                 .nonce(session.nonce())
                 .attempt(session.attempt())
-                .shared(Wire.flag(sessions.sharesMemory(session.id())));
+                .shared(Wire.flag(sessions.sharesMemory(session.id())))
+.datagramBytes(session.datagramBytes());
         wire.send(socket, from, seal);
     }
 

@@ -29,6 +29,7 @@ public final class Handshake {
     private int attempt;
     private long cookie;
     private long target;
+    private int windowBytes;
     private int tries;
     private long dueNs;
     private Rejection rejection;
@@ -54,6 +55,11 @@ public final class Handshake {
     /** The address to which the next Hello goes. */
     public long target() {
         return target;
+    }
+
+    /** Once challenged: the size of window with which the server would share memory. */
+    public int windowBytes() {
+        return windowBytes;
     }
 
     /** Does nothing if it is running already. */
@@ -105,7 +111,8 @@ public final class Handshake {
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient())
                 .attempt(attempt)
-                .shared(Wire.flag(offersSharedMemory));
+                .shared(Wire.flag(offersSharedMemory))
+.datagramBytes(wire.datagramBytes());
         wire.send(socket, target, seal);
         dueNs = nowNs + Math.min(MAX_RETRY_NS, FIRST_RETRY_NS << Math.min(tries++, TRIES_PER_COOKIE));
     }
@@ -117,10 +124,12 @@ public final class Handshake {
         }
         if (type == RejectDecoder.TEMPLATE_ID && wire.read(reject)) {
             Rejection claimed = REJECTIONS[Math.floorMod(reject.reason(), REJECTIONS.length)];
-            rejection = claimed != Rejection.REVOKED || wire.bears(seal) ? claimed : rejection;
+            boolean counts = claimed == Rejection.REVOKED ? wire.bears(seal) : rejection != Rejection.REVOKED;
+            rejection = counts ? claimed : rejection;
         } else if (type == ChallengeDecoder.TEMPLATE_ID && cookie == 0 && wire.read(challenge)) {
             if (challenge.attempt() == attempt && wire.bears(seal)) {
                 cookie = challenge.cookie();
+                windowBytes = challenge.windowBytes();
                 target = Address.withPort(server, challenge.port() & 0xFFFF);
                 tries = 0;
                 dueNs = nowNs;
@@ -129,7 +138,7 @@ public final class Handshake {
             if (welcome.attempt() == attempt && wire.bears(seal)) {
                 running = false;
                 rejection = null;
-                return Session.of(id, attempt, welcome.nonce(), key.grant(), target, proof);
+                return Session.of(id, attempt, welcome.nonce(), key.grant(), target, wire.agreeOn(welcome.datagramBytes()), proof);
             }
         }
         return null;

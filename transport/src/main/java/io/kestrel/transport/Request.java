@@ -23,6 +23,9 @@ public final class Request {
     /** Revokes the key in {@code seq}. */
     public static final int REVOKE = 5;
 
+    /** In a revocation's {@code client}: it may use the reserve, which only a key with the nodes' ID can. */
+    public static final int FROM_RESERVE = 1;
+
     /** The token that twin publishers share, so that neither fences the other. */
     public static final long TWIN_TOKEN = 1;
 

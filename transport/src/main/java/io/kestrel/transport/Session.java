@@ -9,10 +9,11 @@ import java.util.HexFormat;
  * @param id chosen at random by the client, and kept when it shakes hands again with a higher {@code attempt}
  * @param nonce chosen by the server, so that no earlier session's datagrams bear this one's seal
  * @param address the other end
+ * @param datagramBytes the longest that either end sends: the lesser of their settings
  */
-public record Session(long id, int attempt, long nonce, Grant grant, long address, Seal seal) {
-    static Session of(long id, int attempt, long nonce, Grant grant, long address, Secret proof) {
-        return new Session(id, attempt, nonce, grant, address, new Seal(proof.derive("session", id, attempt, nonce)));
+public record Session(long id, int attempt, long nonce, Grant grant, long address, int datagramBytes, Seal seal) {
+    static Session of(long id, int attempt, long nonce, Grant grant, long address, int datagramBytes, Secret proof) {
+        return new Session(id, attempt, nonce, grant, address, datagramBytes, new Seal(proof.derive("session", id, attempt, nonce)));
     }
 
     /** The name of the shared-memory region through which a client on the same host offers to talk. */

@@ -39,7 +39,7 @@ public final class UdpPipe extends Pipe implements Outflow.Source {
         this.socket = socket;
         this.direction = asks ? FROM_ASKER : 0;
         wire.begin(encoder);
-        this.fullBytes = wire.room();
+        this.fullBytes = wire.roomWithin(session.datagramBytes());
         outflow.onStatus(0, out.capacity());
     }
 
@@ -123,7 +123,7 @@ public final class UdpPipe extends Pipe implements Outflow.Source {
     @Override
     public int send(long position, int maxBytes) {
         begin(position, direction).gaps((byte) inflow.writeGaps(wire, nowNs));
-        int bytes = Math.min(maxBytes, wire.room());
+        int bytes = Math.min(maxBytes, wire.roomWithin(session.datagramBytes()));
         out().get(position, wire.out(), wire.extend(bytes), bytes);
         session.send(wire, socket);
         return bytes;

@@ -14,7 +14,13 @@ public final class Wire {
     /** Between nodes, a datagram's number and the challenge that it echoes come just before the tag. */
     public static final int TRAILER_BYTES = 2 * Long.BYTES;
 
+    /** At the least MTU of IPv4. */
+    private static final int MIN_DATAGRAM_BYTES = 548;
+    /** At Ethernet's MTU. So much is taken whatever the setting, as an inquiry has no handshake in which to agree on less. */
+    private static final int USUAL_DATAGRAM_BYTES = 1472;
+
     private final int datagramBytes;
+    private final int maxReceivedBytes;
     private final UnsafeBuffer out;
     private final Seal.Scratch scratch;
     private final MessageHeaderEncoder headerOut = new MessageHeaderEncoder();
@@ -29,7 +35,8 @@ public final class Wire {
     public Wire(int datagramBytes) {
         this.datagramBytes = datagramBytes;
         this.out = new UnsafeBuffer(new byte[datagramBytes]);
-        this.scratch = new Seal.Scratch(datagramBytes);
+        this.maxReceivedBytes = Math.max(datagramBytes, USUAL_DATAGRAM_BYTES);
+        this.scratch = new Seal.Scratch(maxReceivedBytes);
     }
 
     public static byte flag(boolean value) {
@@ -38,6 +45,11 @@ public final class Wire {
 
     public int datagramBytes() {
         return datagramBytes;
+    }
+
+    /** The longest datagram for another end that says it takes that much. */
+    public int agreeOn(int theirBytes) {
+        return Math.min(datagramBytes, Math.max(MIN_DATAGRAM_BYTES, theirBytes));
     }
 
     /** Starts a datagram. The caller fills in the block, may {@link #extend} it, and then sends it. */
@@ -55,7 +67,12 @@ public final class Wire {
 
     /** How many trailing bytes still fit. */
     public int room() {
-        return datagramBytes - Seal.TAG_BYTES - outBytes;
+        return roomWithin(datagramBytes);
+    }
+
+    /** For a size from {@link #agreeOn}. */
+    public int roomWithin(int agreedBytes) {
+        return agreedBytes - Seal.TAG_BYTES - outBytes;
     }
 
     /** Adds trailing bytes, and returns the place in {@link #out} at which the caller writes them. */
@@ -90,7 +107,7 @@ public final class Wire {
 
     /** Starts reading a datagram, and returns its template ID, or {@link #MALFORMED}. */
     public int open(DirectBuffer buffer, int offset, int length) {
-        if (length < HEADER_BYTES + Long.BYTES + Seal.TAG_BYTES || length > datagramBytes) {
+        if (length < HEADER_BYTES + Long.BYTES + Seal.TAG_BYTES || length > maxReceivedBytes) {
             return MALFORMED;
         }
         headerIn.wrap(buffer, offset);

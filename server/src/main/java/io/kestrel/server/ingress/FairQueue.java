@@ -183,6 +183,9 @@ public final class FairQueue {
         int kept = 0;
         for (int i = 0; i < measured.size(); i++) {
             SessionQueue session = measured.get(i);
+            if (session.dropAbandoned()) {
+                leave(session);
+            }
             long lagBytes = Math.max(
                     session.key.cap == null ? virtualTime - session.key.startTag : 0,
                     session.key.virtualTime - session.startTag);
@@ -222,11 +225,17 @@ public final class FairQueue {
 
     /** The slot has passed to a session of another key. */
     private void evict(SessionQueue session) {
-        KeyQueue key = session.key;
-        if (!session.isEmpty() && key.sessions.remove(session) && key.sessions.isEmpty() && !ready.remove(key)) {
-            overCap.remove(key);
+        if (!session.isEmpty()) {
+            leave(session);
         }
         session.clear();
+    }
+
+    private void leave(SessionQueue session) {
+        KeyQueue key = session.key;
+        if (key.sessions.remove(session) && key.sessions.isEmpty() && !ready.remove(key)) {
+            overCap.remove(key);
+        }
     }
 
     private KeyQueue keyOf(long id, long nowNs) {

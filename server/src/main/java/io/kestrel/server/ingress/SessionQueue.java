@@ -8,7 +8,7 @@ import org.agrona.collections.Long2LongHashMap;
 /**
  * Where one session's envelopes wait while the sequencer has more than it can take, and that session's credit. It belongs
  * to a lane's slot, and outlives sessions and epochs. The lane forwards no more than it holds, so the sequencer can always
- * move an envelope out of the way of other sessions. All but the first four methods are for the sequencer's thread.
+ * move an envelope out of the way of other sessions. All but the first five methods are for the sequencer's thread.
  */
 public final class SessionQueue {
     static final int UNLIMITED = 1 << 30;
@@ -30,6 +30,9 @@ public final class SessionQueue {
     private final Long2LongHashMap clientTags = new Long2LongHashMap(Long.MIN_VALUE);
     private final AtomicLong takenBytes = new AtomicLong();
     private volatile int creditBytes = UNLIMITED;
+    /** How much had been forwarded when the last session ended. */
+    private volatile long abandonedBytes;
+
     private long forwardedBytes;
     private long knownTakenBytes;
     private long head;
@@ -58,6 +61,11 @@ public final class SessionQueue {
     /** For the lane. */
     public void onForwarded(int bytes) {
         forwardedBytes += bytes;
+    }
+
+    /** For the lane. Nobody waits for what is left, and the slot's next session would wait behind it. */
+    public void onSessionEnded() {
+        abandonedBytes = forwardedBytes;
     }
 
     /** For the lane, when the slot gets a new session. */
@@ -94,6 +102,17 @@ public final class SessionQueue {
         head = tail;
         key = null;
         startTag = 0;
+    }
+
+    /** Drops what ended sessions left, and returns whether that has emptied the queue. */
+    boolean dropAbandoned() {
+        boolean wasEmpty = isEmpty();
+        while (!isEmpty() && takenBytes.getPlain() < abandonedBytes) {
+            int bytes = Envelope.bytes(ring, head);
+            head += bytes;
+            onTaken(bytes);
+        }
+        return isEmpty() && !wasEmpty;
     }
 
     boolean isEmpty() {
