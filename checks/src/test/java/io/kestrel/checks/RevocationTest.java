@@ -6,6 +6,7 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
@@ -101,6 +102,63 @@ class RevocationTest {
         rig.await("it has been turned away", () -> reader.rejection().orElse(null) == Rejection.REVOKED);
 
         assertThat(read).isEmpty();
+    }
+
+    @Test
+    void nodeThatIsCutOffLetsInNoNewReaderButAnAdminUntilItIsBack() {
+        publishOnce(false);
+        rig.world.runFor(100 * World.MS);
+        int node = rig.follower();
+        List<Machine> others =
+                rig.hosts.stream().filter(host -> host != rig.hosts.get(node)).toList();
+        others.forEach(other -> rig.fabric.cut(other, rig.hosts.get(node)));
+        Key leaked = rig.key(Grant.Role.SUBSCRIBE, 0);
+        rig.await("it has returned", operator.revoke(leaked.grant().keyId())::isDone);
+        rig.world.runFor(3 * World.SECOND);
+        List<String> readers = new ArrayList<>();
+
+        Subscriber thief = readFrom(node, leaked, _ -> readers.add("thief"));
+        readFrom(node, rig.key(Grant.Role.SUBSCRIBE, 0), _ -> readers.add("honest"));
+        readFrom(node, rig.key(Grant.Role.ADMIN, 0), _ -> readers.add("admin"));
+        rig.world.runFor(3 * World.SECOND);
+
+        assertThat(readers).containsExactly("admin");
+        assertThat(thief.rejection()).contains(Rejection.OUT_OF_TOUCH);
+
+        others.forEach(other -> rig.fabric.mend(other, rig.hosts.get(node)));
+        rig.world.runFor(World.SECOND);
+
+        assertThat(readers).containsExactly("admin", "honest");
+    }
+
+    @Test
+    void hintFromASourceThatHasDiedDoesNotHideARevocation() {
+        publishOnce(false);
+        int full = rig.follower();
+        Key leaked = rig.key(Grant.Role.SUBSCRIBE, 0);
+        for (int i = 0; i < rig.cluster.settings().maxSessions(); i++) {
+            readFrom(full, rig.key(Grant.Role.SUBSCRIBE, 0), _ -> {});
+        }
+        rig.world.runFor(100 * World.MS);
+        List<Long> feeds = List.of(rig.cluster.feedAddress(full), rig.cluster.feedAddress(rig.leader()));
+        Subscriber reader = Rig.subscribe(
+                rig.outside.start("subscriber"),
+                rig.cluster,
+                leaked,
+                From.START,
+                new Subscriber.Options(Via.UDP, feeds),
+                _ -> {});
+        rig.await("it has been told", () -> reader.rejection().orElse(null) == Rejection.FULL);
+        rig.programs[full].kill();
+
+        rig.await("it has returned", operator.revoke(leaked.grant().keyId())::isDone);
+
+        rig.await("it has been turned away", () -> reader.rejection().orElse(null) == Rejection.REVOKED);
+    }
+
+    private Subscriber readFrom(int node, Key key, Subscriber.Handler handler) {
+        Subscriber.Options options = new Subscriber.Options(Via.UDP, List.of(rig.cluster.feedAddress(node)));
+        return Rig.subscribe(rig.outside.start("subscriber"), rig.cluster, key, From.START, options, handler);
     }
 
     private Sender publishOnce(boolean sharesMemory) {

@@ -150,7 +150,9 @@ final class Line {
             withdrawOffer();
             offeredAttempt = handshake.attempt();
             offeredWindowBytes = handshake.windowBytes();
-            if (Integer.bitCount(offeredWindowBytes) != 1 || offeredWindowBytes < MIN_WINDOW_BYTES || offeredWindowBytes > MAX_WINDOW_BYTES) {
+            if (Integer.bitCount(offeredWindowBytes) != 1
+                    || offeredWindowBytes < MIN_WINDOW_BYTES
+                    || offeredWindowBytes > MAX_WINDOW_BYTES) {
                 return false;
             }
             try {

@@ -203,7 +203,10 @@ final class Requests {
         if (kind == Answer.DONE) {
             commands.remove().complete(null);
         } else {
-            commands.remove().completeExceptionally(new KestrelException("The cluster has no room to record that; run `kestrel key revoke` with --key node.key, which has a reserve."));
+            commands.remove()
+                    .completeExceptionally(
+                            new KestrelException(
+                                    "The cluster has no room to record that; run `kestrel key revoke` with --key node.key, which has a reserve."));
         }
     }
 

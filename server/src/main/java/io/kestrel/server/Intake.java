@@ -247,8 +247,11 @@ final class Intake {
             case Request.OPEN -> empty && Request.token(ring, at) != 0 && grant.mayPublishAs(Request.client(ring, at));
             case Request.STEP_DOWN -> empty && grant.role() == Grant.Role.ADMIN;
             // The nodes' own key has ID 0, and they could not catch up without it.
-            case Request.REVOKE -> empty && grant.role() == Grant.Role.ADMIN && Request.seq(ring, at) != 0
- && (Request.client(ring, at) != Request.FROM_RESERVE || grant.keyId() == 0);
+            case Request.REVOKE ->
+                empty
+                        && grant.role() == Grant.Role.ADMIN
+                        && Request.seq(ring, at) != 0
+                        && (Request.client(ring, at) != Request.FROM_RESERVE || grant.keyId() == 0);
             case Request.BEGIN -> empty;
             default -> false;
         };

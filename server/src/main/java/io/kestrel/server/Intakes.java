@@ -100,7 +100,10 @@ final class Intakes implements Gate.Sessions {
                 return false;
             }
             long greediest = counts.greediestKey();
-            close(slots.reversed().stream().filter(it -> it.keyId() == greediest).findFirst().orElseThrow());
+            close(slots.reversed().stream()
+                    .filter(it -> it.keyId() == greediest)
+                    .findFirst()
+                    .orElseThrow());
         }
         int slot = slots.indexOf(null);
         if (slot < 0) {

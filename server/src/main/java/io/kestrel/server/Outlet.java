@@ -196,7 +196,8 @@ final class Outlet implements Outflow.Source {
         CommitTimes.Sample committed = feed.commitTimes.covering(position);
         Wire wire = beginSupply(position, false, committed.timeNs);
         // A datagram has one commit time, so old bytes and new ones do not share it.
-        int bytes = (int) Math.min(Math.min(maxBytes, wire.roomWithin(session.datagramBytes())), committed.end - position);
+        int bytes =
+                (int) Math.min(Math.min(maxBytes, wire.roomWithin(session.datagramBytes())), committed.end - position);
         // In this order: the ledger knows of a revocation before anything after it is published.
         if (position + bytes > feed.terms.commit() || feed.outlets.isRevoked(session.grant())) {
             return 0;
@@ -286,7 +287,8 @@ final class Outlet implements Outflow.Source {
             // A relay passes these times on to readers that are live, so here too old bytes and new share no datagram.
             CommitTimes.Sample committed = feed.commitTimes.covering(stride + at);
             Wire wire = beginSupply(stride + at, true, committed.timeNs);
-            int bytes = (int) Math.min(Math.min(to - at, wire.roomWithin(session.datagramBytes())), committed.end - (stride + at));
+            int bytes = (int) Math.min(
+                    Math.min(to - at, wire.roomWithin(session.datagramBytes())), committed.end - (stride + at));
             wire.out().putBytes(wire.extend(bytes), slot.bytes, at, bytes);
             session.send(wire, feed.socket);
             at += bytes;

@@ -159,8 +159,11 @@ final class Outlets implements Gate.Sessions {
             behind += outlet.isBehind() ? 1 : 0;
             flowing += outlet.isFlowing() ? 1 : 0;
             noteClassOf(outlet);
-            boolean isDisplaced = displaced.isPresent() && displaced.getAsLong() == outlet.session.grant().keyId();
-            if (isDisplaced || nowNs - outlet.heardNs > Feeds.SESSION_TIMEOUT_NS || screen(outlet.session.grant()) != null) {
+            boolean isDisplaced = displaced.isPresent()
+                    && displaced.getAsLong() == outlet.session.grant().keyId();
+            if (isDisplaced
+                    || nowNs - outlet.heardNs > Feeds.SESSION_TIMEOUT_NS
+                    || screen(outlet.session.grant()) != null) {
                 close(outlet);
                 displaced = feed.switchboard.keyToDisplace();
             }

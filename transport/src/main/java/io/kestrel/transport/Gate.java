@@ -94,7 +94,7 @@ public final class Gate {
                     .cookie(cookie(from, period))
                     .attempt(hello.attempt())
                     .port(sessions.assignPort())
-.windowBytes(sessions.windowBytes());
+                    .windowBytes(sessions.windowBytes());
             wire.send(socket, from, seal);
         }
         return true;
@@ -110,7 +110,14 @@ public final class Gate {
             return;
         }
         if (session == null || session.attempt() < hello.attempt()) {
-            session = Session.of(hello.session(), hello.attempt(), random.nextLong(), grant, from, wire.agreeOn(hello.datagramBytes()), proof);
+            session = Session.of(
+                    hello.session(),
+                    hello.attempt(),
+                    random.nextLong(),
+                    grant,
+                    from,
+                    wire.agreeOn(hello.datagramBytes()),
+                    proof);
             if (!sessions.admit(session, hello.shared() != 0, nowNs)) {
                 reject(from, Rejection.FULL);
                 return;
@@ -121,7 +128,7 @@ public final class Gate {
                 .nonce(session.nonce())
                 .attempt(session.attempt())
                 .shared(Wire.flag(sessions.sharesMemory(session.id())))
-.datagramBytes(session.datagramBytes());
+                .datagramBytes(session.datagramBytes());
         wire.send(socket, from, seal);
     }
 

@@ -112,7 +112,7 @@ public final class Handshake {
                 .lastClient(grant.lastClient())
                 .attempt(attempt)
                 .shared(Wire.flag(offersSharedMemory))
-.datagramBytes(wire.datagramBytes());
+                .datagramBytes(wire.datagramBytes());
         wire.send(socket, target, seal);
         dueNs = nowNs + Math.min(MAX_RETRY_NS, FIRST_RETRY_NS << Math.min(tries++, TRIES_PER_COOKIE));
     }
@@ -138,7 +138,14 @@ public final class Handshake {
             if (welcome.attempt() == attempt && wire.bears(seal)) {
                 running = false;
                 rejection = null;
-                return Session.of(id, attempt, welcome.nonce(), key.grant(), target, wire.agreeOn(welcome.datagramBytes()), proof);
+                return Session.of(
+                        id,
+                        attempt,
+                        welcome.nonce(),
+                        key.grant(),
+                        target,
+                        wire.agreeOn(welcome.datagramBytes()),
+                        proof);
             }
         }
         return null;

@@ -6,7 +6,8 @@ public enum Rejection {
     BAD_KEY("it does not accept this key; pass a key of this cluster with the right role"),
     REVOKED("this key has been revoked; ask the operator for a new one"),
     FULL("it has no room for another session; close some, or raise max_sessions"),
-    OUT_OF_TOUCH("it is out of touch with a leader, and cannot tell whether this key has been revoked; check `kestrel status`, or read with an admin key");
+    OUT_OF_TOUCH(
+            "it is out of touch with a leader, and cannot tell whether this key has been revoked; check `kestrel status`, or read with an admin key");
 
     private final String advice;
 

@@ -13,7 +13,14 @@ import java.util.HexFormat;
  */
 public record Session(long id, int attempt, long nonce, Grant grant, long address, int datagramBytes, Seal seal) {
     static Session of(long id, int attempt, long nonce, Grant grant, long address, int datagramBytes, Secret proof) {
-        return new Session(id, attempt, nonce, grant, address, datagramBytes, new Seal(proof.derive("session", id, attempt, nonce)));
+        return new Session(
+                id,
+                attempt,
+                nonce,
+                grant,
+                address,
+                datagramBytes,
+                new Seal(proof.derive("session", id, attempt, nonce)));
     }
 
     /** The name of the shared-memory region through which a client on the same host offers to talk. */

@@ -1,0 +1,140 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Connection;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.wire.DemandEncoder;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One key takes all that it can of something that others need too. */
+class GreedyKeyTest {
+    private static final int MAX_SESSIONS = 8;
+
+    @Test
+    void keyWithEveryPublishersPlaceGivesOneUp() {
+        Rig rig = new Rig(Long.MAX_VALUE, MAX_SESSIONS);
+        Key greedy = rig.key(Grant.Role.PUBLISH, 6);
+        IntStream.range(0, 2 * MAX_SESSIONS).forEach(_ -> connect(rig, greedy));
+        rig.world.runFor(SECOND);
+
+        Sender honest = new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+        rig.world.runFor(3 * SECOND);
+
+        assertThat(honest.publish(1).failures).isEmpty();
+    }
+
+    @Test
+    void keyWithEveryReadersPlaceGivesOneUp() {
+        Rig rig = new Rig(Long.MAX_VALUE, MAX_SESSIONS);
+        Key greedy = rig.key(Grant.Role.SUBSCRIBE, 0);
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+        List<Long> feeds = List.of(rig.cluster.feedAddress(rig.follower()));
+        for (int i = 0; i < 2 * MAX_SESSIONS; i++) {
+            Subscriber.Options options = new Subscriber.Options(Via.UDP, feeds);
+            Rig.subscribe(rig.outside.start("greedy"), rig.cluster, greedy, From.START, options, _ -> {});
+        }
+        rig.world.runFor(SECOND);
+
+        Receiver honest = new Receiver(rig, feeds);
+        rig.world.runFor(3 * SECOND);
+        sender.publish(1);
+        rig.world.runFor(100 * MS);
+
+        assertThat(honest.positions).isEqualTo(sender.positions);
+        assertThat(rig.nodes[rig.follower()].counters().get(Counter.SUBSCRIBERS))
+                .isEqualTo(MAX_SESSIONS);
+    }
+
+    @Test
+    void whatACappedKeyLeftBehindDoesNotHoldUpTheNextSession() {
+        long cappedId = 77;
+        Rig rig = new Rig(Rig.realisticSettings(Map.of(cappedId, 1000L)));
+        Key capped = rig.nodeKey.issue(new Grant(cappedId, Grant.Role.PUBLISH, 10, 20));
+        List<Flow.Socket> sockets = IntStream.range(0, 4)
+                .mapToObj(_ -> new Flow.Socket(rig, capped))
+                .toList();
+        List<Flow> flows = IntStream.range(0, 4)
+                .mapToObj(i -> sockets.get(i).runaway(10 + i, 7000))
+                .toList();
+        rig.world.runFor(2 * SECOND);
+        flows.forEach(Flow::stop);
+        sockets.forEach(Flow.Socket::close);
+        rig.world.runFor(100 * MS);
+
+        Flow honest = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 1)).steady(1, 30_000, 10 * MS);
+        rig.world.runFor(500 * MS);
+
+        assertThat(honest.bytes()).isPositive();
+    }
+
+    @Test
+    void adminKeyThatHasFilledTheTableOfRevocationsCanStillBeRevoked() {
+        Rig rig = new Rig();
+        Key leaked = rig.key(Grant.Role.ADMIN, 0);
+        Connection thief = connect(rig, leaked);
+        long madeUp = 1;
+        while (revokes(rig, thief, madeUp)) {
+            madeUp++;
+        }
+
+        Connection owner = connect(rig, rig.nodeKey.issue(new Grant(0, Grant.Role.ADMIN, 0, 0)));
+
+        assertThat(revokes(rig, owner, leaked.grant().keyId())).isTrue();
+    }
+
+    @Test
+    void readerThatClaimsANegativePositionEarnsNoRepairs() {
+        Rig rig = new Rig(Long.MAX_VALUE, 16, 1 << 20);
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(200);
+        int node = rig.follower();
+        Receiver reader = new Receiver(rig, List.of(rig.cluster.feedAddress(node)));
+        Forger forger = new Forger(rig).overhear(reader.key.read());
+        rig.await("it has read", () -> reader.positions.equals(sender.positions));
+        reader.program.kill();
+        Forger.Overheard session = forger.sessions.getFirst();
+
+        for (int i = 0; i < 1000; i++) {
+            forger.wire
+                    .begin(new DemandEncoder())
+                    .session(session.id())
+                    .received(i < 20 ? 8 : Long.MIN_VALUE)
+                    .window(1 << 20)
+                    .flow(1000)
+                    .history(0);
+            forger.wire.out().putLong(forger.wire.extend(Long.BYTES), 8);
+            forger.wire.out().putLong(forger.wire.extend(Long.BYTES), 200_000);
+            forger.send(session.client(), session.server(), session.seal());
+            rig.world.runFor(MS);
+        }
+
+        assertThat(rig.nodes[node].counters().get(Counter.REPAIR_BYTES_SENT)).isBetween(1L << 20, 3L << 20);
+    }
+
+    private static boolean revokes(Rig rig, Connection connection, long keyId) {
+        CompletableFuture<Void> done = connection.revoke(keyId);
+        rig.await("it is answered", done::isDone);
+        return !done.isCompletedExceptionally();
+    }
+
+    private static Connection connect(Rig rig, Key key) {
+        Program program = rig.outside.start("client");
+        Network network = program.host().networks().get();
+        Connection connection = new Connection(program.host(), network, rig.cluster, key, Connection.Options.DEFAULTS);
+        Rig.run(program, network, connection::poll);
+        return connection;
+    }
+}

@@ -1,0 +1,80 @@
+package io.kestrel.checks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Settings;
+import io.kestrel.client.Via;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The nodes are restarted one by one with a new setting, under clients that keep the old one. */
+class RollingRestartTest {
+    private final Rig rig = new Rig();
+
+    @ParameterizedTest
+    @ValueSource(ints = {576, 1400, 9000})
+    void publishersReadersAndPeersGoOnAcrossANewMtu(int mtu) {
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+        Receiver receiver = new Receiver(rig);
+
+        for (int id = 0; id < Rig.NODES; id++) {
+            restart(id, mtu, rig.cluster.settings().sessionWindowBytes());
+            sender.publish(40);
+            long commit = rig.nodes[rig.leader()].state().commit();
+            rig.await(
+                    "every node has it",
+                    () -> List.of(rig.nodes).stream().allMatch(it -> it.state().durable() >= commit));
+            rig.await("it has been read", () -> receiver.positions.equals(sender.positions));
+        }
+
+        assertThat(sender.failures).isEmpty();
+        rig.tap(datagram -> assertThat(datagram.bytes().length).isLessThanOrEqualTo(mtu - 28));
+        assertThat(sender.publish(40).failures).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Rig.SEGMENT_BYTES / 2, 2 * Rig.SEGMENT_BYTES})
+    void publisherSharesMemoryWithANodeThatHasANewSessionWindow(int windowBytes) {
+        for (int id = 0; id < Rig.NODES; id++) {
+            restart(id, rig.cluster.settings().mtu(), windowBytes);
+        }
+
+        Sender sender =
+                new Sender(rig, rig.hosts.get(rig.leader()), 1).awaitOpen().publish(100);
+
+        assertThat(sender.failures).isEmpty();
+        assertThat(sender.connection.via()).isEqualTo(Via.SHM);
+    }
+
+    private void restart(int id, int mtu, int windowBytes) {
+        Settings old = rig.cluster.settings();
+        Settings changed = new Settings(
+                old.segmentBytes(),
+                old.terms(),
+                mtu,
+                old.electionTimeoutNs(),
+                old.lanes(),
+                old.spinNs(),
+                windowBytes,
+                old.maxSessions(),
+                old.retentionNs(),
+                old.diskBudgetBytes(),
+                old.expireBySize(),
+                old.spareSegments(),
+                old.replayBytesPerSecond(),
+                old.scrubBytesPerSecond(),
+                old.cold(),
+                old.sharedMemory(),
+                old.impairment(),
+                old.behindAfterNs(),
+                old.catchUpPriority(),
+                old.keyBytesPerSecond());
+        rig.programs[id].kill();
+        rig.start(id, null, new Cluster(rig.cluster.id(), rig.cluster.nodes(), List.of(), changed));
+        rig.await(
+                "it follows or leads",
+                () -> rig.leader() >= 0 && rig.nodes[id].state().leader() == rig.leader());
+    }
+}
