@@ -29,6 +29,7 @@ def read(incoming, count):
 
 
 while True:
+    why = None  # what the last packet said, if it was a Debug packet
     try:
         with socket.create_connection((host, int(port)), timeout=15) as link, link.makefile("rb") as incoming:
             send(link, f"L{user:<6}{password:<10}{session:>10}{number:>20}".encode())
@@ -39,13 +40,19 @@ while True:
                 if kind == b"A":
                     session, number = body[:10].decode().strip(), int(body[10:])
                 elif kind == b"S":
-                    show(number, body)
+                    if body:
+                        show(number, body)
+                    else:  # It stands for a message that no packet can hold.
+                        print(why, file=sys.stderr, flush=True)
                     number += 1
-                elif kind == b"+":  # The relay sends these only to say why it ends the session.
-                    sys.exit(body.decode())
+                elif kind == b"J":
+                    sys.exit(why)
+                why = body.decode() if kind == b"+" else None
                 if time.monotonic() - sent_at >= 1:
                     send(link, b"R")
                     sent_at = time.monotonic()
     except OSError as error:
+        if why:  # The relay has said why it ended the session.
+            sys.exit(why)
         print(f"{error}; resuming at message {number}", file=sys.stderr)
         time.sleep(1)

@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
@@ -9,6 +10,7 @@ import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.soupbintcp.Users;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -97,16 +99,45 @@ class SoupBinTcpIT {
     }
 
     @Test
-    void aMessageThatIsTooLargeEndsTheSessionAndIsNeverSkipped() throws IOException {
+    void aMessageThatIsTooLargeIsNamedKeepsItsNumberAndEndsNoSession() throws IOException {
         String largest = "x".repeat(65_534);
         try (SoupClient reader = logIn("feed", "", 0)) {
             cluster.pub(largest + "\n" + largest + "x\nafter\n", "--client=20").succeeds();
 
-            assertThat(reader.awaitEnd().texts()).containsExactly(largest);
-            Run python = python("subscribe.py", "feed", reader.first + 1);
-            assertThat(python.exitCode()).isEqualTo(1);
-            assertThat(python.stdout()).isEmpty();
-            assertThat(python.stderr()).contains("Message " + (reader.first + 1) + " has 65535 bytes");
+            assertThat(reader.await(3).texts()).containsExactly(largest, "", "after");
+            try (Run python = python("subscribe.py", "feed", reader.first + 1)) {
+                Run.until("the next message", () -> python.stdout().contains("after"));
+                assertThat(python.stdout().lines()).containsExactly(reader.first + 2 + " after");
+                assertThat(python.stderr()).contains("Message " + (reader.first + 1) + " has 65535 bytes");
+            }
+        }
+    }
+
+    /** A login at number 0 counts them. */
+    @Test
+    void countingTheMessagesKeepsNone() {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        try (Kestrel kestrel = cluster.connect(Via.UDP)) {
+            Gateway gateway = kestrel.gateway(41);
+            int strideBytes = cluster.cluster.settings().geometry().strideBytes();
+            long[] allocatedBytes = new long[2];
+            for (int round = 0; round < allocatedBytes.length; round++) {
+                // First just past a stride's start, and then near its end.
+                long from = round == 0 ? 0 : strideBytes * 7L / 8;
+                long offset = -1;
+                while (offset < from || offset >= from + strideBytes / 16) {
+                    IntStream.range(0, 200).forEach(_ -> {
+                        var _ = gateway.publishAsync(new byte[8]);
+                    });
+                    offset = ((Outcome.Sequenced) gateway.publish(new byte[8])).position() % strideBytes;
+                }
+                kestrel.messageCount();
+                long before = threads.getCurrentThreadAllocatedBytes();
+                kestrel.messageCount();
+                allocatedBytes[round] = threads.getCurrentThreadAllocatedBytes() - before;
+            }
+
+            assertThat(allocatedBytes[1] - allocatedBytes[0]).isLessThan(strideBytes);
         }
     }
 

@@ -301,7 +301,7 @@ public final class Subscriber implements AutoCloseable {
         long commit = terms.commit();
         long endAskedNs = cursor.isLive() || terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE;
         if (commit <= start) {
-            if (start < terms.floor()) {
+            if (terms.hasLapped(start)) {
                 // A relay that starts again further on has nothing to publish until the stream moves.
                 leaveMemory(nowNs);
                 cursor.fallBehind(handler);
@@ -314,7 +314,7 @@ public final class Subscriber implements AutoCloseable {
         }
         while (!cursor.isClosed() && chain.position() < commit && chain.position() - start < POLL_BYTES) {
             if (!copyAndDeliver(handler, commit)) {
-                boolean lapped = chain.position() < terms.floor();
+                boolean lapped = terms.hasLapped(chain.position());
                 if (!lapped) {
                     local.distrust(chain.position());
                 }

@@ -148,11 +148,11 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         return subscriber.historyStart();
     }
 
-    /** Reads at least as far as that position, and returns how many messages the stream has up to there. */
+    /** Reads at least as far as that position, keeping nothing, and returns how many messages the stream has up to there. */
     long countThrough(long end) {
         reading.lock();
         try {
-            pollUntil(() -> subscriber.position() >= end, timeoutNs);
+            pollUntil(() -> subscriber.position() >= end, timeoutNs, _ -> {});
             if (subscriber.position() < end) {
                 throw unanswered();
             }
@@ -204,9 +204,13 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     }
 
     private void pollUntil(BooleanSupplier condition, long patienceNs) {
+        pollUntil(condition, patienceNs, collector);
+    }
+
+    private void pollUntil(BooleanSupplier condition, long patienceNs, Subscriber.Handler handler) {
         long startNs = clock.nanoTime();
         while (!closed && !condition.getAsBoolean()) {
-            if (subscriber.poll(collector) == 0) {
+            if (subscriber.poll(handler) == 0) {
                 if (!live && ready.isEmpty() && subscriber.isLive() && subscriber.lagBytes() == 0) {
                     setLive(true);
                 }

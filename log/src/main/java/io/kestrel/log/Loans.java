@@ -22,6 +22,15 @@ public final class Loans {
         Arrays.setAll(slots, slot -> new UnsafeBuffer(region, HEADER_BYTES + slot * strideBytes, strideBytes));
     }
 
+    /** For a region whose writer has stopped, as {@link TermBuffers#giveUp}. No loan's stamp is there afterwards. */
+    public static void giveUp(Memory.Region region) {
+        if (region.buffer().capacity() > HEADER_BYTES) {
+            region.buffer().setMemory(0, HEADER_BYTES, (byte) 0);
+            VarHandle.storeStoreFence();
+            region.discardFrom(HEADER_BYTES);
+        }
+    }
+
     public static int regionBytes(Geometry geometry) {
         return HEADER_BYTES + SLOTS * geometry.strideBytes();
     }

@@ -54,6 +54,12 @@ public interface Memory {
     interface Region extends AutoCloseable {
         UnsafeBuffer buffer();
 
+        /**
+         * For a writer: frees the pages from that offset on, however long others keep them mapped. What they then read there is
+         * undefined. The offset is a multiple of 4,096.
+         */
+        default void discardFrom(int offset) {}
+
         @Override
         void close();
     }

@@ -22,6 +22,8 @@ public final class TermBuffers {
     private static final int HISTORY = 520;
     private static final int COMMIT_TIMES = 960;
     private static final long BEING_CHANGED = -1;
+    /** A floor beyond any stream. */
+    private static final long GIVEN_UP = Long.MAX_VALUE / 2;
 
     private final UnsafeBuffer header;
     private final Ring ring;
@@ -57,6 +59,19 @@ public final class TermBuffers {
         return ready ? new TermBuffers(region, region.getInt(TERM_BYTES)) : null;
     }
 
+    /**
+     * For a region whose writer has stopped. A reader that is stalled keeps it mapped, and would keep its memory from the next
+     * writer. Readers check the floor after each copy, so they take nothing from the hole.
+     */
+    public static void giveUp(Memory.Region region) {
+        TermBuffers buffers = attach(region.buffer());
+        if (buffers != null) {
+            buffers.markServedUntil(Long.MIN_VALUE);
+            buffers.restartAt(GIVEN_UP);
+            region.discardFrom(HEADER_BYTES);
+        }
+    }
+
     public Ring ring() {
         return ring;
     }
@@ -69,6 +84,12 @@ public final class TermBuffers {
     /** The oldest position that is still here. */
     public long floor() {
         return header.getLongVolatile(FLOOR);
+    }
+
+    /** Whether the stream has moved on past that position, which a writer that merely stops has not done. */
+    public boolean hasLapped(long position) {
+        long floor = floor();
+        return position < floor && floor != GIVEN_UP;
     }
 
     /** Everything before this may be delivered. */

@@ -16,6 +16,11 @@ final class SharedStream implements AutoCloseable {
     SharedStream(Memory memory, Settings settings, long feedAddress) {
         this.memory = memory;
         this.name = Cluster.streamName(feedAddress);
+        try (Memory.Region left = memory.open(name, true)) {
+            if (left != null) {
+                TermBuffers.giveUp(left);
+            }
+        }
         memory.remove(name);
         this.region = memory.create(name, TermBuffers.regionBytes(settings.segmentBytes(), settings.terms()));
         this.terms = TermBuffers.create(region.buffer(), settings.segmentBytes());
@@ -28,8 +33,7 @@ final class SharedStream implements AutoCloseable {
 
     @Override
     public void close() {
-        terms.markCurrentUntil(Long.MIN_VALUE);
-        terms.markServedUntil(Long.MIN_VALUE);
+        TermBuffers.giveUp(region);
         memory.remove(name);
         region.close();
     }

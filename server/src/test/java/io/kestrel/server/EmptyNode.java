@@ -51,7 +51,7 @@ final class EmptyNode implements AutoCloseable {
         disk.close();
     }
 
-    private static Settings settings() {
+    static Settings settings() {
         return new Settings(
                 SEGMENT,
                 4,

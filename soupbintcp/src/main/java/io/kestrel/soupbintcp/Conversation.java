@@ -50,6 +50,10 @@ final class Conversation {
                     payload = service.next(PATIENCE);
                 }
                 if (payload.isPresent()) {
+                    Optional<String> notice = service.takeNotice();
+                    if (notice.isPresent()) {
+                        link.send(Link.DEBUG, notice.get());
+                    }
                     link.send(Link.SEQUENCED_DATA, payload.get());
                 }
             }

@@ -4,6 +4,7 @@ import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -37,11 +38,14 @@ final class Link implements AutoCloseable {
     private DataInputStream in;
     private DataOutputStream out;
     private long sentNs;
+    private volatile long heardNs = System.nanoTime();
+    private volatile boolean isWriting;
+    private volatile long writingSinceNs;
 
     Link(Socket socket) throws IOException {
         this.socket = socket;
         this.in = new DataInputStream(socket.getInputStream());
-        this.out = new DataOutputStream(socket.getOutputStream());
+        this.out = new DataOutputStream(new TimedOutput(socket.getOutputStream()));
         socket.setSoTimeout(SILENCE_MS);
         socket.setTcpNoDelay(true);
     }
@@ -58,12 +62,25 @@ final class Link implements AutoCloseable {
         }
         Packet packet = new Packet(in.readUnsignedByte(), new byte[length - 1]);
         in.readFully(packet.payload);
+        heardNs = System.nanoTime();
         return packet;
     }
 
     /** Closing a socket that has unread input resets it, and the client might never see the last packets. */
     void discardInput() throws IOException {
-        in.transferTo(OutputStream.nullOutputStream());
+        byte[] ignored = new byte[1 << 10];
+        while (in.read(ignored) >= 0) {
+            heardNs = System.nanoTime();
+        }
+    }
+
+    /**
+     * For any thread: whether the client has long taken nothing of a write, and nothing has been read from it either. The read timeout
+     * misses that, as the receiver may have met the end of the input, or be waiting for the sender.
+     */
+    boolean isHung(long nowNs) {
+        long silenceNs = TimeUnit.MILLISECONDS.toNanos(SILENCE_MS);
+        return isWriting && nowNs - writingSinceNs > silenceNs && nowNs - heardNs > silenceNs;
     }
 
     /** Waits for as long as the client takes nothing, so a slow client costs no memory. */
@@ -104,5 +121,22 @@ final class Link implements AutoCloseable {
     @Override
     public String toString() {
         return String.valueOf(socket.getRemoteSocketAddress());
+    }
+
+    private final class TimedOutput extends FilterOutputStream {
+        TimedOutput(OutputStream socketOutput) {
+            super(socketOutput);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            writingSinceNs = System.nanoTime();
+            isWriting = true;
+            try {
+                this.out.write(bytes, offset, length);
+            } finally {
+                isWriting = false;
+            }
+        }
     }
 }

@@ -25,6 +25,7 @@ final class Publishing implements Service {
     private final Gateway gateway;
     private final long first;
     private final BlockingQueue<CompletableFuture<Outcome>> unanswered = new ArrayBlockingQueue<>(MAX_UNANSWERED);
+    private final Allowance allowance = new Allowance();
     /** The receiving thread's. */
     private long expected;
     /** The sending thread's: taken from the queue, and not yet answered. */
@@ -56,7 +57,17 @@ final class Publishing implements Service {
             throw new KestrelException(
                     "The next packet must hold the number " + expected + " in 8 bytes, and then a message.");
         }
-        unanswered.put(gateway.publishAsync(expected++, Arrays.copyOfRange(payload, Long.BYTES, payload.length)));
+        int bytes = payload.length;
+        allowance.take(bytes);
+        CompletableFuture<Outcome> outcome =
+                gateway.publishAsync(expected++, Arrays.copyOfRange(payload, Long.BYTES, bytes));
+        // An unknown message is still kept, and resent, until the session has ended.
+        var _ = outcome.thenAccept(done -> {
+            if (!(done instanceof Outcome.Unknown)) {
+                allowance.giveBack(bytes);
+            }
+        });
+        unanswered.put(outcome);
     }
 
     @Override

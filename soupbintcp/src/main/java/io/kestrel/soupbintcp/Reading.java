@@ -14,6 +14,7 @@ final class Reading implements Service {
     private final long first;
     private final Subscription subscription;
     private long number;
+    private String notice;
 
     Reading(Kestrel kestrel, String name, long requested) {
         this.name = name;
@@ -43,20 +44,30 @@ final class Reading implements Service {
     }
 
     @Override
+    public Optional<String> takeNotice() {
+        Optional<String> taken = Optional.ofNullable(notice);
+        notice = null;
+        return taken;
+    }
+
+    @Override
     public boolean owesAnswers() {
         return false;
     }
 
+    /** No message is empty, so an empty packet can stand for one that does not fit, and the numbers stay right. */
     private byte[] payload(Delivery message) {
         if (message.number() != number) {
             throw new KestrelException("The cluster has lost whatever followed message " + (number - 1)
                     + "; to read on, log in" + " again at number " + message.number() + ".");
         }
-        if (message.bytes().length > Link.MAX_PAYLOAD_BYTES) {
-            throw new KestrelException("Message " + number + " has " + message.bytes().length
-                    + " bytes, too many for SoupBinTCP; read it with `kestrel sub --from " + message.position() + "`.");
-        }
         number++;
+        if (message.bytes().length > Link.MAX_PAYLOAD_BYTES) {
+            notice = "Message " + message.number() + " has " + message.bytes().length
+                    + " bytes, too many for SoupBinTCP, so its" + " packet is empty; read it with `kestrel sub --from "
+                    + message.position() + "`.";
+            return new byte[0];
+        }
         return message.bytes();
     }
 }

@@ -17,6 +17,11 @@ sealed interface Service permits Reading, Publishing {
     /** The payload of the next Sequenced Data packet, if it comes in time; on the sending thread. */
     Optional<byte[]> next(Duration patience) throws InterruptedException;
 
+    /** What the client should be told before the packet that {@link #next} has just returned. */
+    default Optional<String> takeNotice() {
+        return Optional.empty();
+    }
+
     /** Whether something that the client sent has yet to be answered. */
     boolean owesAnswers();
 }

@@ -27,12 +27,13 @@ import org.slf4j.LoggerFactory;
 
 /** Listens, checks logins, and gives each session threads and a {@link Kestrel} of its own. */
 public final class SoupServer implements AutoCloseable {
-    /** A session that replays tiny messages holds about 1 MiB of a relay's heap. */
+    /** A session that replays tiny messages holds about 1 MiB of a relay's heap, and one that publishes its {@link Allowance}. */
     private static final int MAX_SESSIONS = 100;
 
     private static final String NOT_AUTHORIZED = "A";
     private static final String SESSION_NOT_AVAILABLE = "S";
     private static final long ACCEPT_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long WATCH_NS = TimeUnit.SECONDS.toNanos(1);
     /** Shared memory asks for no key, so it would let a revoked one read on. */
     private static final Kestrel.Options OPTIONS = new Kestrel.Options(Via.UDP, Kestrel.Options.DEFAULTS.timeout());
 
@@ -65,6 +66,7 @@ public final class SoupServer implements AutoCloseable {
                     e);
         }
         Thread.ofPlatform().name("soup-accept").daemon().start(this::acceptAll);
+        Thread.ofPlatform().name("soup-watch").daemon().start(this::dropTheHung);
     }
 
     /** How many clients are logged in. */
@@ -93,6 +95,13 @@ public final class SoupServer implements AutoCloseable {
                 LOG.debug("Cannot accept a connection: {}", e.getMessage());
                 LockSupport.parkNanos(ACCEPT_RETRY_NS);
             }
+        }
+    }
+
+    private void dropTheHung() {
+        while (!listener.isClosed()) {
+            LockSupport.parkNanos(WATCH_NS);
+            links.stream().filter(link -> link.isHung(System.nanoTime())).forEach(Link::close);
         }
     }
 

@@ -6,6 +6,13 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** A region whose buffer came from {@link Pages#shared}. */
 record Mapping(UnsafeBuffer buffer) implements Memory.Region {
     @Override
+    public synchronized void discardFrom(int offset) {
+        if (offset < buffer.capacity()) {
+            Pages.punchHole(buffer.addressOffset() + offset, buffer.capacity() - offset);
+        }
+    }
+
+    @Override
     public synchronized void close() {
         long address = buffer.addressOffset();
         int bytes = buffer.capacity();

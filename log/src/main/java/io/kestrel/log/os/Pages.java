@@ -19,6 +19,7 @@ public final class Pages {
     private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
     private static final int MAP_POPULATE = 0x8000;
     private static final int MADV_DONTNEED = 4;
+    private static final int MADV_REMOVE = 9;
     private static final int MADV_HUGEPAGE = 14;
     private static final int MADV_NOHUGEPAGE = 15;
     private static final LibcFunction MMAP = LibcFunction.named("mmap");
@@ -56,6 +57,11 @@ public final class Pages {
         long address = map(bytes, writable ? PROT_READ_WRITE : PROT_READ, flags, descriptor);
         return new UnsafeBuffer(
                 MemorySegment.ofAddress(address).reinterpret(bytes).asByteBuffer());
+    }
+
+    /** Frees the pages of a shared file that are mapped there. It does nothing if the file system cannot. */
+    static void punchHole(long address, long bytes) {
+        MADVISE.call(address, bytes, MADV_REMOVE);
     }
 
     static void unmap(long address, long bytes) {

@@ -28,6 +28,11 @@ final class SharedReplayWriter implements AutoCloseable {
         this.geometry = geometry;
         this.name = Cluster.loansName(feedAddress);
         this.lastStamp = host.random().nextLong();
+        try (Memory.Region left = memory.open(name, true)) {
+            if (left != null) {
+                Loans.giveUp(left);
+            }
+        }
         memory.remove(name);
     }
 
@@ -62,6 +67,7 @@ final class SharedReplayWriter implements AutoCloseable {
     public void close() {
         if (region != null) {
             memory.remove(name);
+            Loans.giveUp(region);
             region.close();
         }
     }

@@ -1,0 +1,13 @@
+# crash-4: sessions that were allowed did not fit the heap
+
+**Found by** an independent check of 9013643.
+
+| how it showed | cause | fix |
+|---|---|---|
+| A relay with 100 busy SoupBinTCP publishers died in a few seconds without a majority. | Each kept up to 2.8 MB of unanswered messages. | Each may keep 512 KiB (`Allowance`), and its socket is not read beyond that. |
+| A relay died when 100 readers logged in at number 0. | To count the last stride's messages, each kept them all. | They are counted and dropped. |
+| With `mtu = 65000` a node died at 2,600 sessions. | Each session's `Seal` kept masks for the longest datagram. | It keeps them for 1,536 bytes, and longer ones are made in its thread's scratch. |
+
+**Test.** `SoupBinTcpIT.countingTheMessagesKeepsNone` and `SealTest.aSealsMemoryDoesNotGrowWithTheMtu`. The first row has been shown only with 100 real sessions, outside the build.
+
+**Cost.** A SoupBinTCP publisher has fewer messages in flight. With jumbo frames, a thread that turns from one session to another makes the masks again.

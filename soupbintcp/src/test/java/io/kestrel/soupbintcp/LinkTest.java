@@ -1,0 +1,49 @@
+package io.kestrel.soupbintcp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class LinkTest {
+    private static final long LATER_NS = TimeUnit.SECONDS.toNanos(16);
+
+    @Test
+    @Timeout(60)
+    void clientIsHungOnlyWhileItNeitherTakesNorSaysAnything() throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
+                Link link = new Link(listener.accept())) {
+            link.admit();
+            link.send(Link.DEBUG, "taken");
+            link.flush();
+            assertThat(link.isHung(System.nanoTime() + LATER_NS)).isFalse();
+
+            Thread.ofPlatform().daemon().start(() -> sendForEver(link));
+            while (!link.isHung(System.nanoTime() + LATER_NS)) {
+                Thread.onSpinWait();
+            }
+            long beforeHeartbeatNs = System.nanoTime();
+            client.getOutputStream().write(new byte[] {0, 1, Link.CLIENT_HEARTBEAT});
+            link.receive(0);
+
+            assertThat(link.isHung(beforeHeartbeatNs + TimeUnit.SECONDS.toNanos(15)))
+                    .isFalse();
+        }
+    }
+
+    private static void sendForEver(Link link) {
+        try {
+            while (true) {
+                link.send(Link.SEQUENCED_DATA, new byte[Link.MAX_PAYLOAD_BYTES]);
+            }
+        } catch (IOException closed) {
+            // The test is over.
+        }
+    }
+}
