@@ -95,6 +95,10 @@ public final class Spares implements AutoCloseable {
     }
 
     private long step(long durable) {
+        // The small files grow with the stream, and get their space only from an expired file that is not used again.
+        if (filling == null && disk.freeBytes() < segmentBytes && segments.dropExpiredBeyond(0)) {
+            return 0;
+        }
         long current = segments.geometry().segmentStart(durable);
         long last = current + (long) policy.spareSegments() * segmentBytes;
         long wanted = current;
