@@ -5,7 +5,7 @@
 **Cause.** Only one reader is believed when it shows a queue. Among 60 it has no turn in most rounds, and such a round counted as one without a queue. So the
 rate went on growing between the two rounds that a cut takes.
 
-**Fix.** Once that reader has shown a queue during the slow start, the least delay of any reader counts, until one shows none.
+**Fix.** Once that reader has shown a queue, the least delay of any reader counts, until one shows none.
 
 **Test.** `CrowdTest.theirReplaysNeverFillTheQueueThatAcknowledgmentsWaitIn`, unchanged. On the same seeds the queue still overflows on 3, by 5 datagrams where it was about 80.
 

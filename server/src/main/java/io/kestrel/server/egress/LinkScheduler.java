@@ -195,7 +195,7 @@ public final class LinkScheduler {
     private void endRound(long sent, long nowNs) {
         double roundNs = (double) (nowNs - roundStartNs);
         long latestQueueNs = Math.max(peerQueueNs == NONE ? 0 : latestPeerQueueNs, readers.latestQueueNs());
-        long queueNs = Math.max(peerQueueNs == NONE ? 0 : peerQueueNs, readers.endRound(roundPacedBytes, !isNarrow, nowNs));
+        long queueNs = Math.max(peerQueueNs == NONE ? 0 : peerQueueNs, readers.endRound(roundPacedBytes, nowNs));
         long roundBytes = sent - roundStartBytes;
 
         rate.onRound(

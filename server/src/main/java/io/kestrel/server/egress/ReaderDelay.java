@@ -32,7 +32,7 @@ public final class ReaderDelay {
     private Path reference = new Path();
     private long leastQueueNs = -1;
     private long latestQueueNs;
-    /** In a crowd the reference has no turn in most rounds, and a slow start overshoots by much in each. So once it has shown a queue then, any reader may say how long that is. */
+    /** In a crowd the reference has no turn in most rounds, so once it has shown a queue, any reader may say how long that is. */
     private boolean isQueued;
 
     private long spanBytes;
@@ -67,7 +67,7 @@ public final class ReaderDelay {
     }
 
     /** Returns the queue of the round in which that much was sent to readers, or 0 if none of them has shown any. */
-    long endRound(long sentBytes, boolean isStarting, long nowNs) {
+    long endRound(long sentBytes, long nowNs) {
         spanBytes += sentBytes;
         boolean isLossy = lostBytes > FULL_LOSS * Math.max(LOSS_SPAN_BYTES, spanBytes);
         long queueNs = Math.max(
@@ -77,7 +77,7 @@ public final class ReaderDelay {
             spanBytes = 0;
             lostBytes = 0;
         }
-        isQueued = isStarting && leastQueueNs > jitter.toleratedNs();
+        isQueued = leastQueueNs > jitter.toleratedNs();
         leastQueueNs = -1;
         latestQueueNs = 0;
         return queueNs;
