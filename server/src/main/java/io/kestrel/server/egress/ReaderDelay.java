@@ -32,7 +32,7 @@ public final class ReaderDelay {
     private Path reference = new Path();
     private long leastQueueNs = -1;
     private long latestQueueNs;
-    /** In a crowd the reference has no turn in most rounds, so once it has shown a queue, any reader may say how long that is. */
+    /** In a crowd the reference has no turn in most rounds, and a cut takes two. So in the round after it has shown a queue, any reader is believed. */
     private boolean isQueued;
 
     private long spanBytes;
@@ -77,7 +77,7 @@ public final class ReaderDelay {
             spanBytes = 0;
             lostBytes = 0;
         }
-        isQueued = leastQueueNs > jitter.toleratedNs();
+        isQueued = !isQueued && leastQueueNs > jitter.toleratedNs();
         leastQueueNs = -1;
         latestQueueNs = 0;
         return queueNs;
