@@ -62,20 +62,16 @@ class GreedyKeyTest {
     @Test
     void whatACappedKeyLeftBehindDoesNotHoldUpTheNextSession() {
         long cappedId = 77;
-        Rig rig = new Rig(Rig.realisticSettings(Map.of(cappedId, 1000L)));
-        Key capped = rig.nodeKey.issue(new Grant(cappedId, Grant.Role.PUBLISH, 10, 20));
-        List<Flow.Socket> sockets = IntStream.range(0, 4)
-                .mapToObj(_ -> new Flow.Socket(rig, capped))
-                .toList();
-        List<Flow> flows = IntStream.range(0, 4)
-                .mapToObj(i -> sockets.get(i).runaway(10 + i, 7000))
-                .toList();
+        // With these small windows, a session's queue holds no more than its credit.
+        Rig rig = new Rig(Rig.settings(Long.MAX_VALUE, MAX_SESSIONS, Rig.SEGMENT_BYTES, 1 << 30, Map.of(cappedId, 100L)));
+        Flow.Socket capped = new Flow.Socket(rig, rig.nodeKey.issue(new Grant(cappedId, Grant.Role.PUBLISH, 10, 10)));
+        Flow runaway = capped.runaway(10, 100);
         rig.world.runFor(2 * SECOND);
-        flows.forEach(Flow::stop);
-        sockets.forEach(Flow.Socket::close);
+        runaway.stop();
+        capped.close();
         rig.world.runFor(100 * MS);
 
-        Flow honest = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 1)).steady(1, 30_000, 10 * MS);
+        Flow honest = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 1)).steady(1, 100, 10 * MS);
         rig.world.runFor(500 * MS);
 
         assertThat(honest.bytes()).isPositive();

@@ -184,6 +184,10 @@ final class Rig {
     }
 
     static Settings settings(long diskBudgetBytes, int maxSessions, int segmentBytes, long replayBytesPerSecond) {
+        return settings(diskBudgetBytes, maxSessions, segmentBytes, replayBytesPerSecond, Map.of());
+    }
+
+    static Settings settings(long diskBudgetBytes, int maxSessions, int segmentBytes, long replayBytesPerSecond, Map<Long, Long> keyBytesPerSecond) {
         return new Settings(
                 segmentBytes,
                 4,
@@ -204,7 +208,7 @@ final class Rig {
                 Impairment.NONE,
                 Settings.DEFAULT_BEHIND_AFTER_NS,
                 true,
-                Map.of());
+                keyBytesPerSecond);
     }
 
     /** Windows and lanes as in production, and segments large enough that only flow control limits what is uncommitted. */
