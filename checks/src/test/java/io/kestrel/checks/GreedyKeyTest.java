@@ -63,7 +63,8 @@ class GreedyKeyTest {
     void whatACappedKeyLeftBehindDoesNotHoldUpTheNextSession() {
         long cappedId = 77;
         // With these small windows, a session's queue holds no more than its credit.
-        Rig rig = new Rig(Rig.settings(Long.MAX_VALUE, MAX_SESSIONS, Rig.SEGMENT_BYTES, 1 << 30, Map.of(cappedId, 100L)));
+        Rig rig =
+                new Rig(Rig.settings(Long.MAX_VALUE, MAX_SESSIONS, Rig.SEGMENT_BYTES, 1 << 30, Map.of(cappedId, 100L)));
         Flow.Socket capped = new Flow.Socket(rig, rig.nodeKey.issue(new Grant(cappedId, Grant.Role.PUBLISH, 10, 10)));
         Flow runaway = capped.runaway(10, 100);
         rig.world.runFor(2 * SECOND);

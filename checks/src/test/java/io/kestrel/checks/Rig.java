@@ -187,7 +187,12 @@ final class Rig {
         return settings(diskBudgetBytes, maxSessions, segmentBytes, replayBytesPerSecond, Map.of());
     }
 
-    static Settings settings(long diskBudgetBytes, int maxSessions, int segmentBytes, long replayBytesPerSecond, Map<Long, Long> keyBytesPerSecond) {
+    static Settings settings(
+            long diskBudgetBytes,
+            int maxSessions,
+            int segmentBytes,
+            long replayBytesPerSecond,
+            Map<Long, Long> keyBytesPerSecond) {
         return new Settings(
                 segmentBytes,
                 4,

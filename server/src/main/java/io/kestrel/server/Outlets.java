@@ -193,7 +193,7 @@ final class Outlets implements Gate.Sessions {
         if (!grant.maySubscribe()) {
             return Rejection.BAD_KEY;
         }
-        return isRevoked(grant) ? Rejection.REVOKED : null;
+        return isRevoked(grant) ? Rejection.ofRevokedKey(ledger.isRevokedForGood(grant.keyId())) : null;
     }
 
     /** A node's key cannot be revoked, and an operator must be able to read what is committed when there is no majority. */

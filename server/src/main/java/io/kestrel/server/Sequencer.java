@@ -109,7 +109,7 @@ final class Sequencer {
         this.epoch = reign.epoch;
         this.queue = new FairQueue(node.settings().keyBytesPerSecond(), geometry.maxPayloadBytes(), node.nowNs());
         this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, stamps, epoch);
-        this.registrar = new Registrar(node, parts, room, appender, epoch, stepDown);
+        this.registrar = new Registrar(node, parts, room, appender, stamps, epoch, stepDown);
         this.maxUncommittedBytes = geometry.segmentBytes() / 2;
 
         this.slackBytes = 3 * geometry.strideBytes();
@@ -342,7 +342,7 @@ final class Sequencer {
                 count = 0;
             }
             count++;
-            runEnd = isPositioned(answer) ? value + Frame.bytes(payloadBytes) : value;
+            runEnd = answer.isPositioned() ? value + Frame.bytes(payloadBytes) : value;
             at += Request.bytes(payloadBytes);
         }
         reply(pipe, in, envelope, run, count, runValue);
@@ -350,11 +350,7 @@ final class Sequencer {
     }
 
     private static boolean mayShareReply(Answer answer) {
-        return isPositioned(answer) || answer == Answer.FULL || answer == Answer.GAP;
-    }
-
-    private static boolean isPositioned(Answer answer) {
-        return answer == Answer.SEQUENCED || answer == Answer.DUPLICATE;
+        return answer.isPositioned() || answer == Answer.FULL || answer == Answer.GAP;
     }
 
     private boolean isRevoked(Ring in, long envelope) {
@@ -369,7 +365,7 @@ final class Sequencer {
                     pipe.out(),
                     Handoff.answer(at),
                     count,
-                    isPositioned(answer) ? history.positionOf(answerValue) : answerValue);
+                    answer.isPositioned() ? history.positionOf(answerValue) : answerValue);
             Handoff.putHold(pipe.out(), at, appender.position());
             pipe.write(Handoff.REPLY_BYTES);
         }

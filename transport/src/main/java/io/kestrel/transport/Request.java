@@ -16,7 +16,7 @@ public final class Request {
     public static final int BEGIN = 1;
 
     public static final int MESSAGE = 2;
-    /** Takes over a client ID, if its fence is still the generation in {@code seq} or is this token's already. */
+    /** Takes over a client ID, with the ticket in {@code seq} and on the terms that {@link Open} describes. */
     public static final int OPEN = 3;
     /** Hands leadership to the node in {@code client} (any, if negative), if the epoch is still that in {@code seq}. */
     public static final int STEP_DOWN = 4;
@@ -25,9 +25,6 @@ public final class Request {
 
     /** In a revocation's {@code client}: it may use the reserve, which only a key with the nodes' ID can. */
     public static final int FROM_RESERVE = 1;
-
-    /** The token that twin publishers share, so that neither fences the other. */
-    public static final long TWIN_TOKEN = 1;
 
     /** How much a connection may have unanswered until a leader has told it its {@link Answer#CREDIT}. */
     public static final int FIRST_CREDIT_BYTES = 256 << 10;
