@@ -54,9 +54,8 @@ final class Conversation {
                     link.flush();
                     payload = service.next(PATIENCE);
                 }
-                Optional<String> notice = service.notice();
-                if (notice.isPresent()) {
-                    link.send(Link.DEBUG, notice.get());
+                for (String notice : service.takeNotices()) {
+                    link.send(Link.DEBUG, notice);
                 }
                 if (payload.isPresent()) {
                     link.send(Link.SEQUENCED_DATA, payload.get());

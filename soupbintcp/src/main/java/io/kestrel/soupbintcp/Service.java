@@ -1,5 +1,6 @@
 package io.kestrel.soupbintcp;
 
+import java.util.List;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -18,8 +19,8 @@ sealed interface Service permits Reading, Publishing {
     Optional<byte[]> next(Duration patience) throws InterruptedException;
 
     /** What the client must be told before the payload that {@link #next} has just returned, or in its place. */
-    default Optional<String> notice() {
-        return Optional.empty();
+    default List<String> takeNotices() {
+        return List.of();
     }
 
     /** Whether something that the client sent has yet to be answered. */
