@@ -24,18 +24,21 @@
     <field name="lastClient" id="7" type="int32"/>
     <field name="attempt" id="8" type="int32"/>
     <field name="shared" id="9" type="int8"/>
+    <field name="datagramBytes" id="10" type="int32" description="The longest that the client sends or takes"/>
   </sbe:message>
   <sbe:message name="Challenge" id="2">
     <field name="session" id="1" type="int64"/>
     <field name="cookie" id="2" type="int64"/>
     <field name="attempt" id="3" type="int32"/>
     <field name="port" id="4" type="int32"/>
+    <field name="windowBytes" id="5" type="int32" description="The size of a shared pipe's ring of requests; 0 from a feed"/>
   </sbe:message>
   <sbe:message name="Welcome" id="3">
     <field name="session" id="1" type="int64"/>
     <field name="nonce" id="2" type="int64"/>
     <field name="attempt" id="3" type="int32"/>
     <field name="shared" id="4" type="int8"/>
+    <field name="datagramBytes" id="5" type="int32" description="The lesser of the two ends'"/>
   </sbe:message>
   <sbe:message name="Reject" id="4" description="A hint for an error message; only a revocation is sealed and believed">
     <field name="session" id="1" type="int64"/>
@@ -81,7 +84,7 @@
     <field name="history" id="7" type="int64"/>
     <field name="timeNs" id="8" type="int64"/>
   </sbe:message>
-  <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its history">
+  <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its path, if it is a relay, and its history">
     <field name="session" id="1" type="int64"/>
     <field name="oldest" id="2" type="int64"/>
     <field name="commit" id="3" type="int64"/>
@@ -93,7 +96,9 @@
     <field name="knownCommit" id="9" type="int64"/>
     <field name="timeNs" id="10" type="int64"/>
     <field name="echoNs" id="11" type="int64"/>
-    <field name="expiredEnd" id="12" type="int64"/>
+    <!-- Narrow, as a crowd's offers take much of a thin link. -->
+    <field name="expiredSegments" id="12" type="int32"/>
+    <field name="currentForMs" id="13" type="int16"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>
@@ -126,7 +131,7 @@
     <field name="position" id="3" type="int64"/>
     <field name="commit" id="4" type="int64"/>
   </sbe:message>
-  <sbe:message name="Heartbeat" id="31">
+  <sbe:message name="Heartbeat" id="31" description="Followed by the ages of the commits that the receiver lacks">
     <field name="sender" id="1" type="int32"/>
     <field name="epoch" id="2" type="int32"/>
     <field name="timeNs" id="3" type="int64"/>
@@ -137,7 +142,9 @@
     <field name="admissions" id="8" type="perNode"/>
     <field name="reportQueueNs" id="9" type="int64" description="The least queueing delay of the receiver's reports since the last heartbeat; negative if none came"/>
     <field name="mayOverdraw" id="10" type="int8" description="The log is longer than the receiver has room for, and no majority can take it without the receiver"/>
-    <field name="owesComparison" id="11" type="int8" description="The log has yet to be compared with the cold tier, so no client's request is taken"/>
+    <field name="receiversTimeNs" id="20" type="int64" description="The least that the receiver's clock can show when this is sent"/>
+    <field name="currentForNs" id="21" type="int64"/>
+    <field name="owesComparison" id="22" type="int8" description="The log has yet to be compared with the cold tier, so no client's request is taken"/>
   </sbe:message>
   <sbe:message name="Report" id="32" description="To the core: what is synced">
     <field name="sender" id="1" type="int32"/>
@@ -163,6 +170,7 @@
     <field name="echoNs" id="5" type="int64"/>
     <field name="window" id="6" type="int32"/>
     <field name="flow" id="7" type="int32"/>
+    <field name="datagramBytes" id="8" type="int32" description="The longest that the follower takes"/>
   </sbe:message>
   <sbe:message name="Probe" id="33" description="Where does the leader's log leave this one?">
     <field name="sender" id="1" type="int32"/>
@@ -236,6 +244,7 @@
     <field name="role" id="4" type="int32"/>
     <field name="firstClient" id="5" type="int32"/>
     <field name="lastClient" id="6" type="int32"/>
+    <field name="stampNs" id="7" type="int64"/>
   </sbe:message>
   <sbe:message name="State" id="41" description="Followed by the counters">
     <field name="nonce" id="1" type="int64"/>
@@ -253,6 +262,7 @@
     <field name="members" id="13" type="int64"/>
     <field name="history" id="14" type="int64"/>
     <field name="differences" id="15" type="bitsPerNode" description="By peer, the settings in which it differs from this node"/>
+    <field name="stampedEnd" id="30" type="int64"/>
   </sbe:message>
 
   <!-- With a node's notary, without a session. The Query is padded to the size of its answer. -->
@@ -281,5 +291,6 @@
     <field name="node" id="13" type="int32"/>
     <field name="leads" id="14" type="int8"/>
     <field name="fitToUpload" id="15" type="int8"/>
+    <field name="expectsStoreIdentity" id="20" type="int8"/>
   </sbe:message>
 </sbe:messageSchema>

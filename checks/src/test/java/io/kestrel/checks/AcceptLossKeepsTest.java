@@ -1,5 +1,13 @@
 package io.kestrel.checks;
 
+import io.kestrel.log.Counters;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import io.kestrel.sim.world.Program;
+import io.kestrel.archive.cold.ColdImport;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -168,6 +176,37 @@ class AcceptLossKeepsTest extends LossScenario {
 
         cluster.await("the others have a copy", () -> site(1).state().commit() > writer.acknowledged.lastKey());
         requireKept(writer.acknowledged.tailMap(2L * SEGMENT_BYTES));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SEGMENT_BYTES * 2, SEGMENT_BYTES * 512})
+    void coldTierWithSegmentsOfAnotherSizeIsNotTakenForAnEmptyOne(int segmentBytes) {
+        begin(1, true);
+        writer.publish(300);
+        cluster.world.runFor(SECOND);
+
+        assertThatThrownBy(() -> importWith(segmentBytes)).hasMessageContaining("segments of " + SEGMENT_BYTES);
+    }
+
+    @Test
+    void lastIndexThatIsDamagedIsNamedAndNotTakenForTheEnd() {
+        begin(1, true);
+        writer.publish(300);
+        cluster.world.runFor(SECOND);
+        String last = Index.name(storedEnd() - SEGMENT_BYTES);
+
+        cluster.bucket.objects().get(last)[30] ^= 1;
+
+        assertThatThrownBy(() -> importWith(SEGMENT_BYTES)).hasMessageContaining(last);
+    }
+
+    /** What a start with the flag does first, on an empty folder. */
+    private ColdImport importWith(int segmentBytes) {
+        cluster.sites.forEach(Site::wipe);
+        Program program = site(0).host.start("import");
+        Memory memory = program.host().memory();
+        Segments segments = new Segments(site(0).drive.mount(program), memory, Geometry.of(segmentBytes), new Counters());
+        return new ColdImport(cluster.bucket.connect(program), segments, memory, 0);
     }
 
     private long storedEnd() {

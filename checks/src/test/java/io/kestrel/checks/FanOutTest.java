@@ -77,7 +77,7 @@ class FanOutTest {
                 program.host().memory().create(Cluster.streamName(feed), TermBuffers.regionBytes(Rig.SEGMENT_BYTES, 4));
         TermBuffers trailing = TermBuffers.create(region.buffer(), Rig.SEGMENT_BYTES);
         trailing.ring().put(0, whole.ring(), 0, (int) whole.commit());
-        trailing.markCurrentUntil(Long.MAX_VALUE);
+        trailing.markCurrentUntil(program.host().clock().nanoTime() + World.SECOND);
         Subscriber subscriber = rig.subscribe(program, From.LIVE, Subscriber.Options.DEFAULTS, this::deliver);
         rig.await("it reads shared memory", () -> subscriber.via() == Via.SHM);
 

@@ -14,6 +14,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class LocalStream implements AutoCloseable {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** The writer may have a longer election timeout in its cluster file than the reader. */
+    private static final long LEASE_SLACK_NS = TimeUnit.SECONDS.toNanos(5);
+
     /** Small enough to stay in the nearest cache while it is verified and handled. */
     private static final int COPY_BYTES = 16 << 10;
 
@@ -24,6 +27,7 @@ final class LocalStream implements AutoCloseable {
     private final Geometry geometry;
     private final List<String> names;
     private final int marginBytes;
+    private final long longestLeaseNs;
 
     private Memory.Region region;
     private TermBuffers terms;
@@ -32,9 +36,11 @@ final class LocalStream implements AutoCloseable {
 
     private long retryDueNs = Long.MIN_VALUE;
     private long damagedAt = -1;
+    private long tendedNs;
 
-    LocalStream(Memory memory, List<Long> feeds, Geometry geometry) {
+    LocalStream(Memory memory, List<Long> feeds, Geometry geometry, long leaseNs) {
         this.memory = memory;
+        this.longestLeaseNs = leaseNs + LEASE_SLACK_NS;
         this.geometry = geometry;
         this.names = feeds.stream().map(Cluster::streamName).toList();
         this.marginBytes = 2 * geometry.segmentBytes();
@@ -60,8 +66,11 @@ final class LocalStream implements AutoCloseable {
         return terms.historyId() == history;
     }
 
-    /** Looks, now and then, for buffers that hold the position (any, if negative) and are not about to lose it. */
-    boolean tryAttach(long position, long nowNs) {
+    /**
+     * Looks, now and then, for buffers that hold the position (any, if negative) and are not about to lose it. Unless the reader
+     * is desperate, they must be {@linkplain #isTended tended}.
+     */
+    boolean tryAttach(long position, boolean isDesperate, long nowNs) {
         if (nowNs < retryDueNs) {
             return false;
         }
@@ -69,9 +78,12 @@ final class LocalStream implements AutoCloseable {
         for (String name : names) {
             region = memory.open(name, false);
             terms = region == null ? null : TermBuffers.attach(region.buffer());
-            boolean serves = terms != null && (position < 0 ? terms.isCurrent(nowNs) : canServe(position, nowNs));
-            if (serves && (isOfOwnHistory() || laterHistory(nowNs) != null)) {
+            boolean serves =
+                    terms != null && (position < 0 ? terms.isCurrent(nowNs) : canServe(position, isDesperate, nowNs));
+            // A lease from another clock, as in a time namespace, would outlast its writer.
+            if (serves && !isTended(nowNs + longestLeaseNs) && (isOfOwnHistory() || laterHistory(nowNs) != null)) {
                 retryDueNs = Long.MIN_VALUE;
+                tendedNs = nowNs;
                 return true;
             }
             close();
@@ -117,6 +129,12 @@ final class LocalStream implements AutoCloseable {
         return terms.isCurrent(nowNs) || terms.isServed(nowNs);
     }
 
+    /** For how long it has not been seen to be {@linkplain #isTended tended}. */
+    long untendedNs(long nowNs) {
+        tendedNs = isTended(nowNs) ? nowNs : tendedNs;
+        return nowNs - tendedNs;
+    }
+
     @Override
     public void close() {
         if (region != null) {
@@ -126,10 +144,10 @@ final class LocalStream implements AutoCloseable {
         terms = null;
     }
 
-    private boolean canServe(long position, long nowNs) {
+    private boolean canServe(long position, boolean isDesperate, long nowNs) {
         long aheadBytes = terms.commit() - position;
         boolean soonHasIt = terms.isServed(nowNs) && -aheadBytes <= marginBytes;
-        return (aheadBytes > 0 || terms.isCurrent(nowNs) || soonHasIt)
+        return ((aheadBytes > 0 && isDesperate) || terms.isCurrent(nowNs) || soonHasIt)
                 && position >= terms.floor()
                 && position > damagedAt
                 && aheadBytes <= terms.ring().capacity() - marginBytes;

@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import io.kestrel.log.Batch;
+import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.log.os.LentMemory;
 import io.kestrel.transport.Host;
@@ -115,11 +117,20 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     }
 
     /**
-     * For how long the next message has been committed, or zero if none is known to be waiting. It has the limits of
+     * For how long the next message has been committed, or zero if none is known to be waiting. It takes in what has arrived, and so may throw as {@link #next} does. It has the limits of
      * {@link Subscriber#lagNs}. For the thread that reads: any other would wait until {@link #next} returns.
      */
     public Duration lag() {
-        return Duration.ofNanos(measure(subscriber.backlog()::ageNs));
+        reading.lock();
+        try {
+            // What lies at the subscriber's position may be the marker that followed the last message, which is older
+            // than the next.
+            pollUntil(() -> !ready.isEmpty(), 0);
+            int markerBytes = ready.isEmpty() ? Batch.HEADER_BYTES + Frame.bytes(0) : 0;
+            return Duration.ofNanos(measure(offset -> subscriber.backlog().ageNs(offset + markerBytes)));
+        } finally {
+            reading.unlock();
+        }
     }
 
     /** Any thread may close it, which ends the reader's wait. */
@@ -149,11 +160,11 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         return subscriber.historyStart();
     }
 
-    /** Reads at least as far as that position, and returns how many messages the stream has up to there. */
+    /** Reads at least as far as that position, keeping nothing, and returns how many messages the stream has up to there. */
     long countThrough(long end) {
         reading.lock();
         try {
-            pollUntil(() -> subscriber.position() >= end, timeoutNs);
+            pollUntil(() -> subscriber.position() >= end, timeoutNs, _ -> {});
             if (subscriber.position() < end) {
                 throw unanswered();
             }
@@ -205,9 +216,13 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     }
 
     private void pollUntil(BooleanSupplier condition, long patienceNs) {
+        pollUntil(condition, patienceNs, collector);
+    }
+
+    private void pollUntil(BooleanSupplier condition, long patienceNs, Subscriber.Handler handler) {
         long startNs = clock.nanoTime();
         while (!closed && !condition.getAsBoolean()) {
-            if (subscriber.poll(collector) == 0) {
+            if (subscriber.poll(handler) == 0) {
                 if (!live && ready.isEmpty() && subscriber.isLive() && subscriber.lagBytes() == 0) {
                     setLive(true);
                 }

@@ -22,6 +22,8 @@ public final class TermBuffers {
     private static final int HISTORY = 520;
     private static final int COMMIT_TIMES = 960;
     private static final long BEING_CHANGED = -1;
+    /** A floor beyond any stream. */
+    private static final long GIVEN_UP = Long.MAX_VALUE / 2;
 
     private final UnsafeBuffer header;
     private final Ring ring;
@@ -57,6 +59,19 @@ public final class TermBuffers {
         return ready ? new TermBuffers(region, region.getInt(TERM_BYTES)) : null;
     }
 
+    /**
+     * For a region whose writer has stopped. A reader that is stalled keeps it mapped, and would keep its memory from the next
+     * writer. Readers check the floor after each copy, so they take nothing from the hole.
+     */
+    public static void giveUp(Memory.Region region) {
+        TermBuffers buffers = attach(region.buffer());
+        if (buffers != null) {
+            buffers.markServedUntil(Long.MIN_VALUE);
+            buffers.restartAt(GIVEN_UP);
+            region.discardFrom(HEADER_BYTES);
+        }
+    }
+
     public Ring ring() {
         return ring;
     }
@@ -71,14 +86,25 @@ public final class TermBuffers {
         return header.getLongVolatile(FLOOR);
     }
 
+    /** Whether the stream has moved on past that position, which a writer that merely stops has not done. */
+    public boolean hasLapped(long position) {
+        long floor = floor();
+        return position < floor && floor != GIVEN_UP;
+    }
+
     /** Everything before this may be delivered. */
     public long commit() {
         return header.getLongVolatile(COMMIT);
     }
 
-    /** Whether the writer is alive and was in touch with a leader moments ago, by this host's monotonic clock. */
+    /** Whether the writer is alive and has what a leader had committed when a majority confirmed it moments ago, by this host's monotonic clock. */
     public boolean isCurrent(long nowNs) {
         return nowNs < header.getLongVolatile(CURRENT_UNTIL);
+    }
+
+    /** For how much longer it is {@linkplain #isCurrent current}; 0 if it is not. */
+    public long currentForNs(long nowNs) {
+        return Math.max(nowNs, header.getLongVolatile(CURRENT_UNTIL)) - nowNs;
     }
 
     /** Whether the writer is a relay that is alive and has a source, however far it trails. */

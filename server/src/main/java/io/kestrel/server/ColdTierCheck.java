@@ -50,6 +50,7 @@ final class ColdTierCheck {
     private long dueNs = Long.MIN_VALUE;
     private long historyDueNs = Long.MIN_VALUE;
     private long recordedHistory;
+    private long claimedNs;
 
     /** The operator has said that the log need not be compared, and no leader has yet taken that up. */
     private boolean isWaived;
@@ -106,11 +107,19 @@ final class ColdTierCheck {
 
     /** Takes a step, and returns whether there was one. Failures are left to the cold tier's upkeep to report. */
     boolean advance() {
+        long seenNs = claimedNs;
+        claimedNs = storage.guard.claimedNs();
+        if (seenNs != 0 && seenNs != claimedNs) {
+            // This may be another store than the last look saw, as when the cluster was formatted before it was
+            // mounted.
+            lookFrom(storage.terms.commit());
+        }
         long from = wantedFrom.get();
         if (node.nowNs() < dueNs) {
             return false;
         }
         try {
+            storage.guard.record();
             Comparison asked = comparison;
             if (asked != null && !asked.isDone) {
                 look(asked.logEnd);

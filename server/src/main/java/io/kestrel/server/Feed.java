@@ -94,6 +94,9 @@ final class Feed implements Worker {
     private final DemandDecoder demand = new DemandDecoder();
     private final OfferEncoder offer = new OfferEncoder();
 
+    /** This relay's ID, and then those of the relays that its stream has come through. A node has none. */
+    private volatile int[] relays = {};
+
     private long nowNs;
     private long sweepDueNs;
     private long serial;
@@ -151,6 +154,11 @@ final class Feed implements Worker {
         }
     }
 
+    /** For the mirror's thread, which must not change the array afterwards. */
+    void setRelays(int[] path) {
+        relays = path;
+    }
+
     /** After its thread and the readers' have stopped. */
     void close() {
         strides.close();
@@ -169,7 +177,7 @@ final class Feed implements Worker {
     @Override
     public int doWork() {
         nowNs = clock.nanoTime();
-        absence.onCycle(terms.isCurrent(nowNs), nowNs);
+        absence.onCycle(terms.isCurrent(nowNs), terms.isServed(nowNs), nowNs);
         int receives = 1;
         while (socket.receive(receiver) > 0 && receives < RECEIVES_PER_CYCLE) {
             receives++;
@@ -257,7 +265,11 @@ final class Feed implements Worker {
         if (history == null) {
             return;
         }
-        int flags = (terms.isCurrent(nowNs) ? Feeds.CURRENT : 0)
+        // In this order, so that the known position was committed by that time, and the lease is for no later a commit.
+        long knownCommit = terms.commitTimes().end();
+        long timeNs = clock.nanoTime();
+        long currentForNs = terms.currentForNs(timeNs);
+        int flags = (currentForNs > 0 ? Feeds.CURRENT : 0)
                 | (leads() ? Feeds.LEADING : 0)
                 | (outlet.isStuck() ? Feeds.STUCK : 0)
                 | (outlet.isMissing() ? Feeds.MISSING : 0)
@@ -272,10 +284,15 @@ final class Feed implements Worker {
                 .flow(outlet.flow)
                 .spreadUs(outlets.spreadUs())
                 .flags((byte) flags)
-                .knownCommit(terms.commitTimes().end())
-                .timeNs(clock.nanoTime())
+                .knownCommit(knownCommit)
+                .timeNs(timeNs)
+                .currentForMs((short) Math.min(Short.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(currentForNs)))
                 .echoNs(echoNs)
-                .expiredEnd(archive.expiredEnd());
+                .expiredSegments((int)
+                        Math.floorDiv(archive.expiredEnd(), reader.geometry().segmentBytes()));
+        for (int relay : relays) {
+            wire.out().putInt(wire.extend(Integer.BYTES), relay);
+        }
         history.write(wire.out(), wire.extend(history.bytes()));
         outlet.session.send(wire, socket);
     }

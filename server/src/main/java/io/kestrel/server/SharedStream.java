@@ -16,20 +16,24 @@ final class SharedStream implements AutoCloseable {
     SharedStream(Memory memory, Settings settings, long feedAddress) {
         this.memory = memory;
         this.name = Cluster.streamName(feedAddress);
+        try (Memory.Region left = memory.open(name, true)) {
+            if (left != null) {
+                TermBuffers.giveUp(left);
+            }
+        }
         memory.remove(name);
         this.region = memory.create(name, TermBuffers.regionBytes(settings.segmentBytes(), settings.terms()));
         this.terms = TermBuffers.create(region.buffer(), settings.segmentBytes());
     }
 
-    /** How long after the last word from a leader, or from upstream, readers should still rely on this source. */
+    /** How long after a majority has confirmed a leader, readers may take its commit position for the end of the stream. */
     static long leaseNs(Settings settings) {
         return 4 * settings.electionTimeoutNs();
     }
 
     @Override
     public void close() {
-        terms.markCurrentUntil(Long.MIN_VALUE);
-        terms.markServedUntil(Long.MIN_VALUE);
+        TermBuffers.giveUp(region);
         memory.remove(name);
         region.close();
     }
