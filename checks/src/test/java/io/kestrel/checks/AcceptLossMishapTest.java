@@ -4,7 +4,6 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.Segments;
-import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
@@ -54,14 +53,11 @@ class AcceptLossMishapTest extends LossScenario {
         flag(2);
         cluster.awaitHealthy();
         cluster.writer(2).publish(10);
-        site(2).kill();
-        site(0).wipe();
-        site(1).wipe();
-        site(1).start();
-        flag(0);
-        cluster.awaitHealthy();
+        Folder earlier = site(2).backUp();
+        acceptTheLossOfEveryDisk();
         assertThat(cluster.writer(3).publish(100).failures).isEmpty();
 
+        site(2).comeBackWith(earlier);
         site(2).start();
         cluster.world.runFor(World.SECOND);
 
@@ -87,8 +83,8 @@ class AcceptLossMishapTest extends LossScenario {
 
     /** Every disk is gone, and the store lacks one object, that many from its end. */
     @ParameterizedTest
-    @ValueSource(ints = {3, 16, 17, 19, 20, 21})
-    void oneMissingObjectLosesNothingBeforeIt(int fromTheEnd) {
+    @ValueSource(ints = {2, 3, 16, 17, 19, 20, 21})
+    void oneMissingObjectLosesNothingElse(int fromTheEnd) {
         begin(1, true);
         writer.publish(3000);
         cluster.world.runFor(World.SECOND);
@@ -107,24 +103,17 @@ class AcceptLossMishapTest extends LossScenario {
         SortedMap<Long, String> before = acknowledged.headMap((long) hole * Disaster.SEGMENT_BYTES);
         assertThat(cluster.reader(From.START).awaitOrError(before.lastKey()).delivered)
                 .containsAllEntriesOf(before);
-        // Near the end, an upload never finished, and the stream ends there. Further back it is damage, as at any other
-        // time.
-        boolean isDamage = fromTheEnd > ColdTier.WINDOW_SEGMENTS;
         SortedMap<Long, String> after = acknowledged.subMap(
                 (hole + 1L) * Disaster.SEGMENT_BYTES, (long) indexes.size() * Disaster.SEGMENT_BYTES);
-        Reader reader = cluster.reader(isDamage ? From.position(after.firstKey()) : From.START)
-                .awaitOrError(end);
-        assertThat(reader.delivered)
-                .containsAllEntriesOf(isDamage ? after : before)
+        assertThat(cluster.reader(From.position(after.firstKey())).awaitOrError(end).delivered)
+                .containsAllEntriesOf(after)
                 .containsKey(end);
-        if (isDamage) {
-            assertThat(cluster.trace)
-                    .as("the import names the hole")
-                    .anyMatch(line -> line.contains("lacks " + indexes.get(hole)));
-            Reader waiting = cluster.reader(From.START);
-            cluster.world.runFor(World.SECOND);
-            assertThat(waiting.delivered).as("nothing is skipped").isEqualTo(before);
-        }
+        assertThat(cluster.trace)
+                .as("the import names the hole")
+                .anyMatch(line -> line.contains("lacks " + indexes.get(hole)));
+        Reader waiting = cluster.reader(From.START);
+        cluster.world.runFor(World.SECOND);
+        assertThat(waiting.delivered).as("nothing is skipped").isEqualTo(before);
     }
 
     @Test

@@ -36,6 +36,7 @@ final class Leader {
     private final Context node;
     private final Replica replica;
     private final Retention.Custody custody;
+    private final ColdTierCheck coldTierCheck;
     private final Peers peers;
     private final Election election;
     private final Handoff[] handoffs;
@@ -91,6 +92,7 @@ final class Leader {
         this.retention = parts.retention();
         this.custody = parts.custody();
         this.handoffs = parts.handoffs();
+        this.coldTierCheck = parts.coldTierCheck();
         this.peers = peers;
         this.election = election;
         this.timeoutNs = node.settings().electionTimeoutNs();
@@ -116,6 +118,7 @@ final class Leader {
     void resign() {
         node.counters().set(Counter.CLOCK_SKEW_MILLISECONDS, 0);
         node.counters().set(Counter.BOTTLENECK, Bottleneck.NONE.ordinal());
+        node.counters().set(Counter.AWAITING_COLD_CHECK, 0);
         sequencer.close();
         announce(null);
         warningDueNs = Long.MIN_VALUE;
@@ -163,6 +166,9 @@ final class Leader {
         }
         numberVouched(sender, report.incarnation(), Vouching.of(report.vouching()), report.admission());
         numberAdmission(sender);
+        if (report.waivesComparison() != 0) {
+            coldTierCheck.setOwed(false);
+        }
         handover.onRoom(sender, report.roomEnd());
         room.onReport(sender, report.roomEnd(), replica.end(), nowNs);
         clock.onPeerTime(sender, report.wallTimeNs(), Math.max(leadsSinceNs, report.echoNs()));
@@ -201,7 +207,11 @@ final class Leader {
             quorum.onMarker(replica.end());
         }
         if (!handover.isUnderWay() && replica.ledger.epochs().last() == reign.epoch) {
-            work += sequencer.sequence(nowNs);
+            if (coldTierCheck.letsClientsIn(replica.end())) {
+                work += sequencer.sequence(nowNs);
+            } else {
+                sequencer.restate(nowNs);
+            }
             stampIfWanted(nowNs);
         }
         if (committed || replica.end() != reign.end()) {
@@ -302,6 +312,7 @@ final class Leader {
             replica.terms.markCurrentUntil(nowNs + currentForNs);
         }
         compareClocks();
+        node.counters().set(Counter.AWAITING_COLD_CHECK, coldTierCheck.isOwed() ? 1 : 0);
         room.review(replica.end(), nowNs);
         node.counters().set(Counter.BOTTLENECK, sequencer.bottleneck(nowNs).ordinal());
         for (int peer = 0; peer < node.cluster().size(); peer++) {
@@ -319,7 +330,8 @@ final class Leader {
                         .reportQueueNs(reportQueuesNs[peer])
                         .receiversTimeNs(nowNs + clockOffsetsNs[peer])
                         .currentForNs(currentForNs)
-                        .mayOverdraw(Wire.flag(room.mustOverdraw(peer, replica.end())));
+                        .mayOverdraw(Wire.flag(room.mustOverdraw(peer, replica.end())))
+                        .owesComparison(Wire.flag(coldTierCheck.isOwed()));
                 reportQueuesNs[peer] = -1;
                 for (int admitted = 0; admitted < Admissions.MAX_NODES; admitted++) {
                     heartbeat.admissions(admitted, election.state().admissions().of(admitted));

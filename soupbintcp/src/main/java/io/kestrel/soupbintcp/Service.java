@@ -1,7 +1,7 @@
 package io.kestrel.soupbintcp;
 
-import java.util.List;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** What a session does once its user is known. A {@link KestrelException} ends the session, and the client is told. */

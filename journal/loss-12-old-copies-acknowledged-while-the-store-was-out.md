@@ -1,0 +1,15 @@
+# loss-12: old copies acknowledged messages at used positions, though the store could prove them old
+
+**Found by** an independent check of 9013643, which restored backups on every node while the store was down, or had a wide hole.
+
+**How it showed.** All 1,000 new messages were acknowledged at positions that others had.
+
+**Cause.** The leader looked at the store only in the background, and gave up on a hole of 16 segments.
+
+**Fix.** A leader that needed every vote, or that has not heard otherwise since its host booted, takes no client's request until it has compared its log with the store. The duty goes to
+the followers in heartbeats, and is kept in the witness, so it survives restarts and changes of leader. Elections, markers and reads go on. `status` names the wait, and `--skip-cold-check`
+on any node ends it. The next index is found by listing the store.
+
+**Test.** `ColdCheckTest`.
+
+**Cost.** After a total power loss, and when a cluster is founded, publishing waits for one listing of the store; so do revocations and `step-down`. One byte each in `Heartbeat` and `Report`.
