@@ -34,6 +34,9 @@
 #ifndef TRUST_DISK
 #define TRUST_DISK 0 /* 1: the new host may also get a copy for which the operator vouches */
 #endif
+#ifndef RACK
+#define RACK 0       /* 1: the only moves are those of two nodes together, with copies that are vouched for, and back */
+#endif
 #ifndef BACKUPS
 #define BACKUPS 0    /* 1: a loss may also be an old copy on a host that has not rebooted since it had standing */
 #endif
@@ -691,6 +694,16 @@ inline copyToOldHost(i) {
     }
 }
 
+inline moveAndVouch(i) {
+    crash(i); copyToOldHost(i);
+    node[i].standing = 1; node[i].vouched = (RENUMBERING -> UNNUMBERED : 0)
+}
+
+inline returnToOldHost(i) {
+    crash(i); swapHosts(i);
+    node[i].faulty = 1
+}
+
 /* No host can return any more, so states that differ only in the old hosts are the same. */
 inline discardOldHosts() {
     EACH_NODE(k) {
@@ -868,18 +881,18 @@ end:
     :: STEP(losses > 0 && MAY_FAIL_UNMARKED(I) && DURABLE(node[I]) > 0, "node %d is restored together with its witness",
             losses--; crash(I); count = node[I].length - 1; cutLog(I, count); node[I].faulty = 1)
 #endif
-#if MOVES > 0
-    :: STEP(!COPIED_DISK && !(NARROW && TRUST_DISK) && moves > 1 && node[I].standing && MAY_BE_WIPED(I), "node %d moves to an empty host",
+#if MOVES > 0 && !RACK
+    :: STEP(!COPIED_DISK && moves > 1 && node[I].standing && MAY_BE_WIPED(I), "node %d moves to an empty host",
             moves--; crash(I); swapHosts(I); wipe(I))
     :: STEP(COPIED_DISK && moves > 1 && node[I].standing, "node %d moves to a new host with a copy of its disk",
             moves--; crash(I); copyToOldHost(I); node[I].standing = 0; node[I].vouched = 0)
     :: STEP(TRUST_DISK && moves > 1 && node[I].standing && !node[I].faulty,
             "node %d moves to a new host with a copy of its disk, for which the operator vouches",
-            moves--; crash(I); copyToOldHost(I); node[I].standing = 1; node[I].vouched = (RENUMBERING -> UNNUMBERED : 0))
+            moves--; moveAndVouch(I))
     /* While `status` warns of a node that was vouched for, the operator keeps its old host down. */
     :: STEP(moves > 0 && oldHost[I].standing && MAY_FAIL_UNMARKED(I) && (!TRUST_DISK || (node[I].standing && !node[I].vouched)),
             "node %d returns to its old host",
-            moves--; crash(I); swapHosts(I); node[I].faulty = 1; WHEN(moves == 0, discardOldHosts()))
+            moves--; returnToOldHost(I); WHEN(moves == 0, discardOldHosts()))
 #endif
     od
 }
@@ -909,6 +922,13 @@ end:
     :: LINK_STEP(LEADS && node[J].length > 0 && IS_BEHIND(node[J], node[I]), "node %d has recycled what node %d needs",
             writeEntries(I, J); dropLogIfOvertaken(J))
     :: LINK_STEP(!NARROW && LEADS, "node %d takes a report from node %d", writeReport(J, I); onReport(I, J))
+#if RACK
+    :: LINK_STEP(moves == 2, "nodes %d and %d move to new hosts with copies, for which the operator vouches",
+            moves--; moveAndVouch(I); moveAndVouch(J))
+    :: LINK_STEP(moves == 1 && oldHost[I].standing && oldHost[J].standing && !node[I].vouched && !node[J].vouched,
+            "nodes %d and %d return to their old hosts",
+            moves--; returnToOldHost(I); returnToOldHost(J); discardOldHosts())
+#endif
 #if NARROW
     :: LINK_STEP(REACHES && node[J].role == FOLLOWER, "node %d sends a heartbeat and entries to node %d, which reports",
             writeHeartbeat(I, J); onHeartbeat(J); writeEntries(I, J); onEntries(J); writeReport(J, I); onReport(I, J))

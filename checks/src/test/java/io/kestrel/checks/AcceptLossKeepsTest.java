@@ -1,26 +1,26 @@
 package io.kestrel.checks;
 
-import io.kestrel.log.Counters;
-import io.kestrel.log.Geometry;
-import io.kestrel.log.Memory;
-import io.kestrel.sim.world.Program;
-import io.kestrel.archive.cold.ColdImport;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.cold.ColdImport;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.log.Counters;
 import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
 import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Program;
 import java.util.SortedMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code --accept-loss} gives up nothing that survived, and makes no loss where there is none. All times are virtual. */
 class AcceptLossKeepsTest extends LossScenario {
@@ -205,7 +205,8 @@ class AcceptLossKeepsTest extends LossScenario {
         cluster.sites.forEach(Site::wipe);
         Program program = site(0).host.start("import");
         Memory memory = program.host().memory();
-        Segments segments = new Segments(site(0).drive.mount(program), memory, Geometry.of(segmentBytes), new Counters());
+        Segments segments =
+                new Segments(site(0).drive.mount(program), memory, Geometry.of(segmentBytes), new Counters());
         return new ColdImport(cluster.bucket.connect(program), segments, memory, 0);
     }
 

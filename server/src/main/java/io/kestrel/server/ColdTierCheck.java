@@ -48,9 +48,9 @@ final class ColdTierCheck {
     private volatile Evidence evidence = new Evidence(0, 0, 0);
     private volatile Comparison comparison;
     private long dueNs = Long.MIN_VALUE;
+    private long claimedNs;
     private long historyDueNs = Long.MIN_VALUE;
     private long recordedHistory;
-    private long claimedNs;
 
     /** The operator has said that the log need not be compared, and no leader has yet taken that up. */
     private boolean isWaived;
@@ -119,7 +119,6 @@ final class ColdTierCheck {
             return false;
         }
         try {
-            storage.guard.record();
             Comparison asked = comparison;
             if (asked != null && !asked.isDone) {
                 look(asked.logEnd);
@@ -130,6 +129,7 @@ final class ColdTierCheck {
                 look(from);
                 wantedFrom.set(NOT_WANTED);
             }
+            storage.guard.record();
             return from != NOT_WANTED;
         } catch (UncheckedIOException e) {
             dueNs = node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();

@@ -332,7 +332,7 @@ final class Leader {
                         .receiversTimeNs(nowNs + clockOffsetsNs[peer])
                         .currentForNs(currentForNs)
                         .mayOverdraw(Wire.flag(room.mustOverdraw(peer, replica.end())))
-.owesComparison(Wire.flag(coldTierCheck.isOwed()));
+                        .owesComparison(Wire.flag(coldTierCheck.isOwed()));
                 reportQueuesNs[peer] = -1;
                 for (int admitted = 0; admitted < Admissions.MAX_NODES; admitted++) {
                     heartbeat.admissions(admitted, election.state().admissions().of(admitted));

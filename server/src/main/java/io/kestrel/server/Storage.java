@@ -52,9 +52,10 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     /** Null without a cold tier. */
     final HistoryStore store;
 
-    final StartMode mode;
     /** What {@link #store} goes through; null without a cold tier. */
     final GuardedStore guard;
+
+    final StartMode mode;
 
     private final Context node;
     private final SharedStream stream;

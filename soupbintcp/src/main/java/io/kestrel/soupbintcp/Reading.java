@@ -1,13 +1,13 @@
 package io.kestrel.soupbintcp;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.kestrel.client.Delivery;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscription;
 import io.kestrel.log.From;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /** The stream as a session: packet n is the stream's n-th message, on every relay and after any fail-over. */

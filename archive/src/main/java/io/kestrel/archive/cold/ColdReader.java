@@ -1,10 +1,10 @@
 package io.kestrel.archive.cold;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import io.kestrel.archive.Imprint;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
