@@ -12,7 +12,7 @@ standing only from then on, so a later process never takes another host's number
 **A second way.** An independent check of that fix moved two of five nodes together. Each new host helped to save the other's number, which neither old host then knew. An unconfirmed
 node now helps to save a number only if every other node has saved it too, which on three nodes is as before.
 
-**Test.** `DiskEvidenceTest.hostWhoseFolderWasCopiedAndVouchedForNoLongerCounts`, and the two after it. In the model: `trusted-copy`, and `unnumbered-trust` without the rule.
+**Test.** `DiskEvidenceTest.hostWhoseFolderWasCopiedAndVouchedForNoLongerCounts`, and the two after it. In the model: `trusted-copy`, and `unnumbered-trust` without the rule; `two-trusted`, and `confirm-each-other`.
 
 **Cost.** One byte in `Report`. A node that is killed before it has met a leader must be vouched for again. While the warning lasts, the old host would still count. On five nodes it may last, and delay a
 recovering node, until all are up.
