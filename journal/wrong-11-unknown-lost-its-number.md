@@ -7,6 +7,7 @@
 **Cause.** Only the `Gateway` kept unknown messages, and it took any message that was kept under a number for the one at hand.
 
 **Fix.** `Resends` now belongs to the `Publisher`, so every client has it, and `nextSeq` passes over the numbers in it. A message that the leader refused stays refused if other bytes are kept under its number.
+The first version let two new messages behind an unknown one go out under one number, so that one was refused while the other, with the same bytes, was kept. The simulator found that in 7 of 2,500 seeds. The second now waits for the first's answer.
 
 **Test.** `TrueOutcomeTest.onAConnectionAMessageThatTimedOutKeepsItsNumberThoughThereIsNoRoom` and `messageIsNotCalledUnknownIfAnotherIsKeptUnderItsNumber`. `HostileTest` had relied on the next message taking the
 unknown one's number, and now names that number.

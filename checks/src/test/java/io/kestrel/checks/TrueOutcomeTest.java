@@ -135,6 +135,18 @@ class TrueOutcomeTest {
     }
 
     @Test
+    void twoNewMessagesBehindAnUnknownOneAreNeverOnTheirWayUnderOneNumber() {
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+        fillTheDisks();
+        rig.programs[rig.leader()].kill();
+        assertThat(sender.publish(1).failures).containsExactly(Failure.UNSETTLED);
+        rig.await("another is accepted", sender::offer);
+
+        assertThat(sender.publisher.nextSeq()).isEqualTo(2);
+        assertThat(sender.offer()).isFalse();
+    }
+
+    @Test
     void messageIsNotCalledUnknownIfAnotherIsKeptUnderItsNumber() {
         Caller gateway = first.awaitOpen(first.client.gateway(1));
         fillTheDisks();
@@ -151,8 +163,10 @@ class TrueOutcomeTest {
     void newGatewayIsServedOnceAnOutageIsOver() {
         Caller flooding = first.awaitOpen(first.client.gateway(1));
         first.cutOff();
-        LongStream.range(0, 4000).forEach(_ -> flooding.publish(Desk.message("-")));
-        rig.world.runFor(2 * SECOND);
+        for (int burst = 0; burst < 3; burst++) {
+            LongStream.range(0, 4000).forEach(_ -> flooding.publish(Desk.message("-")));
+            rig.world.runFor(2 * SECOND);
+        }
         first.mend();
         rig.world.runFor(5 * SECOND);
 

@@ -77,7 +77,9 @@ public final class Publisher {
     private long highestAtLeader;
 
     private int unanswered;
-    private int unansweredAhead;
+    /** The last of the unanswered messages that were sent ahead of {@link #firstUnsent}, or 0. */
+    private long highestAhead;
+
     private boolean numberWasRefused;
     /** The cluster has accepted a loss, and has yet to say whether this publisher's fence was part of it. */
     private boolean isReopening;
@@ -161,16 +163,17 @@ public final class Publisher {
     /** Returns false if the message must wait. */
     boolean enqueue(long seq, int flags, boolean overdraws, DirectBuffer buffer, int offset, int length) {
         boolean isAhead = seq > firstUnsent();
-        // If the gap were filled now, a message that skips ahead might get in on being resent, under a number given out
-        // again.
-        boolean fillsGap = unansweredAhead > 0 && !twin && seq == firstUnsent();
+        // A message that is ahead does not advance nextSeq, so no other may take its number until it is answered. Nor
+        // may a
+        // lone publisher fill the gap, as that message might then get in on being resent.
+        boolean waits = seq <= highestAhead && (isAhead || (!twin && seq == firstUnsent()));
         int allFlags = isAhead ? flags | Outbox.AHEAD : flags;
-        if (!isReady() || fillsGap || !connection.enqueue(this, seq, allFlags, overdraws, buffer, offset, length)) {
+        if (!isReady() || waits || !connection.enqueue(this, seq, allFlags, overdraws, buffer, offset, length)) {
             return false;
         }
         unanswered++;
         if (isAhead) {
-            unansweredAhead++;
+            highestAhead = seq;
         } else {
             highestOffered = Math.max(highestOffered, seq);
             resends.onOffered(seq);
@@ -276,7 +279,7 @@ public final class Publisher {
         if (numberIsTaken) {
             onSequencedThrough(seq);
         }
-        unansweredAhead -= wasAhead ? 1 : 0;
+        highestAhead = wasAhead && seq == highestAhead ? 0 : highestAhead;
         numberWasRefused |= !numberIsTaken;
         if (--unanswered == 0 && numberWasRefused) {
             numberWasRefused = false;
