@@ -50,6 +50,16 @@ class MissingOrExpiredTest {
     }
 
     @Test
+    void nodeThatWasGivenNoColdTierDoesNotCallExpiredWhatItsPeersKeepInTheirs() {
+        cluster = new Disaster(1, 3, true);
+        restart(cluster.sites.getFirst(), 20L * SEGMENT, true);
+        publish();
+
+        requireStartIsMissing(feeds(0));
+        assertThat(read(From.START, feeds(0, 1, 2)).delivered).isEqualTo(acknowledged);
+    }
+
+    @Test
     void readersGetWhatAnyNodeKeeps() {
         publishWithBudgets(12, 1000, 1000);
 

@@ -98,6 +98,12 @@ public final class PeerArchives {
             answering += peer == null ? 0 : 1;
             // What a peer has from before a gap is no start of the stream.
             end = peer == null || peer.commit() < oldest ? end : Math.min(end, peer.oldest());
+            // A node that was given no cold tier cannot see how much its peers keep in theirs.
+            end = peer != null
+                            && peer.storedEnd() >= 0
+                            && !node.settings().cold().exists()
+                    ? 0
+                    : end;
         }
         boolean isTooSoon = answering < accounts.length && node.nowNs() - startedNs < silenceNs();
         // Age is judged by a majority's clocks and settings, but size by each node alone.
