@@ -11,6 +11,7 @@ a third of the acknowledged messages.
 segment, or a commit position that a later segment states, cannot come from a torn write or a truncation, so the disk is marked as lost, before any other file
 is written. Within one segment a torn write can leave a later batch, so there is no mark. But the position that such a batch states is true either way: the node
 votes for no shorter log, which costs a sound cluster nothing. No loss is accepted short of that position; the node with the flag stops and names the file.
+The simulator then found a node that took a leader's seal ahead of its own log, after a failed sync, and marked its sound disk. None is taken so early now (`AgreementTest`).
 
 **Test.** The first three of `DiskEvidenceTest`, and three in `RecoveryTest`, one of which replaces a test that required the deletion. In the model: `cuts`, and `unmarked-cut` without the rule.
 

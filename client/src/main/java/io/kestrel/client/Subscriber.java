@@ -1,6 +1,8 @@
 package io.kestrel.client;
 
+import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
+import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
@@ -196,7 +198,7 @@ public final class Subscriber implements AutoCloseable {
      * last poll, and may be too low just after a pause. For the thread that polls, which may ask from its handler.
      */
     public long lagBytes() {
-        return located ? backlog.bytes(cursor.offset()) : 0;
+        return mayHaveMessageWaiting() ? backlog.bytes(cursor.offset()) : 0;
     }
 
     /**
@@ -206,7 +208,13 @@ public final class Subscriber implements AutoCloseable {
      * handler; it takes up to a microsecond.
      */
     public long lagNs() {
-        return located ? backlog.ageNs(cursor.offset()) : 0;
+        return mayHaveMessageWaiting() ? backlog.ageNs(cursor.offset()) : 0;
+    }
+
+    /** A marker follows the last commit, and a reader that has every message does not lag for want of that. */
+    private boolean mayHaveMessageWaiting() {
+        boolean isAtBatchStart = !cursor.isInBatch() && cursor.offset() == chain.position();
+        return located && !(isAtBatchStart && backlog.bytes(cursor.offset()) <= Batch.HEADER_BYTES + Frame.bytes(0));
     }
 
     /** Whether it has been level, and has not fallen behind since. */
@@ -341,7 +349,7 @@ public final class Subscriber implements AutoCloseable {
             return 0;
         }
         if (commit <= start) {
-            if (start < terms.floor()) {
+            if (terms.hasLapped(start)) {
                 // A relay that starts again further on has nothing to publish until the stream moves.
                 leaveMemory(nowNs);
                 cursor.fallBehind(handler);
@@ -352,7 +360,7 @@ public final class Subscriber implements AutoCloseable {
         }
         while (!cursor.isClosed() && chain.position() < commit && chain.position() - start < POLL_BYTES) {
             if (!copyAndDeliver(handler, commit)) {
-                boolean lapped = chain.position() < terms.floor();
+                boolean lapped = terms.hasLapped(chain.position());
                 if (!lapped) {
                     local.distrust(chain.position());
                 }

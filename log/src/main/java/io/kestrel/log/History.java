@@ -55,6 +55,15 @@ public record History(List<Jump> jumps, int epoch, long end) {
         return jumps.isEmpty() ? 0 : jumps.getLast().offset;
     }
 
+    /** The offset from which a log of that earlier history may hold other bytes than one of this. */
+    public long startAfter(History earlier) {
+        return jumps.stream()
+                .filter(jump -> !earlier.jumps.contains(jump))
+                .mapToLong(Jump::offset)
+                .findFirst()
+                .orElse(start());
+    }
+
     /** Whether a log that is committed that far holds something of this history. Until then it may come to nothing. */
     public boolean isBegunBy(long commit) {
         return jumps.isEmpty() || commit > end;

@@ -26,6 +26,7 @@ class AgreementTest {
     private Segments segments;
     private Sealer sealer;
     private Agreement agreement;
+    private long durable = 10L * SEGMENT;
 
     @BeforeEach
     void joinLate() {
@@ -34,7 +35,7 @@ class AgreementTest {
         segments.expireBefore(5L * SEGMENT, segments.resets());
         sealer = newSealer();
         sealer.advance(5L * SEGMENT);
-        agreement = new Agreement(sealer, 0, 3, () -> false);
+        agreement = new Agreement(sealer, 0, 3, () -> false, () -> durable);
     }
 
     @AfterEach
@@ -59,6 +60,15 @@ class AgreementTest {
 
         hear(true, imprint(9));
         assertThat(sealer.last()).isEqualTo(imprint(9));
+    }
+
+    @Test
+    void itTakesNoImprintOfASegmentThatItHasYetToWrite() {
+        durable = 10L * SEGMENT - 8;
+
+        hear(true, imprint(9));
+
+        assertThat(sealer.get(9L * SEGMENT)).isNull();
     }
 
     private Sealer newSealer() {

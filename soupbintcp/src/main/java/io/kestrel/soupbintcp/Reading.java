@@ -6,6 +6,8 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscription;
 import io.kestrel.log.From;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /** The stream as a session: packet n is the stream's n-th message, on every relay and after any fail-over. */
@@ -13,6 +15,7 @@ final class Reading implements Service {
     private final String name;
     private final long first;
     private final Subscription subscription;
+    private final List<String> notices = new ArrayList<>();
     private long number;
     private boolean wasBehind;
 
@@ -40,16 +43,19 @@ final class Reading implements Service {
 
     @Override
     public Optional<byte[]> next(Duration patience) {
-        return subscription.next(patience).map(this::payload);
+        Optional<Delivery> message = subscription.next(patience);
+        if (subscription.isBehind() != wasBehind) {
+            wasBehind = !wasBehind;
+            notices.add(wasBehind ? "Fell behind: what follows is stale, but nothing is skipped." : "Caught up.");
+        }
+        return message.map(this::payload);
     }
 
     @Override
-    public Optional<String> notice() {
-        if (subscription.isBehind() == wasBehind) {
-            return Optional.empty();
-        }
-        wasBehind = !wasBehind;
-        return Optional.of(wasBehind ? "Fell behind: what follows is stale, but nothing is skipped." : "Caught up.");
+    public List<String> takeNotices() {
+        List<String> taken = List.copyOf(notices);
+        notices.clear();
+        return taken;
     }
 
     @Override
@@ -57,16 +63,19 @@ final class Reading implements Service {
         return false;
     }
 
+    /** No message is empty, so an empty packet can stand for one that does not fit, and the numbers stay right. */
     private byte[] payload(Delivery message) {
         if (message.number() != number) {
             throw new KestrelException("The cluster has lost whatever followed message " + (number - 1)
                     + "; to read on, log in" + " again at number " + message.number() + ".");
         }
-        if (message.bytes().length > Link.MAX_PAYLOAD_BYTES) {
-            throw new KestrelException("Message " + number + " has " + message.bytes().length
-                    + " bytes, too many for SoupBinTCP; read it with `kestrel sub --from " + message.position() + "`.");
-        }
         number++;
+        if (message.bytes().length > Link.MAX_PAYLOAD_BYTES) {
+            notices.add("Message " + message.number() + " has " + message.bytes().length
+                    + " bytes, too many for SoupBinTCP, so its packet is empty; read it with `kestrel sub --from "
+                    + message.position() + "`.");
+            return new byte[0];
+        }
         return message.bytes();
     }
 }

@@ -23,6 +23,9 @@ public final class Request {
     /** Revokes the key in {@code seq}. */
     public static final int REVOKE = 5;
 
+    /** In a revocation's {@code client}: it may use the reserve, which only a key with the nodes' ID can. */
+    public static final int FROM_RESERVE = 1;
+
     /** How much a connection may have unanswered until a leader has told it its {@link Answer#CREDIT}. */
     public static final int FIRST_CREDIT_BYTES = 256 << 10;
 

@@ -1,5 +1,6 @@
 package io.kestrel.archive.cold;
 
+import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Segments;
 import io.kestrel.log.Batch;
@@ -51,12 +52,12 @@ public final class ColdImport {
         this.start = first;
     }
 
-    /** Where the last segment that can be reached without a gap ends; 0 if there is none beyond the disk's commit. */
+    /** Where the last whole segment ends; 0 if there is none beyond the disk's commit. */
     public long end() {
         return end;
     }
 
-    /** Where the last segment ends, whatever is missing before it. */
+    /** Where the last segment with an index ends, even if its object is missing. */
     public long furthestEnd() {
         return furthestEnd;
     }
@@ -92,6 +93,7 @@ public final class ColdImport {
 
     /** Extends the disk's log to {@link #end}. A log that is far behind is dropped, as the store has all of it. */
     public void copy() {
+        makeRoom();
         if (start != committed) {
             segments.reset(start);
         }
@@ -106,6 +108,20 @@ public final class ColdImport {
         }
     }
 
+    /** With a cold tier a disk is normally full. So as many of its oldest segments go as will come, if the store has them as sealed. */
+    private void makeRoom() {
+        Catalog catalog = segments.catalog(memory);
+        long limit = Math.min(segments.oldest() + end - start, committed - bytes(SEGMENTS_COPIED_AFRESH));
+        long kept = segments.oldest();
+        for (; kept < limit; kept += bytes(1)) {
+            Index index = cold.stored(kept);
+            if (index == null || !index.imprint().equals(catalog.get(kept))) {
+                break;
+            }
+        }
+        segments.expireBefore(kept, segments.resets());
+    }
+
     private void read(long stride, UnsafeBuffer into) {
         if (!cold.read(stride, into)) {
             String message = "position " + stride + " is damaged in the cold tier; put back or remove "
@@ -115,14 +131,11 @@ public final class ColdImport {
     }
 
     /**
-     * Uploads finish out of order, but only within a window, so a hole there was never filled, and the stream must end at
-     * it. One before that is damage, and no reason to give up what follows.
+     * A hole near the end may be an upload that never finished, as they finish out of order. What follows it was committed
+     * all the same, so no hole is a reason to give that up.
      */
     private long findEnd(long lowest) {
-        long reached = Math.max(lowest, furthestEnd - bytes(ColdTier.WINDOW_SEGMENTS));
-        while (reached < furthestEnd && isStored(reached)) {
-            reached += bytes(1);
-        }
+        long reached = furthestEnd;
         while (reached > lowest && !isStored(reached - bytes(1))) {
             reached -= bytes(1);
         }

@@ -127,11 +127,11 @@ public final class GuardedStore implements Store {
     }
 
     @Override
-    public List<String> list(int limit) {
+    public List<String> list(String after, int limit) {
         if (!passedLastCheck) {
             check();
         }
-        List<String> names = store.list(limit);
+        List<String> names = store.list(after, limit);
         if (!check() && !names.isEmpty() && hasOwnSeal()) {
             adopt();
         }
