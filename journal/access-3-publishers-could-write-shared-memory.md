@@ -12,6 +12,10 @@ the node mapped a file whose length another process controlled.
 the folder, so the node takes the group's right to write away, and maps no file that another user left there. Catching the fault was considered: the JVM
 reports it some time after the access, when the lane may be in the middle of another session's work.
 
+A second independent check broke the first form of this in three ways. Offers that no lane asked for piled up, and hid later ones. A sender could block the lane by holding
+its file's position lock. And a user with no key could offer a pipe under another's session, whose name was no secret. So a thread of the inbox's own now takes every offer in at
+once, the name is derived from the key, and a client that insists on shared memory offers again if it was not taken up.
+
 **Test.** `InboxTest`, and `HostMemoryTest.theGroupCanWriteNeitherTheFolderNorItsFilesWhateverItCouldBefore`.
 
-**Cost.** A socket for each lane, and a few system calls for each handshake; nothing for a message. A node and a relay that share a folder must run as its owner.
+**Cost.** A socket and a thread for each lane, and a few system calls for each handshake; nothing for a message. A node and a relay that share a folder must run as its owner.

@@ -10,6 +10,9 @@ The library's handler chose a format whose writer is not shipped.
 
 **Fix.** One thread that never blocks, and keeps 32 bytes of a request. Bytes, time, connections and pages a second are all bounded. The page is always in the text format.
 
+The first form called the library's writer for each metric, and each call left 16 KB in the old generation, so that ordinary scrapes forced full collections.
+A second independent check found that. The page is now written directly.
+
 **Test.** `MetricsServerTest`.
 
 **Cost.** No keep-alive, compression, OpenMetrics or filtering by name. A scrape beyond 20 a second waits for the next page.

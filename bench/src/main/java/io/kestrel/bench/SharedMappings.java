@@ -52,12 +52,12 @@ final class SharedMappings implements Memory {
     }
 
     @Override
-    public Inbox openInbox(String name) {
-        return memory.openInbox(name);
+    public Inbox openInbox(String name, int bytes) {
+        return memory.openInbox(name, bytes);
     }
 
     @Override
-    public Region offer(String inbox, String name, int bytes) {
+    public Offer offer(String inbox, String name, int bytes) {
         return memory.offer(inbox, name, bytes);
     }
 

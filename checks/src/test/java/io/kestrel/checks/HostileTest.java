@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.kestrel.client.Cluster;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.kestrel.transport.Answer;
+import io.kestrel.transport.MemoryPipe;
+import io.kestrel.log.Memory;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
@@ -156,16 +161,24 @@ class HostileTest {
         assertThat(supplied).allMatch(position -> position < Rig.SEGMENT_BYTES);
     }
 
-    @Test
-    void offerOfSharedMemoryThatCannotBeMappedFallsBackToUdp(@TempDir Path folder) {
+    /** A region is of the wrong size, or comes from one that knows the session but not its key. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void offerOfSharedMemoryThatIsNotFitForTheSessionFallsBackToUdp(boolean isStrangers, @TempDir Path folder) {
         Rig rig = new Rig();
         int id = rig.follower();
         rig.programs[id].kill();
         rig.start(id, new HostMemory(folder));
-        new HostMemory(folder)
-                .offer(Cluster.inboxName(rig.cluster.laneAddress(id, 0)), Session.regionName(7, 1), 64)
-                .close();
         Key key = rig.key(Grant.Role.PUBLISH, 1);
+        int windowBytes = rig.cluster.settings().sessionWindowBytes();
+        try (Memory.Offer offer = new HostMemory(folder).offer(
+                Cluster.inboxName(rig.cluster.laneAddress(id, 0)),
+                Session.regionName((isStrangers ? rig.key(Grant.Role.PUBLISH, 1) : key).write(), 7, 1),
+                isStrangers ? MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes)) : 64)) {
+            while (!offer.hasArrived()) {
+                Thread.onSpinWait();
+            }
+        }
         Socket socket = rig.outside.start("publisher").host().networks().get().open(0);
         Wire wire = new Wire(rig.cluster.settings().datagramBytes());
         Handshake handshake = new Handshake(7, key, key.write(), rig.cluster.laneAddress(id, 0), wire, socket);

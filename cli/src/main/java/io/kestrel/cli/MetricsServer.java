@@ -5,6 +5,10 @@ import io.kestrel.transport.Address;
 import io.kestrel.transport.TokenBucket;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.DataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.Closeable;
@@ -25,6 +29,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +61,6 @@ final class MetricsServer implements AutoCloseable {
 
     private final SequencedSet<Call> scrapes = new LinkedHashSet<>();
     private final TokenBucket pages = new TokenBucket(PAGES_PER_SECOND, PAGES_PER_SECOND, System.nanoTime());
-    private final PrometheusTextFormatWriter format = PrometheusTextFormatWriter.create();
     private final ByteBuffer input = ByteBuffer.allocateDirect(MAX_REQUEST_BYTES);
     private final ByteBuffer page = ByteBuffer.allocateDirect(MAX_PAGE_BYTES);
 
@@ -142,27 +146,31 @@ final class MetricsServer implements AutoCloseable {
         }
     }
 
-    /** Metric by metric, so that the writer's buffers stay small: a large array would go straight to the old generation. */
-    private void answerScrapes() throws IOException {
+    /** In Prometheus's text format. The library's writer would leave a large array in the old generation at each call. */
+    private void answerScrapes() {
         page.clear();
-        OutputStream out = new OutputStream() {
-            @Override
-            public void write(int value) {
-                page.put((byte) value);
-            }
-
-            @Override
-            public void write(byte[] bytes, int offset, int length) {
-                page.put(bytes, offset, length);
-            }
-        };
         for (MetricSnapshot metric : metrics.collect()) {
-            format.write(out, MetricSnapshots.of(metric));
+            boolean isCounter = metric instanceof CounterSnapshot;
+            String name = metric.getMetadata().getPrometheusName() + (isCounter ? "_total" : "");
+            write("# TYPE " + name + (isCounter ? " counter\n" : " gauge\n"));
+            for (DataPointSnapshot point : metric.getDataPoints()) {
+                String labels = point.getLabels().stream()
+                        .map(label -> label.getName() + "=\"" + label.getValue().replaceAll("[\\\\\"\\n]", "_") + "\"")
+                        .collect(Collectors.joining(","));
+                double value = point instanceof CounterDataPointSnapshot counter
+                        ? counter.getValue()
+                        : ((GaugeDataPointSnapshot) point).getValue();
+                write(name + (labels.isEmpty() ? "" : "{" + labels + "}") + " " + value + "\n");
+            }
         }
         page.flip();
         for (Call call : new ArrayList<>(scrapes)) {
-            call.answer("200 OK", format.getContentType(), page.duplicate());
+            call.answer("200 OK", "text/plain; version=0.0.4; charset=utf-8", page.duplicate());
         }
+    }
+
+    private void write(String text) {
+        page.put(text.getBytes(StandardCharsets.UTF_8));
     }
 
     private static void closeQuietly(Closeable resource) {

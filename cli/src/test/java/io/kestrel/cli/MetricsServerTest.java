@@ -3,7 +3,13 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.transport.Address;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,7 +25,8 @@ import org.junit.jupiter.api.Test;
 
 class MetricsServerTest {
     private final AtomicInteger collections = new AtomicInteger();
-    private final MetricsServer server = new MetricsServer(Address.of(0x7F00_0001, 0), this::collect, () -> true);
+    private volatile MultiCollector collector = this::collect;
+    private final MetricsServer server = new MetricsServer(Address.of(0x7F00_0001, 0), () -> collector.collect(), () -> true);
     private final List<Socket> sockets = new ArrayList<>();
 
     @AfterEach
@@ -72,6 +79,31 @@ class MetricsServerTest {
 
         long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs);
         assertThat((long) collections.get()).isLessThanOrEqualTo((seconds + 2) * MetricsServer.PAGES_PER_SECOND);
+    }
+
+    /** Nothing on a page of this size can then be an array that goes straight to the old generation, once for each metric. */
+    @Test
+    void pageCostsLittleGarbageForEachMetric() throws IOException {
+        MetricSnapshots.Builder many = MetricSnapshots.builder();
+        for (int i = 0; i < 100; i++) {
+            many.metricSnapshot(CounterSnapshot.builder().name("c" + i)
+                    .dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder().labels(Labels.of("thread", "core")).value(i).build())
+                    .build());
+        }
+        MetricSnapshots page = many.build();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        List<Long> allocatedBytes = new CopyOnWriteArrayList<>();
+        collector = () -> {
+            allocatedBytes.add(threads.getCurrentThreadAllocatedBytes());
+            return page;
+        };
+
+        for (int i = 0; i < 3; i++) {
+            assertThat(answerTo(send("GET /metrics HTTP/1.1\r\n\r\n")))
+                    .contains("\n# TYPE c7_total counter\nc7_total{thread=\"core\"} 7.0\n");
+        }
+
+        assertThat(allocatedBytes.get(2) - allocatedBytes.get(1)).isLessThan(100 * 4096);
     }
 
     private MetricSnapshots collect() {

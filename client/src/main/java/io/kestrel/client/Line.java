@@ -8,6 +8,7 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Pipe;
+import io.kestrel.transport.Secret;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.UdpPipe;
@@ -26,6 +27,11 @@ final class Line {
     private static final long SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final int MIN_WINDOW_BYTES = 1 << 10;
     private static final int MAX_WINDOW_BYTES = 256 << 20;
+    /** How long the Hello waits for its offer of shared memory to arrive, and how often it looks. */
+    private static final long ARRIVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long ARRIVAL_LOOK_NS = TimeUnit.MICROSECONDS.toNanos(200);
+    private static final long OFFER_GAP_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
     final Handshake handshake;
@@ -37,6 +43,7 @@ final class Line {
     private final Wire wire;
     private final Socket socket;
     private final Via via;
+    private final Secret proof;
     private final Ring out;
     private final Ring in;
 
@@ -44,7 +51,11 @@ final class Line {
     private UdpPipe udp;
     private Pipe pipe;
     private Memory.Region region;
-    private Memory.Region offered;
+    private Memory.Offer offered;
+    private long offeredNs;
+    /** For {@link Via#SHM}, when to offer again after the node has not taken an offer up. */
+    private long offerAgainNs = NOT_WAITING;
+
     private int offeredAttempt;
     private int offeredWindowBytes;
     private long probedNs;
@@ -55,6 +66,7 @@ final class Line {
         this.wire = wire;
         this.socket = socket;
         this.via = via;
+        this.proof = key.write();
         int windowBytes = cluster.settings().sessionWindowBytes();
         this.out = new Ring(memory.allocate(windowBytes));
         this.in = new Ring(memory.allocate(Answer.ringBytes(windowBytes)));
@@ -81,7 +93,9 @@ final class Line {
         } else if (type == PieceDecoder.TEMPLATE_ID && session != null && wire.bears(session.seal())) {
             if (udp.onPiece(nowNs)) {
                 silentSinceNs = NOT_WAITING;
-                handshake.abandon();
+                if (nowNs < offerAgainNs) {
+                    handshake.abandon();
+                }
             }
         }
     }
@@ -99,14 +113,12 @@ final class Line {
     /** Sends what is due, and returns when to call again at the latest. */
     long poll(long nowNs) {
         boolean silent = silentSinceNs != NOT_WAITING;
-        if (silent && nowNs - silentSinceNs >= SILENCE_NS) {
+        if ((silent && nowNs - silentSinceNs >= SILENCE_NS) || nowNs >= offerAgainNs) {
             handshake.start(nowNs);
         }
-        if (nowNs >= handshake.dueNs()) {
-            handshake.poll(handshake.isChallenged() && offerRegion(), nowNs);
-        }
+        long handshakeDueNs = shakeHands(nowNs);
         if (session == null) {
-            return handshake.dueNs();
+            return handshakeDueNs;
         }
         long gapNs = silent && nowNs - silentSinceNs < SILENCE_NS ? MAX_PROBE_GAP_NS : KEEP_ALIVE_NS;
         probe(gapNs, nowNs);
@@ -115,7 +127,7 @@ final class Line {
         }
         udp.flush(nowNs);
         long nextProbeNs = probedNs + (probedNs == nowNs ? MAX_PROBE_GAP_NS : gapNs);
-        return Math.min(Math.min(handshake.dueNs(), udp.dueNs()), nextProbeNs);
+        return Math.min(Math.min(handshakeDueNs, udp.dueNs()), nextProbeNs);
     }
 
     void close() {
@@ -126,6 +138,18 @@ final class Line {
         dropRegion();
         session = null;
         pipe = null;
+    }
+
+    /** Returns when to call again. */
+    private long shakeHands(long nowNs) {
+        if (nowNs >= handshake.dueNs()) {
+            boolean offers = handshake.isChallenged() && offerRegion(nowNs);
+            if (offers && nowNs - offeredNs < ARRIVAL_NS && !offered.hasArrived()) {
+                return nowNs + ARRIVAL_LOOK_NS;
+            }
+            handshake.poll(offers, nowNs);
+        }
+        return handshake.dueNs();
     }
 
     private void adopt(Session opened, long nowNs) {
@@ -139,16 +163,18 @@ final class Line {
             offered = null;
             pipe = MemoryPipe.asking(region.buffer(), offeredWindowBytes);
         }
+        offerAgainNs = pipe == null && offered != null ? nowNs + OFFER_GAP_NS : NOT_WAITING;
         withdrawOffer();
         silentSinceNs = NOT_WAITING;
         probedNs = nowNs;
     }
 
     /** A node is on this host if its lane's inbox is. Whatever keeps memory from being shared leaves UDP. */
-    private boolean offerRegion() {
+    private boolean offerRegion(long nowNs) {
         if (via != Via.UDP && offeredAttempt != handshake.attempt()) {
             withdrawOffer();
             offeredAttempt = handshake.attempt();
+            offeredNs = nowNs;
             offeredWindowBytes = handshake.windowBytes();
             if (Integer.bitCount(offeredWindowBytes) != 1
                     || offeredWindowBytes < MIN_WINDOW_BYTES
@@ -158,7 +184,7 @@ final class Line {
             try {
                 offered = memory.offer(
                         Cluster.inboxName(handshake.target()),
-                        Session.regionName(handshake.id(), offeredAttempt),
+                        Session.regionName(proof, handshake.id(), offeredAttempt),
                         MemoryPipe.regionBytes(offeredWindowBytes, Answer.ringBytes(offeredWindowBytes)));
             } catch (UncheckedIOException e) {
                 return false;

@@ -32,22 +32,28 @@ public interface Memory {
     /** Frees the name, if it is in use. Existing mappings stay valid. */
     void remove(String name);
 
-    /** Lets other processes {@link #offer} regions to this one. It takes over the name. */
-    Inbox openInbox(String name);
+    /** Lets other processes {@link #offer} regions of that size to this one. It takes over the name. */
+    Inbox openInbox(String name, int bytes);
 
     /**
      * Makes a zeroed, touched region that only this process and the owner of that inbox can map, and that neither can cut short.
      * Returns null if there is no such inbox that this process may use, or it is full.
      */
-    Region offer(String inbox, String name, int bytes);
+    Offer offer(String inbox, String name, int bytes);
 
     /** Where regions come from processes that are not trusted. It belongs to one thread. */
     interface Inbox extends AutoCloseable {
-        /** Maps the region that has been offered under that name, once. Returns null unless there is one of that size. */
-        Region take(String name, int bytes);
+        /** Hands over the region that has been offered under that name, once. Returns null if none has arrived. It never waits. */
+        Region take(String name);
 
         @Override
         void close();
+    }
+
+    /** The sender's mapping of a region that it has offered. */
+    interface Offer extends Region {
+        /** Whether the inbox has dealt with it, so that its owner can {@link Inbox#take} it now or never. */
+        boolean hasArrived();
     }
 
     /** One mapping of a shared region. */

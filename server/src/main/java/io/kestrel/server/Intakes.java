@@ -9,8 +9,10 @@ import io.kestrel.transport.Answer;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Gate;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Rejection;
+import io.kestrel.transport.Secret;
 import io.kestrel.transport.Session;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -52,7 +54,7 @@ final class Intakes implements Gate.Sessions {
         this.node = node;
         this.lane = lane;
         this.ledger = ledger;
-        this.inbox = openInbox(node.host().memory(), address);
+        this.inbox = openInbox(node.host().memory(), address, node.settings().sessionWindowBytes());
         this.windowBytes = node.settings().sessionWindowBytes();
         this.maxSessions =
                 Math.ceilDiv(node.settings().maxSessions(), node.settings().lanes());
@@ -179,21 +181,13 @@ final class Intakes implements Gate.Sessions {
     }
 
     private Memory.Region takeRegion(Session session) {
-        String name = Session.regionName(session.id(), session.attempt());
-        try {
-            return inbox == null
-                    ? null
-                    : inbox.take(name, MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes)));
-        } catch (UncheckedIOException e) {
-            // The client chooses what it offers, so it must not be able to stop the node with it.
-            LOG.warn("Serving {} over UDP: {}", Address.toString(session.address()), e.getMessage());
-            return null;
-        }
+        Secret proof = Key.proof(node.key().root(), session.grant());
+        return inbox == null ? null : inbox.take(Session.regionName(proof, session.id(), session.attempt()));
     }
 
-    private static Memory.Inbox openInbox(Memory memory, long laneAddress) {
+    private static Memory.Inbox openInbox(Memory memory, long laneAddress, int windowBytes) {
         try {
-            return memory.openInbox(Cluster.inboxName(laneAddress));
+            return memory.openInbox(Cluster.inboxName(laneAddress), MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes)));
         } catch (UncheckedIOException e) {
             LOG.warn("Publishers on this host must use UDP: {}", e.getMessage());
             return null;

@@ -95,12 +95,12 @@ class WitnessTest {
         }
 
         @Override
-        public Inbox openInbox(String name) {
-            return files.openInbox(name);
+        public Inbox openInbox(String name, int bytes) {
+            return files.openInbox(name, bytes);
         }
 
         @Override
-        public Region offer(String inbox, String name, int bytes) {
+        public Offer offer(String inbox, String name, int bytes) {
             return files.offer(inbox, name, bytes);
         }
 

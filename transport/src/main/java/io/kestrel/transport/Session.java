@@ -23,9 +23,9 @@ public record Session(long id, int attempt, long nonce, Grant grant, long addres
                 new Seal(proof.derive("session", id, attempt, nonce)));
     }
 
-    /** The name of the shared-memory region through which a client on the same host offers to talk. */
-    public static String regionName(long id, int attempt) {
-        return HexFormat.of().toHexDigits(id) + "-" + attempt + ".pipe";
+    /** The name of the shared-memory region through which a client on the same host offers to talk. It takes the key to know it, or another process could offer one in its place. */
+    public static String regionName(Secret proof, long id, int attempt) {
+        return HexFormat.of().toHexDigits(proof.derive("pipe", id, attempt).firstWord()) + ".pipe";
     }
 
     /** Seals and sends the datagram that has been begun. */

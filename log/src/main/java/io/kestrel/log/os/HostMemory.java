@@ -130,7 +130,7 @@ public final class HostMemory implements Memory {
     }
 
     @Override
-    public Inbox openInbox(String name) {
+    public Inbox openInbox(String name, int bytes) {
         Path draft = draftOf(name);
         int listener = -1;
         try {
@@ -138,7 +138,7 @@ public final class HostMemory implements Memory {
             listener = LibcFunction.require(UnixSockets.listen(draft), "listen on " + path(name));
             Files.setPosixFilePermissions(draft, folder.socketPermissions());
             Files.move(draft, path(name), StandardCopyOption.ATOMIC_MOVE);
-            return new SocketInbox(listener, () -> remove(name));
+            return new SocketInbox(listener, bytes, () -> remove(name));
         } catch (IOException e) {
             if (listener >= 0) {
                 Descriptors.close(listener);
@@ -150,17 +150,26 @@ public final class HostMemory implements Memory {
     }
 
     @Override
-    public Region offer(String inbox, String name, int bytes) {
+    public Offer offer(String inbox, String name, int bytes) {
         int socket = isTrusted() && folder.hasOwnersFile(path(inbox)) ? UnixSockets.connect(path(inbox)) : -1;
         if (socket < 0) {
             return null;
         }
         int file = -1;
+        Offer offer = null;
         try {
             file = SealedFile.create(name, bytes);
-            return UnixSockets.send(socket, name, file) < 0 ? null : new Mapping(Pages.shared(file, bytes, true, true));
+            // It is mapped first, as the inbox forbids further mappings.
+            offer = new SocketOffer(new Mapping(Pages.shared(file, bytes, true, true)), socket);
+            if (UnixSockets.send(socket, name, file) < 0) {
+                offer.close();
+                return null;
+            }
+            return offer;
         } finally {
-            Descriptors.close(socket);
+            if (offer == null) {
+                Descriptors.close(socket);
+            }
             if (file >= 0) {
                 Descriptors.close(file);
             }

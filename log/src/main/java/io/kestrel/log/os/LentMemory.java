@@ -34,12 +34,12 @@ public final class LentMemory implements Memory, AutoCloseable {
     }
 
     @Override
-    public Inbox openInbox(String name) {
-        return shared.openInbox(name);
+    public Inbox openInbox(String name, int bytes) {
+        return shared.openInbox(name, bytes);
     }
 
     @Override
-    public Region offer(String inbox, String name, int bytes) {
+    public Offer offer(String inbox, String name, int bytes) {
         return shared.offer(inbox, name, bytes);
     }
 

@@ -13,6 +13,7 @@ final class SealedFile {
     private static final int F_ADD_SEALS = 1033;
     private static final int F_GET_SEALS = 1034;
     private static final int F_SEAL_SHRINK = 2;
+    private static final int F_SEAL_FUTURE_WRITE = 0x10;
     private static final long TMPFS_MAGIC = 0x0102_1994;
     private static final int STATFS_BYTES = 128;
 
@@ -38,8 +39,26 @@ final class SealedFile {
         return descriptor;
     }
 
+    /**
+     * Maps a sender's file, or returns null if it is not of this kind and size. It then forbids all writing but through the
+     * mappings that there are. That rules out punching holes, for which a fault on this mapping would have to wait.
+     */
+    static Mapping adopt(int descriptor, int bytes) {
+        if (!is(descriptor) || Descriptors.length(descriptor) != bytes) {
+            return null;
+        }
+        Mapping mapping = new Mapping(Pages.shared(descriptor, bytes, true, false));
+        int result = FCNTL.attempt(descriptor, F_ADD_SEALS, F_SEAL_FUTURE_WRITE);
+        // Linux has that seal from 5.1.
+        if (result < 0 && result != -Descriptors.EINVAL) {
+            mapping.close();
+            return null;
+        }
+        return mapping;
+    }
+
     /** A memfd of huge pages is refused, as a hole that is punched in it may find no page to fill it. */
-    static boolean is(int descriptor) {
+    private static boolean is(int descriptor) {
         int seals = FCNTL.attempt(descriptor, F_GET_SEALS);
         if (seals < 0 || (seals & F_SEAL_SHRINK) == 0) {
             return false;

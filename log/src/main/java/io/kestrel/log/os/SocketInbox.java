@@ -1,117 +1,126 @@
 package io.kestrel.log.os;
 
 import io.kestrel.log.Memory;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /**
- * An inbox as a Unix socket. A sender connects, passes one {@link SealedFile} with a name, and hangs up. Senders are not trusted:
- * what they can make the owner hold or do is bounded, and nothing waits for them.
+ * An inbox as a Unix socket. A sender connects and passes one {@link SealedFile} with a name, and the inbox hangs up once it has
+ * mapped that. Senders are not trusted, and can make nearly any call on their descriptors block. So a thread of the inbox's own makes
+ * them all, and the owner only picks up mappings that their senders can no longer interfere with.
  */
 final class SocketInbox implements Memory.Inbox {
-    /** The bound on the connections and on the files that are held, and on the connections that one call accepts. */
+    /** The bound on the connections, and on the mappings, that are held. The oldest gives way. */
     private static final int MAX_HELD = 256;
+    /** A region that has not been asked for in this time has been given up by its sender. */
+    private static final long HOLD_NS = TimeUnit.SECONDS.toNanos(5);
 
-    private static final int MAX_CLOSING = 2048;
-    /** A file that has not been asked for in this time has been given up by its sender. */
-    private static final long HOLD_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final int LOOK_MS = 200;
 
-    private record Held(int descriptor, long sinceNs) {}
+    private record Held(Mapping mapping, long sinceNs) {}
 
     private final int listener;
+    private final int bytes;
     private final Runnable freeName;
-    /** Connections whose message had not come when they were last read, the oldest first. */
+    /** The inbox thread's: connections whose message has not come, the oldest first. */
     private final List<Integer> connections = new ArrayList<>();
 
-    private final SequencedMap<String, Held> files = new LinkedHashMap<>();
+    /** Guarded by this object, under which no system call is made. */
+    private final SequencedMap<String, Held> held = new LinkedHashMap<>();
 
-    /** A sender can make closing block, as by passing a socket that lingers. So another thread closes, and only that one waits. */
-    private final Executor closer = new ThreadPoolExecutor(
-            0,
-            1,
-            1,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("inbox-closer").daemon().factory());
+    private volatile boolean isClosed;
 
-    private final AtomicInteger closing = new AtomicInteger();
-    private boolean isClosed;
-
-    SocketInbox(int listener, Runnable freeName) {
+    SocketInbox(int listener, int bytes, Runnable freeName) {
         this.listener = listener;
+        this.bytes = bytes;
         this.freeName = freeName;
+        Thread.ofPlatform().name("inbox").daemon().start(this::serve);
     }
 
     @Override
-    public Memory.Region take(String name, int bytes) {
-        connections.removeIf(this::read);
-        for (int i = 0; i < MAX_HELD && !files.containsKey(name) && closing.get() < MAX_CLOSING; i++) {
-            int connection = UnixSockets.accept(listener);
-            if (connection < 0) {
-                break;
-            }
-            if (!read(connection)) {
-                connections.add(connection);
-            }
-            if (connections.size() > MAX_HELD) {
-                closeLater(connections.removeFirst());
-            }
+    public Memory.Region take(String name) {
+        Held taken;
+        synchronized (this) {
+            taken = held.remove(name);
         }
-        Held file = files.remove(name);
-        if (file == null) {
+        if (taken == null) {
             return null;
         }
-        try {
-            boolean fits = Descriptors.length(file.descriptor) == bytes;
-            return fits ? new Mapping(Pages.shared(file.descriptor, bytes, true, true)) : null;
-        } finally {
-            closeLater(file.descriptor);
-        }
+        Pages.populate(taken.mapping.buffer());
+        return taken.mapping;
     }
 
     @Override
     public void close() {
         if (!isClosed) {
             isClosed = true;
-            closeLater(listener);
-            connections.forEach(this::closeLater);
-            files.values().forEach(file -> closeLater(file.descriptor));
             freeName.run();
         }
+    }
+
+    private void serve() {
+        while (!isClosed) {
+            UnixSockets.awaitInput(listener, connections, LOOK_MS);
+            connections.removeIf(this::read);
+            int connection = UnixSockets.accept(listener);
+            if (connection < 0 && connection != -Descriptors.EAGAIN) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LOOK_MS));
+            } else if (connection >= 0 && !read(connection)) {
+                connections.add(connection);
+            }
+            if (connections.size() > MAX_HELD) {
+                Descriptors.close(connections.removeFirst());
+            }
+            dropExpired();
+        }
+        Descriptors.close(listener);
+        connections.forEach(Descriptors::close);
+        dropExpired();
     }
 
     /** Returns whether the connection is done with. */
     private boolean read(int connection) {
         List<Integer> passed = new ArrayList<>();
-        String name = closing.get() < MAX_CLOSING ? UnixSockets.receive(connection, passed::add) : null;
+        String name = UnixSockets.receive(connection, passed::add);
         if (name == null) {
             return false;
         }
-        if (passed.size() == 1 && !files.containsKey(name) && SealedFile.is(passed.getFirst())) {
-            files.put(name, new Held(passed.getFirst(), System.nanoTime()));
-        } else {
-            passed.forEach(this::closeLater);
+        Mapping mapping = passed.size() == 1 ? map(passed.getFirst()) : null;
+        if (mapping != null && !hold(name, mapping)) {
+            mapping.close();
         }
-        while (files.size() > MAX_HELD
-                || (!files.isEmpty() && System.nanoTime() - files.firstEntry().getValue().sinceNs > HOLD_NS)) {
-            closeLater(files.pollFirstEntry().getValue().descriptor);
-        }
-        closeLater(connection);
+        Descriptors.close(connection);
+        passed.forEach(Descriptors::close);
         return true;
     }
 
-    private void closeLater(int descriptor) {
-        closing.incrementAndGet();
-        closer.execute(() -> {
-            Descriptors.close(descriptor);
-            closing.decrementAndGet();
-        });
+    private Mapping map(int file) {
+        try {
+            return SealedFile.adopt(file, bytes);
+        } catch (UncheckedIOException e) {
+            // The sender chooses what it offers, and is left with UDP.
+            return null;
+        }
+    }
+
+    private synchronized boolean hold(String name, Mapping mapping) {
+        return held.putIfAbsent(name, new Held(mapping, System.nanoTime())) == null;
+    }
+
+    private void dropExpired() {
+        for (Held expired = nextExpired(); expired != null; expired = nextExpired()) {
+            expired.mapping.close();
+        }
+    }
+
+    private synchronized Held nextExpired() {
+        boolean isDue = !held.isEmpty()
+                && (isClosed || held.size() > MAX_HELD || System.nanoTime() - held.firstEntry().getValue().sinceNs > HOLD_NS);
+        return isDue ? held.pollFirstEntry().getValue() : null;
     }
 }

@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
@@ -23,12 +24,14 @@ final class UnixSockets {
     private static final int SCM_RIGHTS = 1;
     private static final int MSG_NOSIGNAL = 0x4000;
     private static final int MSG_CMSG_CLOEXEC = 0x4000_0000;
+    private static final short POLLIN = 1;
     private static final int BACKLOG = 4096;
     private static final int MAX_NAME_BYTES = 64;
     /** The kernel's limit for one message. */
     private static final int MAX_DESCRIPTORS = 253;
 
-    // struct sockaddr_un, struct msghdr and struct cmsghdr, on 64-bit Linux.
+    // struct pollfd, struct sockaddr_un, struct msghdr and struct cmsghdr, on 64-bit Linux.
+    private static final int POLL_BYTES = 8;
     private static final int ADDRESS_BYTES = 110;
     private static final int MESSAGE_BYTES = 56;
     private static final int MESSAGE_VECTOR = 16;
@@ -44,6 +47,7 @@ final class UnixSockets {
     private static final LibcFunction LISTEN = LibcFunction.named("listen");
     private static final LibcFunction CONNECT = LibcFunction.named("connect");
     private static final LibcFunction ACCEPT4 = LibcFunction.named("accept4");
+    private static final LibcFunction POLL = LibcFunction.named("poll");
     private static final LibcFunction SENDMSG = LibcFunction.named("sendmsg");
     private static final LibcFunction RECVMSG = LibcFunction.named("recvmsg");
 
@@ -60,6 +64,18 @@ final class UnixSockets {
 
     static int accept(int listener) {
         return ACCEPT4.attempt(listener, 0, 0, FLAGS);
+    }
+
+    /** Sleeps until any of those sockets has input or has been hung up on, or the time is up. */
+    static void awaitInput(int listener, List<Integer> sockets, int timeoutMs) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment polls = arena.allocate((sockets.size() + 1L) * POLL_BYTES, Integer.BYTES);
+            for (int i = 0; i <= sockets.size(); i++) {
+                polls.set(JAVA_INT, (long) i * POLL_BYTES, i == 0 ? listener : sockets.get(i - 1));
+                polls.set(JAVA_SHORT, (long) i * POLL_BYTES + Integer.BYTES, POLLIN);
+            }
+            POLL.call(polls.address(), sockets.size() + 1L, timeoutMs);
+        }
     }
 
     /** Sends a copy of the descriptor, under that name. */

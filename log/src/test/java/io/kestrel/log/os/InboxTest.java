@@ -11,8 +11,11 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(120)
 class InboxTest {
     private static final int BYTES = 8192;
 
@@ -26,7 +29,7 @@ class InboxTest {
     void open(@TempDir Path parent) {
         folder = parent.resolve("x".repeat(120));
         memory = new HostMemory(folder);
-        inbox = memory.openInbox("lane");
+        inbox = memory.openInbox("lane", BYTES);
     }
 
     @AfterEach
@@ -39,41 +42,59 @@ class InboxTest {
 
     @Test
     void offersAreTakenOnceByNameInAnyOrder() {
-        try (Memory.Region first = memory.offer("lane", "first", BYTES);
-                Memory.Region second = memory.offer("lane", "second", BYTES);
-                Memory.Region secondTaken = inbox.take("second", BYTES);
-                Memory.Region firstTaken = inbox.take("first", BYTES)) {
+        try (Memory.Region first = offer("first", BYTES);
+                Memory.Region second = offer("second", BYTES);
+                Memory.Region secondTaken = inbox.take("second");
+                Memory.Region firstTaken = inbox.take("first")) {
             first.buffer().putLong(BYTES - 8, 1);
             secondTaken.buffer().putLong(0, 2);
 
             assertThat(firstTaken.buffer().getLong(BYTES - 8)).isEqualTo(1);
             assertThat(second.buffer().getLong(0)).isEqualTo(2);
-            assertThat(inbox.take("first", BYTES)).isNull();
+            assertThat(inbox.take("first")).isNull();
         }
     }
 
     @Test
-    void senderCannotCutShortWhatHasBeenTaken() {
+    void senderCanNeitherCutShortWhatHasBeenTakenNorPunchHolesInIt() {
         int file = keep(SealedFile.create("pipe", BYTES));
-        UnixSockets.send(connect(), "pipe", file);
+        Mapping senders = new Mapping(Pages.shared(file, BYTES, true, false));
+        pass(connect(), "pipe", file);
 
-        try (Memory.Region taken = inbox.take("pipe", BYTES)) {
+        try (senders;
+                Memory.Region taken = inbox.take("pipe")) {
+            senders.buffer().putLong(BYTES - 8, 7);
+            senders.discardFrom(0);
+
             assertThat(Descriptors.resize(file, 0)).isNegative();
-            assertThat(taken.buffer().getLong(BYTES - 8)).isZero();
+            assertThat(taken.buffer().getLong(BYTES - 8)).isEqualTo(7);
         }
     }
 
     @Test
-    void fileThatCouldBeCutShortOrIsOfAnotherSizeIsNotTaken() throws IOException {
+    void fileThatCouldBeCutShortOrIsOfAnotherSizeOrCannotBeMappedIsNotTaken() throws IOException {
         Path plain = Files.createTempFile(Path.of("/dev/shm"), "kestrel-test-", null);
         int file = keep(Descriptors.open(plain, Descriptors.O_RDWR));
         Files.delete(plain);
         Descriptors.resize(file, BYTES);
-        UnixSockets.send(connect(), "plain", file);
-        memory.offer("lane", "short", BYTES / 2).close();
+        pass(connect(), "plain", file);
+        offer("short", BYTES / 2).close();
+        Path sealed = Path.of("/proc/self/fd/" + keep(SealedFile.create("read-only", BYTES)));
+        pass(connect(), "read-only", keep(Descriptors.open(sealed, Descriptors.O_RDONLY)));
+        offer("sound", BYTES).close();
 
-        assertThat(inbox.take("plain", BYTES)).isNull();
-        assertThat(inbox.take("short", BYTES)).isNull();
+        assertThat(List.of("plain", "short", "read-only")).allMatch(name -> inbox.take(name) == null);
+        inbox.take("sound").close();
+    }
+
+    @Test
+    void offersThatNobodyAsksForAreBoundedAndHideNoLaterOne() {
+        for (int i = 0; i < 1000; i++) {
+            offer("unwanted " + i, BYTES).close();
+        }
+
+        inbox.take("unwanted 999").close();
+        assertThat(inbox.take("unwanted 700")).isNull();
     }
 
     @Test
@@ -82,13 +103,27 @@ class InboxTest {
             connect();
         }
         int late = connect();
-        memory.offer("lane", "prompt", BYTES).close();
-        inbox.take("prompt", BYTES).close();
+        offer("prompt", BYTES).close();
+        inbox.take("prompt").close();
 
-        UnixSockets.send(late, "late", keep(SealedFile.create("late", BYTES)));
+        pass(late, "late", keep(SealedFile.create("late", BYTES)));
 
-        try (Memory.Region taken = inbox.take("late", BYTES)) {
-            assertThat(taken).isNotNull();
+        inbox.take("late").close();
+    }
+
+    private Memory.Region offer(String name, int bytes) {
+        Memory.Offer offer = memory.offer("lane", name, bytes);
+        while (!offer.hasArrived()) {
+            LockSupport.parkNanos(100_000);
+        }
+        return offer;
+    }
+
+    /** Waits until the inbox has hung up. */
+    private static void pass(int socket, String name, int file) {
+        UnixSockets.send(socket, name, file);
+        while (UnixSockets.receive(socket, Descriptors::close) == null) {
+            UnixSockets.awaitInput(socket, List.of(), 100);
         }
     }
 

@@ -201,7 +201,8 @@ public final class SessionQueue {
         boolean hasStandingQueue = !isBelowShare && servedBytes > 0 && leastWaitNs > targetNs;
         boolean isBacklogged = hasStandingQueue && hadStandingQueue;
         if (isBacklogged) {
-            long bytes = (long) (bytesPerNs * horizonNs);
+            // One interval's rate may be a stall's, and credit grows back slowly, so each cut is by half at most.
+            long bytes = Math.max((long) (bytesPerNs * horizonNs), Math.min(creditBytes / 2, ring.capacity()));
             creditBytes = Math.clamp(bytes, MIN_CREDIT_BYTES, maxBytes);
         } else if (!hasStandingQueue) {
             creditBytes = Math.min(maxBytes, creditBytes + creditBytes / (isBelowShare || !isOverloaded ? 4 : 16));

@@ -42,11 +42,11 @@ final class SimMemory implements Memory {
     }
 
     @Override
-    public Inbox openInbox(String inbox) {
+    public Inbox openInbox(String inbox, int bytes) {
         regions.put(inbox, new byte[0]);
         return new Inbox() {
             @Override
-            public Region take(String name, int bytes) {
+            public Region take(String name) {
                 byte[] offered = regions.remove(inbox + "/" + name);
                 return offered == null || offered.length != bytes ? null : new Mapping(new UnsafeBuffer(offered));
             }
@@ -59,11 +59,11 @@ final class SimMemory implements Memory {
     }
 
     @Override
-    public Region offer(String inbox, String name, int bytes) {
-        return regions.containsKey(inbox) ? create(inbox + "/" + name, bytes) : null;
+    public Offer offer(String inbox, String name, int bytes) {
+        return regions.containsKey(inbox) ? (Offer) create(inbox + "/" + name, bytes) : null;
     }
 
-    private final class Mapping implements Region {
+    private final class Mapping implements Offer {
         private final UnsafeBuffer buffer;
 
         Mapping(UnsafeBuffer buffer) {
@@ -73,6 +73,11 @@ final class SimMemory implements Memory {
         @Override
         public UnsafeBuffer buffer() {
             return buffer;
+        }
+
+        @Override
+        public boolean hasArrived() {
+            return true;
         }
 
         @Override
