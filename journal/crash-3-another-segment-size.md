@@ -10,6 +10,9 @@ their own folders at the next start, and advised an empty one.
 **Fix.** `segment` is part of every key under which nodes elect, replicate, announce or exchange seals, as the list of members is. Greetings carry a digest
 of each setting, so the log and `status` name any that differ. No other difference keeps a node out. The errors about a foreign folder now say to leave it as it is.
 
+A second independent check accepted a loss with another size in every file. The cold tier's indexes were then unreadable, and passed for none, so its stream was given up.
+That start is now refused, by the size in the store's oldest imprint.
+
 **Test.** `OtherSettingsTest`, `StatusTest.nodesWhoseSettingsDifferAreNamedAndOnlySegmentCallsForAction`.
 
 **Cost.** New keys, and 20 bytes more in `State`. A folder that was refused for its size keeps that size, so the node needs a new one. A log into which

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import io.kestrel.log.Counter;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Survey;
+import io.kestrel.log.Counter;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
@@ -165,7 +165,9 @@ class DatagramFuzzTest {
             mischief.maybeSendRaw(rig.outside.address(1), port);
         }
         rig.world.runFor(10 * World.MS);
-        assertThat(rig.nodes).as("the lies got past the guard against replays").allMatch(node -> node.counters().get(Counter.STALE_DATAGRAMS) == 0);
+        assertThat(rig.nodes)
+                .as("the lies got past the guard against replays")
+                .allMatch(node -> node.counters().get(Counter.STALE_DATAGRAMS) == 0);
     }
 
     @FuzzTest(maxDuration = "2m")

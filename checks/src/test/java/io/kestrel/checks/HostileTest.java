@@ -4,23 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.kestrel.client.Cluster;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.kestrel.transport.Answer;
-import io.kestrel.transport.MemoryPipe;
-import io.kestrel.log.Memory;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.From;
+import io.kestrel.log.Memory;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.World;
+import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -37,6 +35,8 @@ import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holders of valid keys that misbehave, and coincidences too rare for a random run. All times are virtual. */
 class HostileTest {
@@ -171,10 +171,11 @@ class HostileTest {
         rig.start(id, new HostMemory(folder));
         Key key = rig.key(Grant.Role.PUBLISH, 1);
         int windowBytes = rig.cluster.settings().sessionWindowBytes();
-        try (Memory.Offer offer = new HostMemory(folder).offer(
-                Cluster.inboxName(rig.cluster.laneAddress(id, 0)),
-                Session.regionName((isStrangers ? rig.key(Grant.Role.PUBLISH, 1) : key).write(), 7, 1),
-                isStrangers ? MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes)) : 64)) {
+        try (Memory.Offer offer = new HostMemory(folder)
+                .offer(
+                        Cluster.inboxName(rig.cluster.laneAddress(id, 0)),
+                        Session.regionName((isStrangers ? rig.key(Grant.Role.PUBLISH, 1) : key).write(), 7, 1),
+                        isStrangers ? MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes)) : 64)) {
             while (!offer.hasArrived()) {
                 Thread.onSpinWait();
             }

@@ -2,22 +2,22 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.kestrel.transport.Address;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -26,7 +26,8 @@ import org.junit.jupiter.api.Test;
 class MetricsServerTest {
     private final AtomicInteger collections = new AtomicInteger();
     private volatile MultiCollector collector = this::collect;
-    private final MetricsServer server = new MetricsServer(Address.of(0x7F00_0001, 0), () -> collector.collect(), () -> true);
+    private final MetricsServer server =
+            new MetricsServer(Address.of(0x7F00_0001, 0), () -> collector.collect(), () -> true);
     private final List<Socket> sockets = new ArrayList<>();
 
     @AfterEach
@@ -86,8 +87,12 @@ class MetricsServerTest {
     void pageCostsLittleGarbageForEachMetric() throws IOException {
         MetricSnapshots.Builder many = MetricSnapshots.builder();
         for (int i = 0; i < 100; i++) {
-            many.metricSnapshot(CounterSnapshot.builder().name("c" + i)
-                    .dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder().labels(Labels.of("thread", "core")).value(i).build())
+            many.metricSnapshot(CounterSnapshot.builder()
+                    .name("c" + i)
+                    .dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                            .labels(Labels.of("thread", "core"))
+                            .value(i)
+                            .build())
                     .build());
         }
         MetricSnapshots page = many.build();

@@ -187,7 +187,8 @@ final class Intakes implements Gate.Sessions {
 
     private static Memory.Inbox openInbox(Memory memory, long laneAddress, int windowBytes) {
         try {
-            return memory.openInbox(Cluster.inboxName(laneAddress), MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes)));
+            return memory.openInbox(
+                    Cluster.inboxName(laneAddress), MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes)));
         } catch (UncheckedIOException e) {
             LOG.warn("Publishers on this host must use UDP: {}", e.getMessage());
             return null;

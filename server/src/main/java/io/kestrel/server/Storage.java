@@ -8,6 +8,7 @@ import io.kestrel.archive.Segments;
 import io.kestrel.archive.Slots;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdImport;
+import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
@@ -297,6 +298,12 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             eraseSealsFrom(0);
             state = state.in(stored, DiskState.LOST);
             setHistory(stored);
+        }
+        long storedBytes = new ColdReader(store, node.geometry(), node.host().memory()).storedSegmentBytes();
+        if (storedBytes != 0 && storedBytes != node.geometry().segmentBytes()) {
+            throw new KestrelException(
+                    "The cold tier has segments of " + storedBytes + " bytes; set segment to that size in every"
+                            + " node's cluster file, as it cannot change, and use new data folders in place of any that were made with another.");
         }
         ColdImport cold = new ColdImport(store, segments, node.host().memory(), ledger.commit());
         if (cold.hasParted()) {

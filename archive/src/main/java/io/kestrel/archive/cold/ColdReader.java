@@ -1,5 +1,6 @@
 package io.kestrel.archive.cold;
 
+import io.kestrel.archive.Imprint;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import java.util.List;
@@ -49,6 +50,15 @@ public final class ColdReader {
                 return names.stream().filter(name -> Index.segmentOf(name) >= 0).toList();
             }
         }
+    }
+
+    /** The size of the store's oldest segment, whatever this reader's geometry; 0 if there is none, or its imprint is damaged. */
+    public long storedSegmentBytes() {
+        long first = first();
+        boolean isThere =
+                first != Long.MAX_VALUE && store.get(Index.name(first), 0, buffer, Imprint.BYTES) == Imprint.BYTES;
+        Imprint imprint = isThere ? Imprint.read(buffer, 0) : null;
+        return imprint == null ? 0 : imprint.end() - imprint.segment();
     }
 
     /** Null if it is missing or damaged. */

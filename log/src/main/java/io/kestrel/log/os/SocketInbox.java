@@ -120,7 +120,9 @@ final class SocketInbox implements Memory.Inbox {
 
     private synchronized Held nextExpired() {
         boolean isDue = !held.isEmpty()
-                && (isClosed || held.size() > MAX_HELD || System.nanoTime() - held.firstEntry().getValue().sinceNs > HOLD_NS);
+                && (isClosed
+                        || held.size() > MAX_HELD
+                        || System.nanoTime() - held.firstEntry().getValue().sinceNs > HOLD_NS);
         return isDue ? held.pollFirstEntry().getValue() : null;
     }
 }

@@ -18,8 +18,8 @@ final class ReadWindow {
 
     private static final double INCREASE = 1.25;
     private static final double INCREASE_AT_LIMIT = 1.05;
-    /** The window shrinks in proportion to the excess delay, within these bounds. */
-    private static final double MIN_DECREASE = 0.75;
+    /** The window shrinks in proportion to the excess delay, within these bounds. A sample is noisy, so a slight excess costs little. */
+    private static final double MIN_DECREASE = 0.9;
 
     private static final double MAX_DECREASE = 0.3;
     private static final int INITIAL_READS = 3;
