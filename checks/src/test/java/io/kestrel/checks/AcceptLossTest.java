@@ -9,6 +9,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.Failure;
 import io.kestrel.client.PlainClient;
 import io.kestrel.client.Publisher;
+import io.kestrel.client.Settings;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
@@ -198,6 +199,18 @@ class AcceptLossTest {
         long end = cluster.writer(2).publish(2000).acknowledged.lastKey();
         assertThat(cluster.reader(From.START).awaitOrError(end).delivered)
                 .containsAllEntriesOf(writer.acknowledged.headMap(storedEnd));
+    }
+
+    @Test
+    void lossIsNotAcceptedOverAColdTierWithAnotherSegmentSize() {
+        restoreOldCopiesEverywhere();
+        cluster.sites.forEach(Site::wipe);
+        Cluster old = cluster.cluster;
+        Settings wrong = Disaster.settings(true, Long.MAX_VALUE, 4 * Disaster.SEGMENT_BYTES);
+
+        site(1).start(new Cluster(old.id(), old.nodes(), old.relays(), wrong), StartMode.ACCEPT_LOSS);
+
+        assertThat(site(1).lastWords).contains("segments of " + Disaster.SEGMENT_BYTES + " bytes");
     }
 
     @Test

@@ -85,7 +85,8 @@ final class Disaster {
         relayHost = fabric.addMachine();
         List<Long> addresses =
                 sites.stream().map(site -> site.host.address(7000)).toList();
-        cluster = new Cluster(42, addresses, List.of(relayHost.address(8000)), settings(hasColdTier, retentionNs));
+        cluster = new Cluster(
+                42, addresses, List.of(relayHost.address(8000)), settings(hasColdTier, retentionNs, SEGMENT_BYTES));
         sites.forEach(Site::format);
         sites.forEach(Site::start);
         Program relay = relayHost.start("relay");
@@ -333,9 +334,9 @@ final class Disaster {
                 .isEqualTo(payload);
     }
 
-    private static Settings settings(boolean hasColdTier, long retentionNs) {
+    static Settings settings(boolean hasColdTier, long retentionNs, int segmentBytes) {
         return new Settings(
-                SEGMENT_BYTES,
+                segmentBytes,
                 4,
                 1500,
                 30 * World.MS,

@@ -1,5 +1,6 @@
 package io.kestrel.log.os;
 
+import java.io.File;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -44,7 +45,7 @@ final class SealedFile {
      * mappings that there are. That rules out punching holes, for which a fault on this mapping would have to wait.
      */
     static Mapping adopt(int descriptor, int bytes) {
-        if (!is(descriptor) || Descriptors.length(descriptor) != bytes) {
+        if (!is(descriptor) || length(descriptor) != bytes) {
             return null;
         }
         Mapping mapping = new Mapping(Pages.shared(descriptor, bytes, true, false));
@@ -55,6 +56,11 @@ final class SealedFile {
             return null;
         }
         return mapping;
+    }
+
+    /** Not by seeking, which waits for a lock that the sender shares. Zero if it cannot be found. */
+    private static long length(int descriptor) {
+        return new File("/proc/self/fd/" + descriptor).length();
     }
 
     /** A memfd of huge pages is refused, as a hole that is punched in it may find no page to fill it. */
