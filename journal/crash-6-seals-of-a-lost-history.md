@@ -6,7 +6,7 @@
 
 **Cause.** The sealer goes on from the last imprint in its catalog, which is right only within one history.
 
-**Fix.** A node erases its imprints from the new history's start on, before it saves that history; if it drops its log, it erases those of the whole log. The sealer and the
+**Fix.** A node erases its imprints from the new history's start on, before it saves that history. The sealer and the
 count of what a majority has agreed then go back to that place.
 
 **Test.** `DiskEvidenceTest.sealsOfALostHistoryAreNotHeldAgainstTheNewOne`.

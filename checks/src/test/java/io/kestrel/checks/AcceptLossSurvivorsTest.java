@@ -266,14 +266,11 @@ class AcceptLossSurvivorsTest extends LossScenario {
         site(0).start();
         cluster.writer(2).publish(10);
         cluster.world.runFor(World.SECOND);
-        site(2).kill();
-        site(0).wipe();
-        site(1).wipe();
-        site(1).start();
-        flag(0);
-        cluster.awaitHealthy();
+        Folder earlier = site(2).backUp();
+        acceptTheLossOfEveryDisk();
         Writer later = cluster.writer(3).publish(10);
 
+        site(2).comeBackWith(earlier);
         site(2).start();
         cluster.world.runFor(World.SECOND);
         long end = later.publish(1).acknowledged.lastKey();

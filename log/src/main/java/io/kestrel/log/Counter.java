@@ -84,5 +84,7 @@ public enum Counter {
     /** How much of the stream is known to be committed beyond the place at which this node's log was found broken. */
     CUT_OFF_BYTES,
     /** Datagrams from other nodes that were dropped as duplicates, as replays, or as too late. */
-    STALE_DATAGRAMS
+    STALE_DATAGRAMS,
+    /** 1 on a leader that takes no client's request until it has compared its log with the cold tier. */
+    AWAITING_COLD_CHECK
 }

@@ -26,6 +26,7 @@ class AgreementTest {
     private Segments segments;
     private Sealer sealer;
     private Agreement agreement;
+    private long durable = 10L * SEGMENT;
 
     @BeforeEach
     void joinLate() {
@@ -34,7 +35,7 @@ class AgreementTest {
         segments.expireBefore(5L * SEGMENT, segments.resets());
         sealer = newSealer();
         sealer.advance(5L * SEGMENT);
-        agreement = new Agreement(sealer, 0, 3, () -> false);
+        agreement = new Agreement(sealer, 0, 3, () -> false, () -> durable);
     }
 
     @AfterEach
@@ -61,12 +62,22 @@ class AgreementTest {
         assertThat(sealer.last()).isEqualTo(imprint(9));
     }
 
+    @Test
+    void itTakesNoImprintOfASegmentThatItHasYetToWrite() {
+        durable = 10L * SEGMENT - 8;
+
+        hear(true, imprint(9));
+
+        assertThat(sealer.get(9L * SEGMENT)).isNull();
+    }
+
     private Sealer newSealer() {
         return new Sealer(segments, null, new HostMemory(folder), new Counters(), () -> {});
     }
 
     private void hear(boolean leads, Imprint theirs) {
-        agreement.onAccount(new Account(1, leads, false, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, sealer.frontier(), theirs));
+        agreement.onAccount(
+                new Account(1, leads, false, false, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, sealer.frontier(), theirs));
     }
 
     private static Imprint imprint(long index) {

@@ -54,11 +54,10 @@ final class Conversation {
                     link.flush();
                     payload = service.next(PATIENCE);
                 }
+                for (String notice : service.takeNotices()) {
+                    link.send(Link.DEBUG, notice);
+                }
                 if (payload.isPresent()) {
-                    Optional<String> notice = service.takeNotice();
-                    if (notice.isPresent()) {
-                        link.send(Link.DEBUG, notice.get());
-                    }
                     link.send(Link.SEQUENCED_DATA, payload.get());
                 }
             }

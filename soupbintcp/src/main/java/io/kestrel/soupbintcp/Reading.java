@@ -6,6 +6,8 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscription;
 import io.kestrel.log.From;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /** The stream as a session: packet n is the stream's n-th message, on every relay and after any fail-over. */
@@ -13,8 +15,9 @@ final class Reading implements Service {
     private final String name;
     private final long first;
     private final Subscription subscription;
+    private final List<String> notices = new ArrayList<>();
     private long number;
-    private String notice;
+    private boolean wasBehind;
 
     Reading(Kestrel kestrel, String name, long requested) {
         this.name = name;
@@ -40,13 +43,18 @@ final class Reading implements Service {
 
     @Override
     public Optional<byte[]> next(Duration patience) {
-        return subscription.next(patience).map(this::payload);
+        Optional<Delivery> message = subscription.next(patience);
+        if (subscription.isBehind() != wasBehind) {
+            wasBehind = !wasBehind;
+            notices.add(wasBehind ? "Fell behind: what follows is stale, but nothing is skipped." : "Caught up.");
+        }
+        return message.map(this::payload);
     }
 
     @Override
-    public Optional<String> takeNotice() {
-        Optional<String> taken = Optional.ofNullable(notice);
-        notice = null;
+    public List<String> takeNotices() {
+        List<String> taken = List.copyOf(notices);
+        notices.clear();
         return taken;
     }
 
@@ -63,9 +71,9 @@ final class Reading implements Service {
         }
         number++;
         if (message.bytes().length > Link.MAX_PAYLOAD_BYTES) {
-            notice = "Message " + message.number() + " has " + message.bytes().length
-                    + " bytes, too many for SoupBinTCP, so its" + " packet is empty; read it with `kestrel sub --from "
-                    + message.position() + "`.";
+            notices.add("Message " + message.number() + " has " + message.bytes().length
+                    + " bytes, too many for SoupBinTCP, so its packet is empty; read it with `kestrel sub --from "
+                    + message.position() + "`.");
             return new byte[0];
         }
         return message.bytes();

@@ -1,0 +1,189 @@
+package io.kestrel.checks;
+
+import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.cold.HistoryStore;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.Folder;
+import java.util.SortedMap;
+import org.junit.jupiter.api.Test;
+
+/** {@code --accept-loss} gives up nothing that survived, and makes no loss where there is none. All times are virtual. */
+class AcceptLossKeepsTest extends LossScenario {
+    @Test
+    void flagThatWasLeftOverDoesNotGiveUpASlowHostWhenTheOthersAreEmpty() {
+        begin(1, false);
+        site(2).kill();
+        site(0).wipe();
+        site(1).wipe();
+        site(1).start();
+        flag(0);
+        cluster.world.runFor(11 * SECOND);
+        flag(0);
+        cluster.world.runFor(11 * SECOND);
+
+        site(2).start();
+
+        requireKept(writer.acknowledged);
+    }
+
+    @Test
+    void flagOnANodeThatIsOnlyBehindTheColdTierLeavesItsStanding() {
+        begin(1, true);
+        site(1).kill();
+        writer.publish(400);
+        cluster.world.runFor(SECOND);
+        site(2).kill();
+
+        flag(1);
+
+        cluster.awaitHealthy();
+        assertThat(site(1).state().history()).isZero();
+    }
+
+    @Test
+    void flagOnANodeThatIsOnlyBehindTheColdTierLeavesItsDiskUnmarked() {
+        begin(1, true);
+        site(1).kill();
+        writer.publish(400);
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        site(2).wipe();
+        site(0).start();
+        site(2).start();
+
+        flag(1);
+
+        cluster.awaitHealthy();
+        assertThat(site(1).state().history()).isZero();
+    }
+
+    @Test
+    void whatFollowsAWideHoleInTheColdTierIsKept() {
+        begin(1, true);
+        writer.publish(3000);
+        cluster.world.runFor(SECOND);
+        long storedEnd = storedEnd();
+        cluster.sites.forEach(Site::kill);
+        cluster.bucket.objects().keySet().removeIf(name -> {
+            long segment = Index.segmentOf(name) / SEGMENT_BYTES;
+            return segment >= 4 && segment < 24;
+        });
+
+        acceptTheLossOfEveryDisk();
+
+        requireKept(writer.acknowledged.subMap(24L * SEGMENT_BYTES, storedEnd));
+    }
+
+    @Test
+    void historyThatTheColdTierLosesIsPutBack() {
+        begin(1, true);
+        acceptTheLossOfEveryDisk();
+        cluster.writer(2).publish(400);
+        cluster.world.runFor(SECOND);
+
+        cluster.bucket.objects().remove(HistoryStore.HISTORY);
+
+        cluster.await("it is back", () -> cluster.bucket.objects().containsKey(HistoryStore.HISTORY));
+    }
+
+    @Test
+    void segmentsOfAHistoryThatTheColdTierHasLostAreNotGivenUpInSilence() {
+        begin(1, true);
+        acceptTheLossOfEveryDisk();
+        Writer later = cluster.writer(2).publish(400);
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(Site::wipe);
+        byte[] history = cluster.bucket.objects().remove(HistoryStore.HISTORY);
+
+        flag(0);
+        assertThat(site(0).lastWords).contains("later history");
+
+        cluster.bucket.objects().put(HistoryStore.HISTORY, history);
+        acceptTheLossOfEveryDisk();
+        requireKept(later.acknowledged.headMap(later.acknowledged.firstKey() + 4 * SEGMENT_BYTES));
+    }
+
+    @Test
+    void survivorWithAFullDiskRecyclesWhatIsStoredAsItCopiesFromTheColdTier() {
+        begin(1, true);
+        writer.publish(2000);
+        cluster.world.runFor(SECOND);
+        Folder full = site(0).backUp();
+        writer.publish(350);
+        cluster.world.runFor(SECOND);
+        long storedEnd = storedEnd();
+        cluster.sites.forEach(Site::wipe);
+        site(0).comeBackWith(full);
+
+        flag(0);
+
+        assertThat(segmentFiles(site(0).drive.folder())).isLessThanOrEqualTo(segmentFiles(full));
+        site(1).start();
+        site(2).start();
+        requireKept(writer.acknowledged.headMap(storedEnd));
+    }
+
+    @Test
+    void segmentThatOnlyAPeerOfTheNodeWithTheFlagHasGoesBackToTheColdTier() {
+        begin(1, true);
+        writer.publish(200);
+        cluster.world.runFor(SECOND);
+        Folder behind = site(1).backUp();
+        writer.publish(3000);
+        cluster.world.runFor(SECOND);
+        long storedEnd = storedEnd();
+        cluster.sites.forEach(Site::wipe);
+        cluster.bucket.objects().keySet().removeIf(name -> Index.segmentOf(name) == 2 * SEGMENT_BYTES);
+        site(1).comeBackWith(behind);
+        site(1).start();
+        site(2).start();
+
+        flag(0);
+
+        cluster.await("it is stored", () -> cluster.bucket.objects().containsKey(Index.name(2 * SEGMENT_BYTES)));
+        requireKept(writer.acknowledged.headMap(storedEnd));
+    }
+
+    @Test
+    void onlyCopyGoesOnFromItsFirstFileIfItsRecordOfItsStartIsOlder() {
+        begin(1, false);
+        writer.publish(500);
+        cluster.world.runFor(SECOND);
+        Folder copy = site(0).backUp();
+        copy.lose(Segments.name(0));
+        copy.lose(Segments.name(SEGMENT_BYTES));
+        cluster.sites.forEach(Site::wipe);
+        site(0).comeBackWith(copy);
+        site(1).start();
+        site(2).start();
+
+        flag(0);
+
+        cluster.await("the others have a copy", () -> site(1).state().commit() > writer.acknowledged.lastKey());
+        requireKept(writer.acknowledged.tailMap(2L * SEGMENT_BYTES));
+    }
+
+    private long storedEnd() {
+        return cluster.bucket.objects().keySet().stream().filter(Index::isName).count() * SEGMENT_BYTES;
+    }
+
+    private static long segmentFiles(Folder folder) {
+        return folder.names().stream()
+                .filter(name -> Segments.positionOf(name) >= 0)
+                .count();
+    }
+
+    private void requireKept(SortedMap<Long, String> messages) {
+        cluster.awaitHealthy();
+        assertThat(cluster.sites).as(describe()).allMatch(Site::runs);
+        assertThat(cluster.reader(From.position(messages.firstKey())).awaitOrError(messages.lastKey()).delivered)
+                .containsAllEntriesOf(messages);
+    }
+}
