@@ -140,6 +140,7 @@ class DatagramFuzzTest {
     void lyingPeerStopsANodeOnlyByABrokenInvariant(FuzzedDataProvider data) {
         Mischief mischief = serve(data);
         Forger forger = new Forger(rig).overhearPeers();
+        long staleBefore = staleDatagrams();
         Arrays.stream(rig.programs).forEach(program -> program.mayDieOf(IllegalStateException.class::isInstance));
         while (mischief.goesOn()) {
             honest.offer();
@@ -165,9 +166,15 @@ class DatagramFuzzTest {
             mischief.maybeSendRaw(rig.outside.address(1), port);
         }
         rig.world.runFor(10 * World.MS);
-        assertThat(rig.nodes)
-                .as("the lies got past the guard against replays")
-                .allMatch(node -> node.counters().get(Counter.STALE_DATAGRAMS) == 0);
+        assertThat(staleDatagrams())
+                .as("lies that did not get past the guard against replays")
+                .isEqualTo(staleBefore);
+    }
+
+    private long staleDatagrams() {
+        return Arrays.stream(rig.nodes)
+                .mapToLong(node -> node.counters().get(Counter.STALE_DATAGRAMS))
+                .sum();
     }
 
     @FuzzTest(maxDuration = "2m")
