@@ -6,6 +6,7 @@ import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Survey;
+import io.kestrel.log.Counter;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
@@ -139,6 +140,7 @@ class DatagramFuzzTest {
     void lyingPeerStopsANodeOnlyByABrokenInvariant(FuzzedDataProvider data) {
         Mischief mischief = serve(data);
         Forger forger = new Forger(rig).overhearPeers();
+        long staleBefore = staleDatagrams();
         Arrays.stream(rig.programs).forEach(program -> program.mayDieOf(IllegalStateException.class::isInstance));
         while (mischief.goesOn()) {
             honest.offer();
@@ -164,6 +166,15 @@ class DatagramFuzzTest {
             mischief.maybeSendRaw(rig.outside.address(1), port);
         }
         rig.world.runFor(10 * World.MS);
+        assertThat(staleDatagrams())
+                .as("lies that did not get past the guard against replays")
+                .isEqualTo(staleBefore);
+    }
+
+    private long staleDatagrams() {
+        return Arrays.stream(rig.nodes)
+                .mapToLong(node -> node.counters().get(Counter.STALE_DATAGRAMS))
+                .sum();
     }
 
     @FuzzTest(maxDuration = "2m")

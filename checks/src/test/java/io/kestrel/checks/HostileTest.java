@@ -10,12 +10,15 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.From;
+import io.kestrel.log.Memory;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.World;
+import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -32,6 +35,8 @@ import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holders of valid keys that misbehave, and coincidences too rare for a random run. All times are virtual. */
 class HostileTest {
@@ -156,16 +161,25 @@ class HostileTest {
         assertThat(supplied).allMatch(position -> position < Rig.SEGMENT_BYTES);
     }
 
-    @Test
-    void offerOfSharedMemoryThatCannotBeMappedFallsBackToUdp(@TempDir Path folder) {
+    /** A region is of the wrong size, or comes from one that knows the session but not its key. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void offerOfSharedMemoryThatIsNotFitForTheSessionFallsBackToUdp(boolean isStrangers, @TempDir Path folder) {
         Rig rig = new Rig();
         int id = rig.follower();
         rig.programs[id].kill();
         rig.start(id, new HostMemory(folder));
-        new HostMemory(folder)
-                .offer(Cluster.inboxName(rig.cluster.laneAddress(id, 0)), Session.regionName(7, 1), 64)
-                .close();
         Key key = rig.key(Grant.Role.PUBLISH, 1);
+        int windowBytes = rig.cluster.settings().sessionWindowBytes();
+        try (Memory.Offer offer = new HostMemory(folder)
+                .offer(
+                        Cluster.inboxName(rig.cluster.laneAddress(id, 0)),
+                        Session.regionName((isStrangers ? rig.key(Grant.Role.PUBLISH, 1) : key).write(), 7, 1),
+                        isStrangers ? MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes)) : 64)) {
+            while (!offer.hasArrived()) {
+                Thread.onSpinWait();
+            }
+        }
         Socket socket = rig.outside.start("publisher").host().networks().get().open(0);
         Wire wire = new Wire(rig.cluster.settings().datagramBytes());
         Handshake handshake = new Handshake(7, key, key.write(), rig.cluster.laneAddress(id, 0), wire, socket);

@@ -55,6 +55,15 @@ public final class ColdReader {
         }
     }
 
+    /** The size of the store's oldest segment, whatever this reader's geometry; 0 if there is none, or its imprint is damaged. */
+    public long storedSegmentBytes() {
+        long first = first();
+        boolean isThere =
+                first != Long.MAX_VALUE && store.get(Index.name(first), 0, buffer, Imprint.BYTES) == Imprint.BYTES;
+        Imprint imprint = isThere ? Imprint.read(buffer, 0) : null;
+        return imprint == null ? 0 : imprint.end() - imprint.segment();
+    }
+
     /** Null if it is missing or damaged. */
     public Index index(long segment) {
         int length = store.get(Index.name(segment), 0, buffer, Index.bytes(pieces) + 1);
