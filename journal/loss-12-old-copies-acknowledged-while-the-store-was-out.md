@@ -10,6 +10,8 @@
 the followers in heartbeats, and is kept in the witness, so it survives restarts and changes of leader. Elections, markers and reads go on. `status` names the wait, and `--skip-cold-check`
 on any node ends it. The next index is found by listing the store.
 
+**After that.** An independent check found that publishing waited for good if only the leader could not reach the store. A follower that has the leader's marker now compares too, and reports it.
+
 **Test.** `ColdCheckTest`.
 
 **Cost.** After a total power loss, and when a cluster is founded, publishing waits for one listing of the store; so do revocations and `step-down`. One byte each in `Heartbeat` and `Report`.

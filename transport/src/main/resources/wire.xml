@@ -160,7 +160,7 @@
         <field name="timeNs" id="11" type="int64"/>
         <field name="heartbeatQueueNs" id="12" type="int64" description="The queueing delay of the last heartbeat; negative if it has been told"/>
     <field name="vouching" id="13" type="int8" description="Of a node that was vouched for: 1 if it wants a new admission number, 2 until a majority without it has saved that"/>
-    <field name="waivesComparison" id="14" type="int8" description="The sender was started with --skip-cold-check"/>
+    <field name="waivesComparison" id="14" type="int8" description="The sender has compared the log with the cold tier, or was started with --skip-cold-check"/>
     </sbe:message>
     <sbe:message name="Want" id="38" description="To a replicator: what has arrived. Followed by the gaps">
     <field name="sender" id="1" type="int32"/>

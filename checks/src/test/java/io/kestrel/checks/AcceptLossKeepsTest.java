@@ -24,9 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code --accept-loss} gives up nothing that survived, and makes no loss where there is none. All times are virtual. */
 class AcceptLossKeepsTest extends LossScenario {
-    @Test
-    void flagThatWasLeftOverDoesNotGiveUpASlowHostWhenTheOthersAreEmpty() {
-        begin(1, false);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flagThatWasLeftOverDoesNotGiveUpASlowHostWhenTheOthersAreEmpty(boolean hasColdTier) {
+        begin(1, hasColdTier);
         site(2).kill();
         site(0).wipe();
         site(1).wipe();
@@ -87,6 +88,22 @@ class AcceptLossKeepsTest extends LossScenario {
         acceptTheLossOfEveryDisk();
 
         requireKept(writer.acknowledged.subMap(24L * SEGMENT_BYTES, storedEnd));
+    }
+
+    @Test
+    void startOfASegmentThatOnlyThisDiskHasIsNotDroppedForWhatTheStoreHasBeyondIt() {
+        begin(1, true);
+        Folder behind = site(0).backUp();
+        long segment = writer.acknowledged.lastKey() / SEGMENT_BYTES * SEGMENT_BYTES;
+        writer.publish(300);
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(Site::wipe);
+        cluster.bucket.objects().keySet().removeIf(name -> Index.segmentOf(name) == segment);
+        site(0).comeBackWith(behind);
+
+        flag(0);
+
+        assertThat(site(0).lastWords).contains(Index.name(segment));
     }
 
     @Test

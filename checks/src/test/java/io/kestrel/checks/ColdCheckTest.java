@@ -41,6 +41,18 @@ class ColdCheckTest extends LossScenario {
     }
 
     @Test
+    void followerComparesForALeaderThatCannotReachTheStore() {
+        losePowerWhileTheStoreIsOut();
+        Site cutOff = leader();
+
+        cluster.bucket.heal();
+        cluster.bucket.trouble(host -> host == cutOff.host, 1, 0);
+
+        assertThat(cluster.writer(2).publish(10).failures).isEmpty();
+        assertThat(leader()).isSameAs(cutOff);
+    }
+
+    @Test
     void operatorCanWaiveTheComparisonOnAnyNodeAndAnyDisk() {
         losePowerWhileTheStoreIsOut();
         Site follower = site((leader().id + 1) % 3);

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * old copies on every node leaves, and nothing on the disks themselves shows it. It looks when the node starts and when
  * it comes to lead; no election waits for the store.
  *
- * <p>Clients do wait. Until a leader has compared its log with the store, a cluster that no majority of witnesses vouched for
+ * <p>Clients do wait. Until the leader or a follower has compared the log with the store, a cluster that no majority of witnesses vouched for
  * takes none of their requests. That duty is passed on in heartbeats, and kept in the witness.
  */
 final class ColdTierCheck {
@@ -29,7 +29,7 @@ final class ColdTierCheck {
      */
     record Evidence(long history, long end, long atNs) {}
 
-    /** One leader's request to have a log that ends there compared. Only its own answer counts. */
+    /** One request to have a log that ends there compared. Only its own answer counts. */
     static final class Comparison {
         private final long logEnd;
         private volatile boolean isDone;
@@ -77,7 +77,7 @@ final class ColdTierCheck {
         return seen.end > logEnd && seen.history == storage.history().id() ? seen : null;
     }
 
-    /** For the core's thread, as are the next four: whether the cluster has yet to compare its log with the store. */
+    /** For the core's thread, as is all down to {@link #letsClientsIn}: whether the cluster has yet to compare its log with the store. */
     boolean isOwed() {
         return cold != null && storage.witness.owesComparison();
     }
@@ -88,18 +88,29 @@ final class ColdTierCheck {
         isWaived &= isOwed;
     }
 
-    boolean isWaived() {
-        return isWaived;
-    }
-
-    /** For a node that has come to lead with a log that ends there. */
+    /** For a node whose log ends there, and holds all that its leader's did at the election. */
     void compare(long logEnd) {
         comparison = isOwed() ? new Comparison(logEnd) : null;
     }
 
+    /** Whether this node has found nothing in the store beyond that end, or the operator has said that it need not look. */
+    boolean clears(long logEnd) {
+        return isWaived || (comparison != null && comparison.isDone && beyond(logEnd) == null);
+    }
+
+    /** A node that expects no identity in the store could take a bare mount for it, so it compares only its own log, as a leader. */
+    boolean mayCompareForLeader() {
+        return isOwed() && storage.guard.expectsIdentity();
+    }
+
+    /** What was compared under the last leader says nothing of the next one's log. */
+    void forgetComparison() {
+        comparison = null;
+    }
+
     /** For a leader: whether it may take clients' requests. */
     boolean letsClientsIn(long logEnd) {
-        if (isOwed() && (isWaived || (comparison.isDone && beyond(logEnd) == null))) {
+        if (isOwed() && clears(logEnd)) {
             setOwed(false);
         }
         return !isOwed();

@@ -228,6 +228,7 @@ final class Core implements Worker, Election.Member {
         }
         leader = null;
         follower = null;
+        parts.coldTierCheck.forgetComparison();
         leaderlessSinceNs = nowNs;
         clock.forget();
     }

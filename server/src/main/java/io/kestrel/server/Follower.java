@@ -84,6 +84,7 @@ final class Follower {
 
     private long fullSinceNs = NEVER;
     private long warningDueNs = Long.MIN_VALUE;
+    private boolean hasAskedForComparison;
     private boolean mayAskAgain;
     private boolean leaderIsAnchored;
     private boolean awaitsSeals;
@@ -135,6 +136,11 @@ final class Follower {
         wantOwed = true;
         matching.onHeartbeat();
         coldTierCheck.setOwed(heartbeat.owesComparison() != 0);
+        // The leader may be the one node that cannot reach the store.
+        if (!hasAskedForComparison && replica.ledger.epochs().last() == epoch && coldTierCheck.mayCompareForLeader()) {
+            hasAskedForComparison = true;
+            coldTierCheck.compare(replica.end());
+        }
         mayAskAgain = true;
         Admissions admissions = Admissions.from(heartbeat::admissions);
         if (heartbeat.incarnation() == election.incarnation()) {
@@ -364,7 +370,7 @@ final class Follower {
                 .timeNs(node.nowNs())
                 .heartbeatQueueNs(heartbeatQueueNs)
                 .vouching((byte) replica.vouching().ordinal())
-                .waivesComparison(Wire.flag(coldTierCheck.isWaived()));
+                .waivesComparison(Wire.flag(coldTierCheck.clears(replica.end())));
         heartbeatQueueNs = -1;
         peers.send(leader);
     }

@@ -291,7 +291,7 @@ final class LossAcceptance {
                     survivors.knowTheirHistory()
                             ? "A loss has been accepted before, so this one waits for nodes {}; to give them up, start with --accept-loss="
                                     + replica.history().id()
-                            : "Every folder within reach is empty, so this waits for nodes {}; if their disks are gone too, start them on empty folders",
+                            : "Every folder within reach was empty, so this waits for nodes {}; if their disks are gone too, start them on empty folders",
                     absent(survivors.nonces()));
         }
         return may;

@@ -344,9 +344,11 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         if (!hasIt) {
             long onlyHere = cold.firstOnlyOnDisk();
             if (onlyHere >= 0) {
-                throw new KestrelException(
-                        "This disk is far behind the cold tier, but has " + Segments.name(onlyHere) + ", which the"
-                                + " store lacks and copying would drop; keep the folder aside, and accept the loss on an empty one.");
+                throw new KestrelException("This disk is behind the cold tier, but has messages in "
+                        + Segments.name(onlyHere) + ", which the"
+                        + " store lacks and copying would drop; put back " + Index.name(onlyHere) + " and its object."
+                        + " Otherwise, to end the stream with this disk, move the store's later objects aside; or, to"
+                        + " keep those, keep the folder aside, and accept the loss on an empty one.");
             }
             long hole = cold.recentHole();
             if (hole >= 0) {

@@ -24,11 +24,12 @@ record Survivors(List<Announcement> present, int clusterSize) {
         return present.size() == clusterSize;
     }
 
-    /** Empty folders are in the first history, whichever the cluster is in. */
+    /** Empty folders are in the first history, whichever the cluster is in. What one has taken from the cold tier does not count. */
     boolean knowTheirHistory() {
         return count(it -> it.history().id() != 0
                         || it.disk() == DiskState.INTACT
-                        || !it.log().equals(LogEnd.EMPTY))
+                        || it.beforeImport() != BeforeImport.NOTHING
+                        || (it.disk() != DiskState.RESTORED && !it.log().equals(LogEnd.EMPTY)))
                 > 0;
     }
 

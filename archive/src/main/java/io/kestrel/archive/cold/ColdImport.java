@@ -42,7 +42,7 @@ public final class ColdImport {
         long lowest = Math.max(committed, Math.min(cold.first(), furthestEnd));
         this.end = findEnd(lowest);
         boolean isFarBehind = end - committed > bytes(ColdTier.WINDOW_SEGMENTS + SEGMENTS_COPIED_AFRESH);
-        this.onlyOnDisk = end > committed ? firstMissing(Math.max(segments.oldest(), cold.first()), committed) : -1;
+        this.onlyOnDisk = end > committed ? firstMissing(Math.max(segments.oldest(), cold.first()), commit) : -1;
         boolean startsAfresh = isFarBehind && onlyOnDisk < 0;
         long first = end;
         while (first > (startsAfresh ? Math.max(lowest, end - bytes(SEGMENTS_COPIED_AFRESH)) : lowest)
@@ -73,7 +73,7 @@ public final class ColdImport {
         return batch.epoch();
     }
 
-    /** A segment that only this disk has, and that {@link #copy} would drop; or -1. */
+    /** A segment, or the start of one, that only this disk has, and that {@link #copy} would drop; or -1. */
     public long firstOnlyOnDisk() {
         return start == committed ? -1 : onlyOnDisk;
     }
