@@ -163,7 +163,8 @@ class TrueOutcomeTest {
     void newGatewayIsServedOnceAnOutageIsOver() {
         Caller flooding = first.awaitOpen(first.client.gateway(1));
         first.cutOff();
-        for (int burst = 0; burst < 3; burst++) {
+        // Until the outbox is full, and a whole timeout has passed with nothing sent.
+        for (int burst = 0; burst < 6; burst++) {
             LongStream.range(0, 4000).forEach(_ -> flooding.publish(Desk.message("-")));
             rig.world.runFor(2 * SECOND);
         }
