@@ -82,6 +82,22 @@ class AcceptLossTest {
     }
 
     @Test
+    @KnownIssue("wrong-16")
+    void publisherStaysFencedThoughThatFenceWasLostAndItsSuccessorIsAway() {
+        begin(false);
+        Folder copy = settledCopyOf(2);
+        Writer successor = cluster.writer(writer.publisher.client());
+        cluster.await("it is open", () -> successor.publisher.state() == Publisher.State.OPEN);
+        successor.program.pause();
+        cluster.sites.forEach(Site::wipe);
+        site(2).comeBackWith(copy);
+
+        acceptLossOn(0);
+
+        assertThat(writer.publish(1).failures).containsExactly(Failure.FENCED);
+    }
+
+    @Test
     void gatewayThatGoesOnFromLostNumbersIsToldOfTheLoss() {
         begin(false);
         Folder copy = settledCopyOf(2);

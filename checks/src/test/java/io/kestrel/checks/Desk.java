@@ -35,6 +35,10 @@ final class Desk {
         rig.fabric.cut(rig.hosts.get(node), host);
     }
 
+    void hear(int node) {
+        rig.fabric.mend(rig.hosts.get(node), host);
+    }
+
     void mend() {
         rig.hosts.forEach(node -> rig.fabric.mend(host, node));
     }

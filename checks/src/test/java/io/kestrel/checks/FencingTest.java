@@ -46,6 +46,27 @@ class FencingTest {
     }
 
     @Test
+    @KnownIssue("wrong-7")
+    void openingThatWasHeldUpFencesNoNewerOneThoughTheNodesHaveRestarted() {
+        Desk patient = new Desk(rig, 60 * SECOND).cutOff();
+        Caller older = patient.client.gateway(1);
+        older.publish(Desk.message("stale"));
+        rig.world.runFor(3 * SECOND);
+        Caller newer = second.awaitOpen(second.client.gateway(1));
+        new Sender(rig, rig.outside, 2).awaitOpen().publish(10 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
+        for (int id = 0; id < Rig.NODES; id++) {
+            rig.programs[id].kill();
+            rig.start(id);
+            rig.world.runFor(SECOND);
+        }
+
+        patient.mend();
+        patient.awaitLast(older);
+
+        assertThat(second.publish(newer, "fresh")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
     void openingThatBeganLaterFencesOneThatGotThroughFirst() {
         Desk earlier = new Desk(rig, 60 * SECOND).cutOff();
         Desk later = new Desk(rig, 60 * SECOND).cutOff();

@@ -167,12 +167,7 @@ class MissingOrExpiredTest {
 
     @Test
     void leaderThatKeepsLessThanItsPeersCallsNoRetryExpiredOrSequenced() {
-        publishWithBudgets(12, 1000, 1000);
-        while (!cluster.sites.getFirst().is(NodeState.Role.LEADER)) {
-            cluster.sites.stream()
-                    .filter(site -> site.is(NodeState.Role.LEADER))
-                    .forEach(site -> restart(site, 1000L * SEGMENT, true));
-        }
+        leadWithTheSmallestArchive();
 
         assertThat(retryOfTheFirstNumber()).containsExactly(Failure.MISSING);
     }
@@ -202,6 +197,23 @@ class MissingOrExpiredTest {
                 acknowledged.headMap(acknowledged.lastKey() - 6L * SEGMENT).size();
 
         assertThat(cluster.writer(1).retry(onDisk, "other bytes").failures).containsExactly(Failure.CONFLICT);
+    }
+
+    @Test
+    @KnownIssue("wrong-3")
+    void leaderThatKeepsLessThanItsPeersComparesARetryWithTheirCopy() {
+        leadWithTheSmallestArchive();
+
+        assertThat(retryOfTheFirstNumber()).containsExactly(Failure.CONFLICT);
+    }
+
+    private void leadWithTheSmallestArchive() {
+        publishWithBudgets(12, 1000, 1000);
+        while (!cluster.sites.getFirst().is(NodeState.Role.LEADER)) {
+            cluster.sites.stream()
+                    .filter(site -> site.is(NodeState.Role.LEADER))
+                    .forEach(site -> restart(site, 1000L * SEGMENT, true));
+        }
     }
 
     private List<Failure> retryOfTheFirstNumber() {

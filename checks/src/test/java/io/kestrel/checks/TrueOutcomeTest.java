@@ -10,6 +10,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.sim.world.Drive;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -104,6 +105,26 @@ class TrueOutcomeTest {
 
         assertThat(duplicates(other)).containsExactly(false, true);
         assertThat(duplicates(one)).containsExactly(true, false, true);
+    }
+
+    @Test
+    @KnownIssue("wrong-14")
+    void twinThatResendsToALeaderWhichHasForgottenTheNumberIsNotToldOfADuplicate() {
+        Desk patient = new Desk(rig, 60 * SECOND);
+        Caller only = patient.awaitOpen(patient.client.twin(1));
+        IntStream.range(0, Rig.NODES).forEach(patient::deafenTo);
+        only.publish(1, Desk.message("result 1"));
+        new Sender(rig, rig.outside, 2).awaitOpen().publish(10 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
+        for (int id = 0; id < Rig.NODES; id++) {
+            rig.programs[id].kill();
+            rig.start(id);
+            rig.world.runFor(SECOND);
+        }
+
+        IntStream.range(0, Rig.NODES).forEach(patient::hear);
+        patient.awaitLast(only);
+
+        assertThat(duplicates(only)).containsExactly(false);
     }
 
     @Test
