@@ -10,6 +10,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.sim.world.Drive;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -107,6 +108,26 @@ class TrueOutcomeTest {
     }
 
     @Test
+    @KnownIssue("wrong-14")
+    void twinThatResendsToALeaderWhichHasForgottenTheNumberIsNotToldOfADuplicate() {
+        Desk patient = new Desk(rig, 60 * SECOND);
+        Caller only = patient.awaitOpen(patient.client.twin(1));
+        IntStream.range(0, Rig.NODES).forEach(patient::deafenTo);
+        only.publish(1, Desk.message("result 1"));
+        new Sender(rig, rig.outside, 2).awaitOpen().publish(10 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
+        for (int id = 0; id < Rig.NODES; id++) {
+            rig.programs[id].kill();
+            rig.start(id);
+            rig.world.runFor(SECOND);
+        }
+
+        IntStream.range(0, Rig.NODES).forEach(patient::hear);
+        patient.awaitLast(only);
+
+        assertThat(duplicates(only)).containsExactly(false);
+    }
+
+    @Test
     void whatATwinSentAheadOfTheOtherGetsInOnceThatHasFilledTheGap() {
         Caller ahead = second.awaitOpen(second.client.twin(1));
         assertThat(second.publish(ahead, 2, "two")).isInstanceOf(Outcome.Unknown.class);
@@ -163,7 +184,8 @@ class TrueOutcomeTest {
     void newGatewayIsServedOnceAnOutageIsOver() {
         Caller flooding = first.awaitOpen(first.client.gateway(1));
         first.cutOff();
-        for (int burst = 0; burst < 3; burst++) {
+        // Until the outbox is full, and a whole timeout has passed with nothing sent.
+        for (int burst = 0; burst < 6; burst++) {
             LongStream.range(0, 4000).forEach(_ -> flooding.publish(Desk.message("-")));
             rig.world.runFor(2 * SECOND);
         }
