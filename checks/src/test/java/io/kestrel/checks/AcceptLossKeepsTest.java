@@ -28,6 +28,8 @@ class AcceptLossKeepsTest extends LossScenario {
     @ValueSource(booleans = {false, true})
     void flagThatWasLeftOverDoesNotGiveUpASlowHostWhenTheOthersAreEmpty(boolean hasColdTier) {
         begin(1, hasColdTier);
+        writer.publish(200);
+        cluster.world.runFor(SECOND);
         site(2).kill();
         site(0).wipe();
         site(1).wipe();
