@@ -1,4 +1,6 @@
-# Every bug found so far
+# The bugs that were found up to 9013643
+
+Later ones have a file each: see [the index](README.md).
 
 The first version ran at once, and passed its process tests and its benchmark's checks. All of these were in it or came
 soon after. The process tests and the benchmark found none of them.
@@ -153,7 +155,7 @@ and `nodeThatHasLostItsStartRecordDoesNotFetchWhatHasGoneCold`. Each fails with 
 
 ## Open
 
-None that is known loses data or gives a wrong answer.
+The [README's known issues](../README.md#known-issues) are the current list. These are older, and say what is known of each.
 
 | bug | to repeat | what is known |
 |---|---|---|
@@ -164,11 +166,6 @@ None that is known loses data or gives a wrong answer.
 | A leader that passes the upload lease on may have one segment uploaded twice | `SlowStoreScenarioTest` | It does not wait for its read-back. Only the work is lost |
 | On an overloaded host, 155 of a `Gateway`'s outcomes came up to 0.32 s late, and rubbish datagrams once coincided with an election | the check of e3c8d47 | Not traced, and not fixed. Both rules held in the next check, but that host was quieter |
 | On an overloaded host a live leader is sometimes voted out | 18 busy loops on 8 cores: 1 run of 48; perhaps [the check of 2d894bc](audit.md#the-check-of-2d894bc), finding 2 | It follows a stall of the leader that outlasts the timeout: [election-timeout.md](election-timeout.md) |
-
-## Left as limits
-
-docs/promises.md and docs/security.md state these: both twins may be told "duplicate"; after a forward jump of a majority's clocks, timestamps stand still until real time catches up;  a local publisher can stop a
-node by truncating its shared memory.
 
 **What to learn from it.** Reading found more wrong answers than running did, and most were in the client and at the
 edges, not in the election. The one consensus bug that the simulator found took 40,000 seeds, until a fault was aimed at it.
