@@ -83,7 +83,11 @@ public final class Catalog {
         Disk.File existing = disk.open(name);
         syncedName = existing == null ? "" : syncedName;
         try (Disk.File file = existing != null ? existing : disk.create(name, fileBytes)) {
-            int at = load(file, imprint.segment());
+            // A bad block is written afresh. The other records that it held are fetched from the peers when they are
+            // missed.
+            int at = offset(imprint.segment()) % block.capacity();
+            block.setMemory(0, block.capacity(), (byte) 0);
+            BadSectors.readBlock(file, offset(imprint.segment()) - at, block, 0, block.capacity());
             imprint.write(block, at);
             file.write(offset(imprint.segment()) - at, block, 0, block.capacity());
             file.sync();

@@ -126,7 +126,8 @@ public final class Recovery {
             // A killed process may have left writes that can be read but would not survive a power loss.
             file.sync();
             for (long start = segment; start < segment + geometry.segmentBytes(); start = chain.position()) {
-                int bytes = read(file, start - segment);
+                int bytes = read(file, start - segment, (int)
+                        Math.min(strides.capacity(), segment + geometry.segmentBytes() - start));
                 int offset = 0;
                 while (chain.extend(strides, offset, bytes - offset) == Chain.Link.JOINED) {
                     listener.onBatch(chain.batch());
@@ -142,13 +143,8 @@ public final class Recovery {
         }
     }
 
-    /** A sector that cannot be read may lie beyond the log's end, where it need not keep the node from starting. */
-    private int read(Disk.File file, long offset) {
-        try {
-            return file.read(offset, strides, 0, (int) Math.min(strides.capacity(), geometry.segmentBytes() - offset));
-        } catch (UncheckedIOException e) {
-            return file.read(offset, strides, 0, geometry.strideBytes());
-        }
+    private int read(Disk.File file, long offset, int bytes) {
+        return BadSectors.read(file, offset, strides, bytes, segments.disk().blockBytes());
     }
 
     /** The furthest commit position that a sound batch of that segment states, from that position to the first blank stride. */
@@ -159,7 +155,7 @@ public final class Recovery {
             for (long at = from;
                     file != null && stated >= 0 && at < segment + geometry.segmentBytes();
                     at = geometry.strideEnd(at)) {
-                int bytes = file.read(geometry.strideStart(at) - segment, strides, 0, geometry.strideBytes());
+                int bytes = read(file, geometry.strideStart(at) - segment, geometry.strideBytes());
                 stated = Math.max(statedInStride(at, bytes), at == from ? 0 : -1);
                 commit = Math.max(commit, stated);
             }
@@ -213,7 +209,7 @@ public final class Recovery {
         Chain chain = new Chain(geometry);
         chain.startAt(segment);
         try (Disk.File file = segments.disk().open(Segments.name(segment))) {
-            int bytes = file == null ? 0 : file.read(0, strides, 0, geometry.strideBytes());
+            int bytes = file == null ? 0 : read(file, 0, geometry.strideBytes());
             if (chain.extend(strides, 0, bytes) != Chain.Link.JOINED) {
                 return null;
             }

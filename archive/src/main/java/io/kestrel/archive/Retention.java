@@ -187,8 +187,9 @@ public final class Retention {
         dueEnd = Math.min(filesEnd - keptBytes, Math.min(mayGoEnd, custody.sealedEnd()));
         // Such damage may also be what keeps the segment from being sealed.
         boolean isBeyondRepair = segments.damaged().lower(custody.peersOldest()) != null;
+        boolean isSpoilt = isBeyondRepair && segments.damaged().lower(next) != null;
         boolean makesRoom = policy.expireBySize()
-                ? filesEnd - segments.oldest() > policy.budgetBytes() || isBeyondRepair
+                ? filesEnd - segments.oldest() > policy.budgetBytes() || isSpoilt
                 : next <= Math.min(dueEnd, custody.heldEnd());
         boolean expires = next <= mayGoEnd
                 && (next <= custody.sealedEnd() || isBeyondRepair)
@@ -200,7 +201,11 @@ public final class Retention {
         if (expires) {
             segments.expireBefore(next, resets);
         }
-        return releaseSetAside(settled, resets) || expires;
+        long wantedBytes = filesEnd - segments.oldest();
+        boolean isOverBudget = policy.expireBySize()
+                && (wantedBytes + segments.aside().bytesBefore(NEVER) > policy.budgetBytes()
+                        || wantedBytes > capacityBytes);
+        return releaseSetAside(isOverBudget, settled, resets) || expires;
     }
 
     /** Whether the node would keep the segment that ends at its log's start, were it there. */
@@ -240,15 +245,15 @@ public final class Retention {
         return wallClock.nanoTime() - timeNs > policy.ageNs();
     }
 
-    /** Age takes the oldest file first, and the newest files are spares. The janitor has the proof by the store. */
-    private boolean releaseSetAside(long settled, int resets) {
+    /** Age and size take the oldest file first, and the newest files are spares. The janitor has the proof by the store. */
+    private boolean releaseSetAside(boolean isOverBudget, long settled, int resets) {
         SetAside aside = segments.aside();
         if (aside.isEmpty()) {
             asideTimesNs.clear();
             return false;
         }
-        for (String name : new String[] {aside.firstFrom(segments.oldest()), aside.firstFrom(0), aside.last()}) {
-            if (name != null && (policy.expireBySize() || isOldOrEmpty(name) || isInLogAgain(name, settled, resets))) {
+        for (String name : new String[] {aside.firstFrom(0), aside.firstFrom(segments.oldest()), aside.last()}) {
+            if (name != null && (isOverBudget || isOldOrEmpty(name) || isInLogAgain(name, settled, resets))) {
                 aside.release(name);
                 asideTimesNs.remove(name);
                 return true;

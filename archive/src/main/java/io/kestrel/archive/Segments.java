@@ -122,6 +122,10 @@ public final class Segments implements Shelf {
         return new Catalog(disk, memory, geometry);
     }
 
+    public Bookmark bookmark(String name, int count, Memory memory) {
+        return new Bookmark(new Slots(disk, memory, name, count), name, count);
+    }
+
     public Expiry expiry() {
         return expiry;
     }

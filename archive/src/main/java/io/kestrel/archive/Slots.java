@@ -1,6 +1,8 @@
 package io.kestrel.archive;
 
 import io.kestrel.log.Memory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -26,19 +28,27 @@ public final class Slots {
         this.block = memory.allocate(disk.blockBytes());
     }
 
-    /** The latest intact version, which is durable when this returns; null if there is none. */
+    /** The latest intact version, which is durable when this returns; null if there is none. A file that cannot be read is not taken for that. */
     public long[] read() {
         long[] latest = null;
+        boolean hasBadSlot = false;
         try (Disk.File file = disk.open(name)) {
             for (int slot = 0; file != null && slot < 2; slot++) {
-                int bytes = block.capacity();
-                if (file.read((long) slot * bytes, block, 0, bytes) == bytes && isIntact()) {
+                int bytes = readSlot(file, slot);
+                hasBadSlot |= bytes < 0;
+                if (bytes == block.capacity() && isIntact()) {
                     if (latest == null || block.getLong(SERIAL) > serial) {
                         serial = block.getLong(SERIAL);
                         latest = new long[count];
                         Arrays.setAll(latest, i -> block.getLong(VALUES + i * Long.BYTES));
                     }
                 }
+            }
+            if (hasBadSlot && latest == null) {
+                throw new UncheckedIOException(
+                        "cannot read the file " + name
+                                + " in the data folder; check the disk, and if it has failed, replace it",
+                        new IOException("unreadable"));
             }
             if (file != null) {
                 file.sync();
@@ -63,7 +73,7 @@ public final class Slots {
         try (Disk.File file = disk.open(name)) {
             return file != null
                     && IntStream.range(0, 2)
-                            .allMatch(slot -> file.read((long) slot * bytes, block, 0, bytes) == bytes
+                            .allMatch(slot -> readSlot(file, slot) == bytes
                                     && isIntact()
                                     && IntStream.range(used, bytes).allMatch(at -> block.getByte(at) == 0));
         }
@@ -90,6 +100,10 @@ public final class Slots {
         if (existing == null) {
             disk.syncFolder();
         }
+    }
+
+    private int readSlot(Disk.File file, int slot) {
+        return BadSectors.readBlock(file, (long) slot * block.capacity(), block, 0, block.capacity());
     }
 
     private boolean isIntact() {

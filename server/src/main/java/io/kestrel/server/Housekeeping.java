@@ -19,6 +19,7 @@ final class Housekeeping implements Worker {
     private final Network network;
     private final DiskWriter writer;
     private final Retention retention;
+    private final Runnable reviewExpiryDelay;
     /** Null with a cold tier. */
     private final Backfill backfill;
 
@@ -35,6 +36,7 @@ final class Housekeeping implements Worker {
             Network network,
             DiskWriter writer,
             Retention retention,
+            Runnable reviewExpiryDelay,
             Backfill backfill,
             Spares spares,
             Scrubber scrubber,
@@ -44,6 +46,7 @@ final class Housekeeping implements Worker {
         this.network = network;
         this.writer = writer;
         this.retention = retention;
+        this.reviewExpiryDelay = reviewExpiryDelay;
         this.backfill = backfill;
         this.spares = spares;
         this.scrubber = scrubber;
@@ -63,6 +66,7 @@ final class Housekeeping implements Worker {
             witness.lookForFile();
         }
         if (nowNs >= reviewDueNs) {
+            reviewExpiryDelay.run();
             reviewDueNs = retention.review(durable, nowNs) ? nowNs : nowNs + REVIEW_NS;
         }
         dueNs = Math.min(reviewDueNs, Math.min(spares.prepare(durable, nowNs), scrubber.poll(durable, nowNs)));

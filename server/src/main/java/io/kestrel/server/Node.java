@@ -27,6 +27,7 @@ import io.kestrel.server.storage.Backfill;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.storage.Scrubber;
+import io.kestrel.server.tiering.ExpiryDelay;
 import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
@@ -203,6 +204,9 @@ public final class Node implements AutoCloseable {
         StreamReader reader = storage.ownReader(ReadGate.OPEN);
         Retention retention = new Retention(
                 storage.segments, policy, keeping, reader, host.memory(), archives::majorityTimeNs, counters);
+        ExpiryDelay delay = new ExpiryDelay(node, archives, storage.segments);
+        Runnable reviewDelay =
+                () -> delay.review(storage.terms.isCurrent(node.nowNs()), storage.terms.commit(), vitals.stampNs());
         retention.review(writer.durable(), node.nowNs());
         Spares spares = new Spares(
                 storage.segments,
@@ -227,6 +231,7 @@ public final class Node implements AutoCloseable {
                 storage.terms,
                 reader,
                 inspector,
+                writer.durable(),
                 writer::rewriteTail);
         Backfill backfill = null;
         if (storage.store == null) {
@@ -239,7 +244,7 @@ public final class Node implements AutoCloseable {
             resources.add(backfill::close);
         }
         workers.add(new Housekeeping(
-                host.clock(), network, writer, retention, backfill, spares, scrubber, storage.witness));
+                host.clock(), network, writer, retention, reviewDelay, backfill, spares, scrubber, storage.witness));
         return retention;
     }
 

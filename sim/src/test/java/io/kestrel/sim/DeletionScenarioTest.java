@@ -106,6 +106,27 @@ class DeletionScenarioTest {
     }
 
     @Test
+    void expiryBySizeIsNoProofWhileTheNodeIsWithinItsBudget() {
+        letNodeThatKeepsLessLead();
+        Tools.restartWithBudget(stage.venue, first, 1000, true);
+        stage.awaitSegments(20);
+        second.kill();
+        stage.damage.flipBit(first, 2L * SEGMENT + 100);
+        stage.await("it is found", () -> first.count(Counter.DAMAGED_STRIDES) > 0);
+        stage.world.runFor(SECOND);
+        assertThat(first.state().oldest()).isZero();
+
+        second.start();
+        stage.await("it is repaired", () -> first.firstLacking(10L * SEGMENT) < 0);
+        first.kill();
+        stage.awaitSegments(20);
+        second.kill();
+        first.start();
+        stage.awaitSegments(4);
+        assertThat(filesAside(first)).contains("0000000000000000.0.aside");
+    }
+
+    @Test
     void damageOnTheLargestDiskIsRepairedFromTheStoreAndSkipsNoSecondLook() {
         stage = stageOfLastCopies(Plan.cold(3, Plan.Retention.GO_COLD));
         Member large = stage.followers().getLast();

@@ -9,6 +9,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.check.Entry;
+import io.kestrel.sim.world.Mark;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -163,6 +164,49 @@ class ExpiryScenarioTest {
     }
 
     @Test
+    void retentionThatIsShortenedOnAMajorityLeavesTimeToUndoIt() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.awaitSegments(30);
+        stage.gateway.finish();
+        stage.followers().forEach(member -> restartWithRetention(member, MS));
+
+        stage.world.runFor(12 * SECOND);
+
+        assertThat(firstInStore()).isZero();
+        stage.finish();
+    }
+
+    @Test
+    void shorterRetentionTakesEffectAfterItsGrace() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE, 6 * SECOND, 16));
+        stage.awaitSegments(30);
+        stage.gateway.finish();
+        stage.followers().forEach(member -> restartWithRetention(member, 5 * SECOND));
+
+        stage.await("something has expired", () -> stage.world.count(Mark.EXPIRED_IN_STORE) > 0);
+    }
+
+    @Test
+    void messagesThatWereStampedWhileOneSlowClockHeldTimeBackAreKeptForTheWholeRetention() {
+        long retentionNs = 6 * SECOND;
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE, retentionNs, 1000));
+        Member down = stage.leader();
+        stage.followers().getFirst().machine.jumpWallClock(-3600 * SECOND);
+        stage.world.runFor(500 * MS);
+        down.kill();
+        stage.world.runFor(retentionNs);
+        long young = stage.venue.chronicle.end();
+        stage.awaitSegments(10);
+
+        down.start();
+        stage.world.runFor(4 * SECOND);
+
+        assertThat(stage.venue.members).allMatch(member -> member.state().oldest() <= young);
+        stage.venue.await(
+                "they go in the end", 3 * retentionNs, () -> down.state().oldest() > young);
+    }
+
+    @Test
     void nothingIsDeletedFromTheStoreOnceAllClocksAreRightAgain() {
         stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
         stage.awaitSegments(30);
@@ -247,6 +291,17 @@ class ExpiryScenarioTest {
         stage.venue.members.forEach(Member::start);
         stage.await("all are back", () -> stage.venue.members.stream().allMatch(Member::hasStanding));
         stage.awaitService();
+    }
+
+    private void restartWithRetention(Member member, long retentionNs) {
+        Cluster right = stage.venue.cluster;
+        member.ownCluster = new Cluster(
+                right.id(),
+                right.nodes(),
+                right.relays(),
+                Plan.cold(3, Plan.Retention.GO_COLD, retentionNs, 16).settings());
+        member.kill();
+        member.start();
     }
 
     private long firstInStore() {

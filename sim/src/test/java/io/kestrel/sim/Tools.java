@@ -41,6 +41,10 @@ final class Tools {
     }
 
     static Plan withoutScrub(Plan p, boolean catchUpPriority) {
+        return withScrub(p, 0, catchUpPriority);
+    }
+
+    static Plan withScrub(Plan p, long bytesPerSecond, boolean catchUpPriority) {
         Settings s = p.settings();
         Settings t = new Settings(
                 s.segmentBytes(),
@@ -56,7 +60,7 @@ final class Tools {
                 s.expireBySize(),
                 s.spareSegments(),
                 s.replayBytesPerSecond(),
-                0,
+                bytesPerSecond,
                 s.cold(),
                 s.sharedMemory(),
                 s.impairment(),

@@ -1,5 +1,6 @@
 package io.kestrel.server.storage;
 
+import io.kestrel.archive.Bookmark;
 import io.kestrel.archive.Inspector;
 import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Segments;
@@ -17,7 +18,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds rot by re-reading the archive as fast as the operator and the {@link DiskScheduler} allow, and replaces damaged strides with a peer's. */
+/**
+ * Finds rot by re-reading the archive as fast as the operator and the {@link DiskScheduler} allow, and replaces damaged strides with a peer's.
+ * It keeps its place across restarts. A start reads only the log's end, and a disk is likeliest to have changed while its node was down, so the
+ * first round is hurried.
+ */
 public final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
@@ -26,6 +31,11 @@ public final class Scrubber {
     private static final int MIN_ROUND_STRIDES = 1024;
     /** One stride of memory is checked this often at the most, and never more often than one of the disk. */
     private static final long MEMORY_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** The least pace of the first round, if the disk has nothing more urgent to do. */
+    private static final long HURRIED_BYTES_PER_SECOND = 128 << 20;
+
+    private static final long SAVE_GAP_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final Counters counters;
     private final ReadGate gate;
@@ -39,9 +49,15 @@ public final class Scrubber {
     private final Ring ring;
     private final UnsafeBuffer scrubbed;
     private final long scrubGapNs;
+    private final long hurriedGapNs;
+    private final Bookmark bookmark;
 
     private int pieceBytes;
     private long scrubAt;
+    /** How much is left of the first round. */
+    private long hurriedBytes;
+
+    private long saveDueNs;
     private long memoryAt;
     private long memoryDueNs = Long.MIN_VALUE;
     private long settledEnd;
@@ -62,6 +78,7 @@ public final class Scrubber {
             TermBuffers terms,
             StreamReader reader,
             Inspector inspector,
+            long durable,
             Runnable rewriteTail) {
         this.counters = counters;
         this.gate = gate;
@@ -75,7 +92,13 @@ public final class Scrubber {
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.scrubbed = host.memory().allocate(geometry.strideBytes());
         this.scrubGapNs = bytesPerSecond == 0 ? 0 : (long) (1e9 * geometry.strideBytes() / bytesPerSecond);
+        this.hurriedGapNs = Math.min(scrubGapNs, (long) (1e9 * geometry.strideBytes() / HURRIED_BYTES_PER_SECOND));
+        this.hurriedBytes = geometry.strideStart(durable) - segments.oldest();
+        this.bookmark = segments.bookmark("scrubbed", 1, host.memory());
+        // Files that are missing from the log's start are known at once, and need not wait for their turn.
+        this.scrubAt = segments.firstFile() > segments.oldest() ? 0 : geometry.segmentStart(bookmark.get(0));
         this.roundStartedNs = host.clock().nanoTime();
+        this.saveDueNs = roundStartedNs + SAVE_GAP_NS;
         this.scrubDueNs = bytesPerSecond == 0 ? Long.MAX_VALUE : roundStartedNs;
     }
 
@@ -97,12 +120,14 @@ public final class Scrubber {
 
     /** Only strides that are whole, committed and durable, which the writer will never touch again. */
     private void scrub(long durable, long nowNs) {
-        scrubDueNs = nowNs + scrubGapNs;
+        scrubDueNs = nowNs + (hurriedBytes > 0 ? hurriedGapNs : scrubGapNs);
         scrubAt = Math.max(scrubAt, segments.oldest());
         int resetsBefore = segments.resets();
         long end = Math.min(durable, reader.commit());
         if (scrubAt + geometry.strideBytes() > end) {
-            if (end > 0 && nowNs - roundStartedNs >= MIN_ROUND_STRIDES * scrubGapNs && enter(nowNs)) {
+            boolean isDue = (hurriedBytes > 0 && end >= segments.oldest() + hurriedBytes)
+                    || nowNs - roundStartedNs >= MIN_ROUND_STRIDES * scrubGapNs;
+            if (end > 0 && isDue && enter(nowNs)) {
                 scrubTail(end);
                 scrubAt = 0;
                 roundStartedNs = nowNs;
@@ -123,6 +148,13 @@ public final class Scrubber {
             scrubDueNs = nowNs;
         }
         scrubAt += geometry.strideBytes();
+        hurriedBytes -= hurriedBytes > 0 ? geometry.strideBytes() : 0;
+        if (scrubAt == geometry.segmentStart(scrubAt) && nowNs >= saveDueNs) {
+            saveDueNs = nowNs + SAVE_GAP_NS;
+            // Damage is known only in memory, so the next process must find again what is not yet repaired.
+            Long unrepaired = segments.damaged().ceiling(0L);
+            bookmark.save(unrepaired == null ? scrubAt : Math.min(scrubAt, unrepaired));
+        }
     }
 
     /**

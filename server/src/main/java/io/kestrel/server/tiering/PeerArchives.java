@@ -16,6 +16,8 @@ public final class PeerArchives {
     private final long[] times;
     private final long startedNs;
 
+    private volatile long delayNs;
+
     public PeerArchives(Context node) {
         this.node = node;
         this.accounts = new Account[node.cluster().size()];
@@ -40,7 +42,12 @@ public final class PeerArchives {
 
     /** What this node's own clock and setting would keep. */
     public long keepsFromNs() {
-        return node.host().wallClock().nanoTime() - node.settings().retentionNs();
+        return node.host().wallClock().nanoTime() - node.settings().retentionNs() - delayNs;
+    }
+
+    /** From {@link ExpiryDelay}. */
+    void keepLongerBy(long newDelayNs) {
+        delayNs = newDelayNs;
     }
 
     /**

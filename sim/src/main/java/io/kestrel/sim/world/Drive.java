@@ -29,6 +29,8 @@ public final class Drive {
     private long busyUntilNs;
     private int stepsUntilCrash;
     private Runnable crash;
+    private Inode badFile;
+    private int badOffset;
 
     /** A write that has just been made, and is not synced yet, with the bytes that were there before. */
     public record Write(String file, int offset, byte[] bytes, byte[] replaced) {}
@@ -125,7 +127,18 @@ public final class Drive {
         watchers.addLast(watcher);
     }
 
+    /** One sector of that file cannot be read until it is written again. */
+    public void spoilSector(String file, int offset) {
+        badFile = folder.find(file);
+        badOffset = offset;
+    }
+
+    boolean isBad(Inode file, long offset, int length) {
+        return file == badFile && offset <= badOffset && badOffset < offset + length;
+    }
+
     void write(Inode file, int offset, byte[] bytes) {
+        badFile = isBad(file, offset, bytes.length) ? null : badFile;
         String name = watchers.isEmpty() ? null : folder.nameOf(file);
         if (name == null) {
             file.write(offset, bytes);

@@ -153,6 +153,9 @@ final class SimDisk implements Disk {
             requireUsable(offset | at | length);
             stepUnlocked();
             mayFail("read");
+            if (drive.isBad(inode, offset, length)) {
+                throw failure("read failed: Input/output error");
+            }
             int bytes = Math.clamp(inode.live.length - offset, 0, length);
             if (bytes > 0) {
                 into.putBytes(at, inode.live, (int) offset, bytes);

@@ -1,0 +1,42 @@
+package io.kestrel.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.Counter;
+import io.kestrel.sim.check.Holder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One sector of a follower's disk fails to read until it is written again. */
+class BadSectorTest {
+    private static final int SEGMENT = 16 << 10;
+
+    private final Stage stage = new Stage(Plan.plain(3, SEGMENT));
+    private final Member member = stage.followers().getFirst();
+
+    /** The log ends in segment 6, and segment 7 is a spare. */
+    @ParameterizedTest
+    @CsvSource({"7, 1024", "6, 0", "5, 5000", "ballot, 0", "ballot, 512", "start, 0"})
+    void nodeStartsAndRejoins(String file, int offset) {
+        stage.await("segment 6 is begun", () -> member.state().durable() > 6L * SEGMENT + 1000);
+        stage.damage.stop(member, false, "has a bad sector");
+        member.drive.spoilSector(
+                file.length() == 1 ? Holder.segmentName(Long.parseLong(file) * SEGMENT) : file, offset);
+
+        member.start();
+
+        assertThat(member.isRunning()).isTrue();
+        stage.finish();
+    }
+
+    @Test
+    void sealingGoesOnPastABadBlockOfSeals() {
+        stage.await("a segment is sealed", () -> member.count(Counter.SEALED_END) == SEGMENT);
+        member.drive.spoilSector("0000000000000000.imprints", 0);
+
+        stage.await("more are sealed", () -> member.count(Counter.SEALED_END) > 6L * SEGMENT);
+
+        stage.finish();
+    }
+}

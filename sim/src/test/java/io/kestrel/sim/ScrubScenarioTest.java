@@ -1,0 +1,48 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.Counter;
+import org.junit.jupiter.api.Test;
+
+/** The scrub gets round an archive that is large for its pace, however often the node is restarted. */
+class ScrubScenarioTest {
+    private static final int SEGMENT = 16 << 10;
+
+    private final Stage stage = new Stage(Tools.withScrub(Plan.plain(3, SEGMENT), SEGMENT, true));
+    private final Member member = stage.followers().getFirst();
+
+    @Test
+    void rotFromWhileTheNodeWasDownIsFoundAtOnce() {
+        stopAndRot();
+
+        member.start();
+
+        stage.await("it is repaired", () -> member.count(Counter.REPAIRED_STRIDES) > 0);
+    }
+
+    @Test
+    void nodeThatIsRestartedMoreOftenThanARoundTakesStillGetsRound() {
+        stopAndRot();
+        stage.faults.slowReads(member, 60 * MS, 1000 * SECOND);
+
+        for (int life = 0; life < 10 && member.count(Counter.DAMAGED_STRIDES) == 0; life++) {
+            member.kill();
+            member.start();
+            stage.world.runFor(3 * SECOND);
+        }
+
+        assertThat(member.count(Counter.DAMAGED_STRIDES)).isPositive();
+    }
+
+    private void stopAndRot() {
+        stage.awaitSegments(30);
+        stage.awaitSegments(30);
+        stage.gateway.finish();
+        stage.world.runFor(100 * MS);
+        member.kill();
+        stage.damage.flipBit(member, 45L * SEGMENT + 100);
+    }
+}
