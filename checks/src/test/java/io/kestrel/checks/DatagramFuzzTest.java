@@ -12,6 +12,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Network;
+import io.kestrel.transport.Open;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Seal;
 import io.kestrel.transport.Secret;
@@ -87,7 +88,8 @@ class DatagramFuzzTest {
             int type = data.consumeInt(0, Request.REVOKE + 1);
             int client = data.pickValue(
                     new int[] {type == Request.BEGIN ? epoch : HOSTILE, HONEST, (int) mischief.number()});
-            int bytes = data.consumeBoolean() ? data.consumeInt(0, 2100) : 0;
+            int bytes =
+                    data.consumeBoolean() ? data.consumeInt(0, 2100) : type == Request.OPEN ? Open.PAYLOAD_BYTES : 0;
             Request.putHeader(
                     pipe.out(),
                     pipe.written(),
@@ -136,8 +138,7 @@ class DatagramFuzzTest {
     @FuzzTest(maxDuration = "2m")
     void lyingPeerStopsANodeOnlyByABrokenInvariant(FuzzedDataProvider data) {
         Mischief mischief = serve(data);
-        Forger forger = new Forger(rig);
-        Seal seal = forger.peerSeal();
+        Forger forger = new Forger(rig).overhearPeers();
         Arrays.stream(rig.programs).forEach(program -> program.mayDieOf(IllegalStateException.class::isInstance));
         while (mischief.goesOn()) {
             honest.offer();
@@ -159,7 +160,7 @@ class DatagramFuzzTest {
             long port = data.consumeInt(0, 3) == 3
                     ? rig.cluster.replicatorAddress(to, (to + 1) % Rig.NODES)
                     : rig.cluster.peerAddress(to);
-            forger.send(rig.outside.address(1), port, seal);
+            forger.sendAsPeer(to, port);
             mischief.maybeSendRaw(rig.outside.address(1), port);
         }
         rig.world.runFor(10 * World.MS);

@@ -47,6 +47,10 @@ record Status(Cluster cluster, Operator.Answers answers) {
         } else {
             advice().withLeader().ifPresent(advice -> json.put("advice", advice));
         }
+        List<String> differences = advice().differences();
+        if (!differences.isEmpty()) {
+            differences.forEach(json.putArray("differences")::add);
+        }
         return json;
     }
 
@@ -61,6 +65,7 @@ record Status(Cluster cluster, Operator.Answers answers) {
     String text() {
         List<String> lines = new ArrayList<>();
         lines.add(headline());
+        lines.addAll(advice().differences());
         lines.add("");
         lines.add(ROW.formatted("node", "address", "role", "durable", "").stripTrailing());
         for (int id = 0; id < cluster.size(); id++) {

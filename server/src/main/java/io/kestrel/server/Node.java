@@ -181,8 +181,8 @@ public final class Node implements AutoCloseable {
         Core.Parts parts = new Core.Parts(
                 replica,
                 handoffs,
-                addReplicators(node, storage),
-                new Recalls(archive, counters),
+                addReplicators(node, storage, peers.challenges),
+                archive,
                 retention,
                 keeping,
                 keeping.coldTierCheck,
@@ -248,10 +248,11 @@ public final class Node implements AutoCloseable {
         return retention;
     }
 
-    private Replicator[] addReplicators(Context node, Storage storage) {
+    private Replicator[] addReplicators(Context node, Storage storage, Challenges challenges) {
         Replicator[] replicators = IntStream.range(0, node.cluster().size())
                 .filter(peer -> peer != node.id())
-                .mapToObj(peer -> new Replicator(node, peer, storage.terms, storage.history(), resources.network()))
+                .mapToObj(peer ->
+                        new Replicator(node, peer, storage.terms, storage.history(), challenges, resources.network()))
                 .toArray(Replicator[]::new);
         Collections.addAll(workers, replicators);
         return replicators;

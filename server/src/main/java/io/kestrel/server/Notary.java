@@ -80,7 +80,7 @@ final class Notary implements Worker {
         this.history = parts.storage.history().id();
         this.socket = network.open(node.cluster().notaryAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
-        this.peerSeal = new Seal(node.key().write());
+        this.peerSeal = Accounts.seal(node.key(), node.cluster());
         this.accounts = new Accounts(node.host(), network, node.cluster(), node.key(), this::onAccount);
     }
 
