@@ -12,6 +12,7 @@ went by the published commit position. And room was counted that housekeeping ha
 - The writer waits when it can get no file, so no error in counting room can stop a node.
 - A follower waits at the end of its room, with no timer, and says so.
 - The leader takes messages only into room that a majority has (`MajorityRoom`). A follower that the majority needs is told to go past its budget, which removes the deadlock that the timer hid.
+- A node starts and recycles even if no small file fits. An independent check found that the record of expiry had come to need one.
 - Sealing, scrubbing, checking and recycling go by what the node knows to be committed, with or without standing.
 
 **Tests.** `FullDiskScenarioTest`, on drives with a capacity. The simulator no longer excuses a node that stops for lack of space for a segment. `RetentionTest`'s test of the timer asserted the bug, and now asserts that there is none.

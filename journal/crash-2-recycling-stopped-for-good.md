@@ -6,9 +6,10 @@
 
 **Cause.** The janitor deleted, checked and repaired in one `try`, deletions first. And a node always keeps four full segments, which the check of the settings did not know.
 
-**Fix.** Each of the janitor's jobs backs off by itself, and expiry has its own thread, so that room never waits behind deletions. An object that cannot be deleted is passed over with a warning.
+**Fix.** Each of the janitor's jobs backs off by itself, and expiry has its own thread, so that room never waits behind deletions. Deletion stops, with a warning, at an object that cannot be deleted.
+Passing over it was tried, and an independent check showed that replays from the start and `verify` then met the gap behind it.
 A budget of less than six segments is refused, unless it is only a target for `expire_by_size`.
 
-**Tests.** `FullDiskScenarioTest.objectThatCannotBeDeletedStopsNeitherRecyclingNorExpiry`, `ClusterFileTest.aBadLineIsExplained`.
+**Tests.** `FullDiskScenarioTest.objectThatCannotBeDeletedStopsNoRecyclingAndLeavesNoGap`, `ClusterFileTest.aBadLineIsExplained`.
 
-**Cost.** One more thread with a cold tier. A cluster file with such a budget must be changed before an upgrade. With 128 or more names that cannot be deleted, what follows them stays in the store too.
+**Cost.** One more thread with a cold tier. A cluster file with such a budget must be changed before an upgrade. While one object is held, the store keeps all that follows it.

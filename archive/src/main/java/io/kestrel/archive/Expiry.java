@@ -11,12 +11,14 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Expiry {
     public static final String FILE = "expired";
 
+    private final Disk disk;
     private final Slots file;
     private final AtomicLong end = new AtomicLong();
     private volatile long recordedEnd;
     private boolean hasFile;
 
     Expiry(Disk disk, Memory memory) {
+        this.disk = disk;
         this.file = slots(disk, memory);
         long[] found = file.readAndRepair();
         this.recordedEnd = found == null ? 0 : found[0];
@@ -47,10 +49,10 @@ public final class Expiry {
         return hasFile;
     }
 
-    /** For the housekeeping thread. */
+    /** For the housekeeping thread. On a disk with no space for the file, the record waits until a segment has gone. */
     void record() {
         long latest = end.get();
-        if (latest > recordedEnd || !hasFile) {
+        if (hasFile ? latest > recordedEnd : disk.freeBytes() >= 2L * disk.blockBytes()) {
             file.write(latest);
             recordedEnd = latest;
             hasFile = true;

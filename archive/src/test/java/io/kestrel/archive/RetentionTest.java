@@ -117,6 +117,10 @@ class RetentionTest {
         retention = review(new Retention.Policy(NEVER, 10L * SEGMENT, false, 1));
         assertThat(archive.segments.oldest()).as("three of ten are kept free").isEqualTo(4L * SEGMENT);
         assertThat(retention.room().end()).isGreaterThan(archive.end());
+
+        retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
+        assertThat(archive.segments.oldest()).isEqualTo(5L * SEGMENT);
+        assertThat(retention.room().end()).isGreaterThan(archive.end());
     }
 
     @Test

@@ -105,6 +105,25 @@ class FullDiskScenarioTest {
         stage.await("it is back", full::hasStanding);
     }
 
+    /** An earlier build did not make these files. */
+    @Test
+    void nodeStartsAndRecyclesThoughNoSmallFileFits() {
+        fillColdDisks();
+        Member full = stage.followers().getLast();
+        full.kill();
+        List.of("expired", "retention", "scrubbed").stream()
+                .filter(full.drive.folder().names()::contains)
+                .forEach(full.drive.folder()::lose);
+        full.drive.fill(0);
+
+        full.start();
+
+        assertThat(full.isRunning()).isTrue();
+        stage.awaitSegments(10);
+        assertThat(full.drive.folder().names()).contains("expired");
+        stage.finish();
+    }
+
     @Test
     void writerThatOutrunsHousekeepingWaitsForIt() {
         fillColdDisks();
@@ -119,19 +138,19 @@ class FullDiskScenarioTest {
     }
 
     @Test
-    void objectThatCannotBeDeletedStopsNeitherRecyclingNorExpiry() {
+    void objectThatCannotBeDeletedStopsNoRecyclingAndLeavesNoGap() {
         stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
         stage.venue.bucket.hold(name -> Index.segmentOf(name) == SEGMENT);
         stage.awaitSegments(30);
         stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(31 * DAY_NS));
 
         stage.venue.await(
-                "what follows it is deleted",
+                "what precedes it is deleted",
                 15 * SECOND,
-                () -> !stage.venue.bucket.objects().containsKey(Index.name(10L * SEGMENT)));
+                () -> !stage.venue.bucket.objects().containsKey(Index.name(0)));
 
         stage.awaitSegments(40);
-        assertThat(stage.venue.bucket.objects()).containsKey(Index.name(SEGMENT));
+        assertThat(stage.venue.bucket.objects()).containsKeys(Index.name(SEGMENT), Index.name(2L * SEGMENT));
         assertThat(stage.venue.members)
                 .allMatch(member -> stage.venue.chronicle.end() - member.state().oldest() <= 16L * SEGMENT);
     }

@@ -162,11 +162,16 @@ class OffloadScenarioTest {
         stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 60 * SECOND);
         assertThat(stage.venue.bucket.objects().remove(Index.name(lost))).isNotNull();
 
-        stage.awaitSegments(21);
+        long end =
+                stage.venue.chronicle.end() + 21L * stage.venue.plan.settings().segmentBytes();
+        stage.world.runFor(50 * MS);
+        List<Long> starts = starts();
+        stage.await("21 more segments are full", () -> stage.venue.chronicle.end() >= end);
         assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
         stage.venue.await("a publish is refused", 10 * SECOND, () -> stage.world.count(Mark.REFUSED_AS_FULL) > 0);
 
         assertThat(stage.venue.members).allMatch(member -> member.state().oldest() <= lost);
+        assertThat(starts()).isEqualTo(starts);
         stage.finish();
     }
 
@@ -235,6 +240,12 @@ class OffloadScenarioTest {
         stage.await("both get on", () -> local.isFinished() && gateway.acknowledged() > 20);
         assertThat(local.isAlive()).isTrue();
         assertThat(stuck).noneMatch(Reader::isFinished);
+    }
+
+    private List<Long> starts() {
+        return stage.venue.members.stream()
+                .map(member -> member.state().oldest())
+                .toList();
     }
 
     private void fillDisksOf(int segments) {

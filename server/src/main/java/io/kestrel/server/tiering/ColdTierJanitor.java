@@ -183,8 +183,7 @@ public final class ColdTierJanitor {
             return false;
         }
 
-        boolean deleted = false;
-        int tried = 0;
+        int deleted = 0;
         for (int i = 0; i < names.size() && Index.segmentOf(names.get(i)) < limit; i++) {
             long segment = Index.segmentOf(names.get(i));
             Index index = Index.isName(names.get(i)) ? cold.index(segment) : null;
@@ -194,14 +193,19 @@ public final class ColdTierJanitor {
             if (index != null) {
                 segments.expiry().extendTo(segment + segmentBytes);
             }
-            for (; index != null && segment < reviewedExpiry && tried <= i; tried++) {
-                deleted |= delete(names.get(tried));
+            for (; index != null && segment < reviewedExpiry && deleted <= i; deleted++) {
+                if (!delete(names.get(deleted))) {
+                    return false;
+                }
             }
         }
-        return deleted;
+        return deleted > 0;
     }
 
-    /** An object that the store will not delete, as under a legal hold, is passed over. That is no outage. */
+    /**
+     * An object that the store will not delete, as under a legal hold, is no outage. What follows it stays too, as readers
+     * and audits take the first object for the start of the stream, and a gap after that for a loss.
+     */
     private boolean delete(String name) {
         try {
             store.delete(name);
@@ -209,7 +213,10 @@ public final class ColdTierJanitor {
         } catch (UncheckedIOException e) {
             if (node.nowNs() >= warningDueNs) {
                 warningDueNs = node.nowNs() + WARNING_GAP_NS;
-                LOG.warn("{} has expired, but stays in the cold tier for now: {}", name, e.getMessage());
+                LOG.warn(
+                        "{} has expired, but stays in the cold tier with all that follows it: {}",
+                        name,
+                        e.getMessage());
             }
             return false;
         }
