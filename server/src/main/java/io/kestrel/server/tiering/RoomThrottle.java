@@ -19,6 +19,12 @@ public final class RoomThrottle {
     /** Unused tokens are kept for this long, which covers the longest sleep of the core's thread. */
     private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** About the time between uploads on a slow store. */
+    private static final double SMOOTHING_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Of the watermark, so that a fast store's room is not held back. */
+    private static final double MAX_LAG_SHARE = 1.0 / 3;
+
     private final Counters counters;
 
     /** The last limit, or the end of the room if that was lower. */
@@ -27,6 +33,10 @@ public final class RoomThrottle {
     /** How far the log may grow, which may be negative after a large request. */
     private double tokenBytes;
 
+    /** How much of the room that has lately been gained does not count yet. */
+    private double lagBytes;
+
+    private long lastEnd;
     private long lastPosition;
     private long lastNs;
 
@@ -41,8 +51,9 @@ public final class RoomThrottle {
             counters.add(Counter.ROOM_LIMITED_NS, elapsedNs);
         }
         long limit = room.isBeingFreed() ? room.end() : Long.MAX_VALUE;
-        if (room.isBeingFreed() && room.isShortAt(position)) {
-            double bytesPerNs = bytesPerNs(Math.max(0, room.expectedEnd() - position), room.watermarkBytes());
+        long roomBytes = Math.max(0, smoothEnd(room, elapsedNs) - position);
+        if (room.isBeingFreed() && roomBytes < room.watermarkBytes()) {
+            double bytesPerNs = bytesPerNs(roomBytes, room.watermarkBytes());
             tokenBytes += bytesPerNs * elapsedNs - (position - lastPosition);
             tokenBytes = lastPosition == 0 ? 0 : Math.min(tokenBytes, bytesPerNs * BURST_NS);
             limit = Math.min(limit, position + (long) Math.ceil(tokenBytes));
@@ -53,6 +64,18 @@ public final class RoomThrottle {
         lastPosition = position;
         lastNs = nowNs;
         return limit;
+    }
+
+    /**
+     * Room comes in steps of several segments, as uploads end together or out of order, and the rate would sag before each.
+     * So the throttle goes by an exponential moving average of the room's end, which is never past the true one.
+     */
+    private long smoothEnd(Retention.Room room, long elapsedNs) {
+        long gainedBytes = lastPosition == 0 ? 0 : room.expectedEnd() - lastEnd;
+        lastEnd = room.expectedEnd();
+        lagBytes = lagBytes * SMOOTHING_NS / (SMOOTHING_NS + elapsedNs) + gainedBytes;
+        lagBytes = Math.clamp(lagBytes, 0, room.watermarkBytes() * MAX_LAG_SHARE);
+        return lastEnd - (long) lagBytes;
     }
 
     /**
