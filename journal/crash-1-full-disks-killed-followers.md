@@ -13,6 +13,7 @@ went by the published commit position. And room was counted that housekeeping ha
 - A follower waits at the end of its room, with no timer, and says so.
 - The leader takes messages only into room that a majority has (`MajorityRoom`). A follower that the majority needs is told to go past its budget, which removes the deadlock that the timer hid.
 - A node starts and recycles even if no small file fits. An independent check found that the record of expiry had come to need one.
+- If only the followers lack room, publishers are refused after 3 s, or 10 s with a cold tier. At first they waited for ever with one, and commands behind them; an independent check found that.
 - Sealing, scrubbing, checking and recycling go by what the node knows to be committed, with or without standing.
 
 **Tests.** `FullDiskScenarioTest`, on drives with a capacity. The simulator no longer excuses a node that stops for lack of space for a segment. `RetentionTest`'s test of the timer asserted the bug, and now asserts that there is none.

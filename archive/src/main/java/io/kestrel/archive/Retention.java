@@ -209,8 +209,10 @@ public final class Retention {
     }
 
     /** Whether the node would keep the segment that ends at its log's start, were it there. */
-    public boolean wouldKeepMore() {
-        return !policy.expireBySize() && !startedLongAgo(segments.oldest());
+    public boolean wouldKeepMore(long durable) {
+        long wantedBytes = filesEnd(durable) - segments.oldest() + bytes(1);
+        boolean fits = wantedBytes <= policy.budgetBytes() - policy.budgetBytes() / RESERVE_DIVISOR;
+        return (fits || !policy.expireBySize()) && !startedLongAgo(segments.oldest());
     }
 
     /** Whether a third of the disk would still be free with one more segment on it. */

@@ -87,7 +87,7 @@ final class Leader {
         this.quorum = new Quorum(node.id(), node.cluster().size(), unanimous, nowNs + 2 * election.patienceNs());
         this.replicators = parts.replicators();
         this.handover = new Handover(node, parts, peers, quorum, epoch);
-        this.room = new MajorityRoom(node, quorum);
+        this.room = new MajorityRoom(node, parts.retention(), quorum);
         this.sequencer = new Sequencer(
                 node,
                 parts,

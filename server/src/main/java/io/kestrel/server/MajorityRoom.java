@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Retention;
 import io.kestrel.consensus.Quorum;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -13,10 +14,14 @@ final class MajorityRoom {
     /** Followers free room a little later than the leader may, so a shortage is waited out for this long. */
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
 
+    /** While the leader finds the store up, the followers' calls to it may only be slow. */
+    private static final long COLD_PATIENCE_NS = TimeUnit.SECONDS.toNanos(10);
+
     private static final int TIMEOUTS_UNTIL_SILENT = 4;
     private static final long NONE = -1;
 
     private final int id;
+    private final Retention retention;
     private final Quorum quorum;
     private final long silenceNs;
     private final long[] roomEnds;
@@ -27,7 +32,8 @@ final class MajorityRoom {
     private long movedNs;
     private boolean isExhausted;
 
-    MajorityRoom(Context node, Quorum quorum) {
+    MajorityRoom(Context node, Retention retention, Quorum quorum) {
+        this.retention = retention;
         this.id = node.id();
         this.quorum = quorum;
         this.silenceNs = TIMEOUTS_UNTIL_SILENT * node.settings().electionTimeoutNs();
@@ -59,9 +65,10 @@ final class MajorityRoom {
         }
         Arrays.sort(sorted);
         long latest = sorted[(sorted.length - 1) / 2];
-        movedNs = latest != end || logEnd < latest || !hasFitMajority ? nowNs : movedNs;
+        Retention.Room own = retention.room();
+        movedNs = latest != end || logEnd < latest || own.end() <= latest || !hasFitMajority ? nowNs : movedNs;
         end = latest;
-        isExhausted = nowNs - movedNs >= PATIENCE_NS;
+        isExhausted = nowNs - movedNs >= (own.isBeingFreed() ? COLD_PATIENCE_NS : PATIENCE_NS);
     }
 
     /** No message may start here or later. It is negative until a majority has reported. */
@@ -69,7 +76,7 @@ final class MajorityRoom {
         return end;
     }
 
-    /** The log has stood at {@link #end} for so long that messages should be refused rather than wait. */
+    /** The log has stood at {@link #end}, though the leader has room, for so long that messages should be refused rather than wait. */
     boolean isExhausted() {
         return isExhausted;
     }

@@ -100,13 +100,12 @@ final class Registrar {
         roomMeasuredNs = retention.measuredNs();
         Retention.Room room = retention.room();
         long limit = throttle.limit(room, appender.position(), nowNs);
-        if (room.isBeingFreed()) {
-            roomEnd = Long.MAX_VALUE;
-            return Math.min(limit, majority.end());
+        roomEnd = room.isBeingFreed() ? Long.MAX_VALUE : room.end();
+        if (majority.isExhausted()) {
+            roomEnd = Math.min(roomEnd, majority.end());
+            return Long.MAX_VALUE;
         }
-        boolean awaitsFollowers = majority.end() < room.end() && !majority.isExhausted();
-        roomEnd = awaitsFollowers ? room.end() : Math.min(room.end(), majority.end());
-        return awaitsFollowers ? majority.end() : limit;
+        return majority.end() < room.end() ? Math.min(limit, majority.end()) : limit;
     }
 
     /** How many messages it has appended in this batch. */

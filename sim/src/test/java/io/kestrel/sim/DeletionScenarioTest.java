@@ -124,6 +124,9 @@ class DeletionScenarioTest {
         first.start();
         stage.awaitSegments(4);
         assertThat(filesAside(first)).contains("0000000000000000.0.aside");
+
+        second.start();
+        stage.await("it has taken them back", () -> first.state().oldest() == 0);
     }
 
     @Test

@@ -64,6 +64,16 @@ class FullDiskScenarioTest {
     }
 
     @Test
+    void publishersAreRefusedOnceBothFollowersHaveLongBeenOutOfRoomThoughTheLeaderReachesTheStore() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        stage.faults.troubleStore(Tools.hosts(stage.followers()), 1, 0, LONG);
+
+        stage.venue.await("a publish is refused", 15 * SECOND, () -> stage.world.count(Mark.REFUSED_AS_FULL) > 0);
+
+        stage.finish();
+    }
+
+    @Test
     void followerGoesPastItsBudgetOnlyToCommitWhatNoMajorityCouldWithoutIt() {
         stage = new Stage(Plan.plain(3, SEGMENT));
         Member small = stage.followers().getFirst();

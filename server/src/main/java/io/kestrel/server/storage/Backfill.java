@@ -123,7 +123,7 @@ public final class Backfill implements AutoCloseable {
         }
         aside = wanted == failed ? null : segments.aside().shelfOf(wanted);
         boolean isAvailable = aside != null || (anyPeerHas.test(wanted) && retention.hasRoomToSpare(durable));
-        file = isAvailable && retention.wouldKeepMore() ? segments.createEarlier() : null;
+        file = isAvailable && retention.wouldKeepMore(durable) ? segments.createEarlier() : null;
         if (file != null && segment != oldest && segment != wanted) {
             LOG.info("Taking back the stream before position {}, which has not expired", oldest);
         }

@@ -18,6 +18,9 @@ public final class UploadWindow {
     /** Starts are a little closer together than an even spread, so that no stream is kept idle for long. */
     private static final double SHARE_OF_EVEN_GAP = 0.75;
 
+    /** Likewise, but nearer to even: with less, the streams of a slow link still fall into step. */
+    private static final double SHARE_OF_EVEN_CYCLE = 0.9;
+
     private final int streams;
     private final long shortestGapNs;
 
@@ -26,6 +29,8 @@ public final class UploadWindow {
     private long aloneNs = Long.MAX_VALUE;
     private long startedNs;
     private long gapNs;
+    /** A moving average of the time for which an upload takes a stream. Starts are spread over that, and not only over the writing. */
+    private long cycleNs;
 
     /** @param shortestGapNs how often an idle stream looks for work, below which a gap would only delay it */
     public UploadWindow(int streams, long shortestGapNs) {
@@ -57,11 +62,17 @@ public final class UploadWindow {
         aloneNs = ranAlone ? durationNs : Math.min(aloneNs, durationNs);
         double slowdown = (double) durationNs / Math.max(aloneNs, SHORT_NS);
         size = Math.clamp(size + (slowdown < GROW_BELOW ? 1 : slowdown > SHRINK_ABOVE ? -1 : 0), 1, streams);
-        gapNs = (long) (SHARE_OF_EVEN_GAP * durationNs / size);
+        gapNs = (long) Math.max(SHARE_OF_EVEN_GAP * durationNs / size, SHARE_OF_EVEN_CYCLE * cycleNs / streams);
+    }
+
+    /** A segment has been written, read back and indexed in that time, for all of which it took one of the streams. */
+    synchronized void onStored(long durationNs) {
+        cycleNs = cycleNs == 0 ? durationNs : (3 * cycleNs + durationNs) / 4;
     }
 
     /** Any call to the store has failed, the read-back included. */
     synchronized void onFailed() {
+        cycleNs = 0;
         size = 1;
     }
 }

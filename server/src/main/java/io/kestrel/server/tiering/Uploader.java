@@ -110,6 +110,7 @@ public final class Uploader {
         }
         Index index = packer.pack(imprint, existing, reader);
         packer.store(index, this::endWrite);
+        window.onStored(node.nowNs() - startedNs);
         parts.lease().onUpload(true);
         node.counters().increment(Counter.SEGMENTS_OFFLOADED);
         node.counters().add(Counter.COLD_BYTES_WRITTEN, index.objectBytes());

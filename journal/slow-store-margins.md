@@ -1,0 +1,13 @@
+# Margins on a slow store
+
+Two of `SlowStoreScenarioTest`'s checks began to fail when the fixes for full disks shifted the simulator's random draws. Over other seeds, 9013643 missed
+them in 1 run of 20, and the fixed code in 8 of 23; no cause for that difference was found. The tests are unchanged. Two weaknesses were mended instead.
+
+- **The streams fell into step.** Starts were spread over the time of a write, though a stream is also taken while it reads back. On a link with two directions all four then wrote,
+  and all four read, and the stream got as little as 82% of the store's speed. `UploadWindow` now spreads starts over the whole cycle, and no seed gave under 93%.
+- **The rate sagged between steps.** Room comes several segments at a time, and the throttle followed each step. `RoomThrottle` now goes by a moving average of the room's end, which trails by at most
+  a third of the watermark.
+
+With both, none of 23 runs missed. The slowest second on the slowest stores still has little margin, as one large message is much of a second's bytes there.
+
+**Cost.** The throttle sets in up to a third of the watermark earlier while room is being freed.
