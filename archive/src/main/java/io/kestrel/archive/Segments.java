@@ -239,7 +239,7 @@ public final class Segments implements Shelf {
     }
 
     /** Moves the start past segments that have no file, though not past that segment. Nothing is lost by this. */
-    synchronized void skipMissingBefore(long segment, int expectedResets) {
+    public synchronized void skipMissingBefore(long segment, int expectedResets) {
         expireBefore(Math.min(segment, firstFile()), expectedResets);
     }
 

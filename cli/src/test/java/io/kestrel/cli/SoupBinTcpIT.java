@@ -2,14 +2,19 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.Subscription;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.log.From;
 import io.kestrel.soupbintcp.Users;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -101,16 +106,45 @@ class SoupBinTcpIT {
     }
 
     @Test
-    void aMessageThatIsTooLargeEndsTheSessionAndIsNeverSkipped() throws IOException {
+    void aMessageThatIsTooLargeIsNamedKeepsItsNumberAndEndsNoSession() throws IOException {
         String largest = "x".repeat(65_534);
         try (SoupClient reader = logIn("feed", "", 0)) {
             cluster.pub(largest + "\n" + largest + "x\nafter\n", "--client=20").succeeds();
 
-            assertThat(reader.awaitEnd().texts()).containsExactly(largest);
-            Run python = python("subscribe.py", "feed", reader.first + 1);
-            assertThat(python.exitCode()).isEqualTo(1);
-            assertThat(python.stdout()).isEmpty();
-            assertThat(python.stderr()).contains("Message " + (reader.first + 1) + " has 65535 bytes");
+            assertThat(reader.await(3).texts()).containsExactly(largest, "", "after");
+            try (Run python = python("subscribe.py", "feed", reader.first + 1)) {
+                Run.until("the next message", () -> python.stdout().contains("after"));
+                assertThat(python.stdout().lines()).containsExactly(reader.first + 2 + " after");
+                assertThat(python.stderr()).contains("Message " + (reader.first + 1) + " has 65535 bytes");
+            }
+        }
+    }
+
+    /** A login at number 0 counts them. */
+    @Test
+    void countingTheMessagesKeepsNone() {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        try (Kestrel kestrel = cluster.connect(Via.UDP)) {
+            Gateway gateway = kestrel.gateway(41);
+            int strideBytes = cluster.cluster.settings().geometry().strideBytes();
+            long[] allocatedBytes = new long[2];
+            for (int round = 0; round < allocatedBytes.length; round++) {
+                // First just past a stride's start, and then near its end.
+                long from = round == 0 ? 0 : strideBytes * 7L / 8;
+                long offset = -1;
+                while (offset < from || offset >= from + strideBytes / 16) {
+                    IntStream.range(0, 200).forEach(_ -> {
+                        var _ = gateway.publishAsync(new byte[8]);
+                    });
+                    offset = ((Outcome.Sequenced) gateway.publish(new byte[8])).position() % strideBytes;
+                }
+                kestrel.messageCount();
+                long before = threads.getCurrentThreadAllocatedBytes();
+                kestrel.messageCount();
+                allocatedBytes[round] = threads.getCurrentThreadAllocatedBytes() - before;
+            }
+
+            assertThat(allocatedBytes[1] - allocatedBytes[0]).isLessThan(strideBytes);
         }
     }
 
@@ -235,6 +269,43 @@ class SoupBinTcpIT {
     }
 
     @Test
+    void aReaderThatStallsIsToldThatItFellBehind() throws IOException {
+        try (Socket reader = new Socket(InetAddress.getLoopbackAddress(), port + 1);
+                Kestrel kestrel = cluster.connect(Via.AUTO)) {
+            reader.setSoTimeout((int) Run.PATIENCE.toMillis());
+            DataInputStream in = new DataInputStream(reader.getInputStream());
+            DataOutputStream out = new DataOutputStream(reader.getOutputStream());
+            out.writeUTF("L" + String.format(Locale.ROOT, "%-6s%-10s%10s%20d", "feed", PASSWORDS.get("feed"), "", 0));
+            assertThat(nextPacket(in)).startsWith("A");
+            Gateway gateway = kestrel.gateway(41);
+            Subscription witness = kestrel.subscribe(From.LIVE);
+            gateway.publish(new byte[1]);
+            while (!nextPacket(in).startsWith("S")) {
+                out.writeUTF("R");
+            }
+            // Far more than the sockets' buffers hold.
+            for (int i = 0; i < 500; i++) {
+                gateway.publish(new byte[50_000]);
+                out.writeUTF("R");
+            }
+            for (int i = 0; i < 500; i++) {
+                assertThat(witness.next(Run.PATIENCE)).isPresent();
+            }
+            Run.until("even the last is stale", () -> witness.lag().toSeconds() >= 2);
+
+            List<String> notices = new ArrayList<>();
+            for (int messages = 0; messages < 500; ) {
+                String packet = nextPacket(in);
+                messages += packet.startsWith("S") ? 1 : 0;
+                if (packet.startsWith("+")) {
+                    notices.add(packet);
+                }
+            }
+            assertThat(notices).anyMatch(notice -> notice.startsWith("+Fell behind"));
+        }
+    }
+
+    @Test
     void strangersThatSayNothingAreFewAtATimeAndLockNobodyOut() throws IOException {
         List<Socket> strangers = new ArrayList<>();
         try {
@@ -299,6 +370,10 @@ class SoupBinTcpIT {
 
     private static SoupClient logIn(String user, String session, long next) throws IOException {
         return new SoupClient(port + 1, user, PASSWORDS.get(user), session, next);
+    }
+
+    private static String nextPacket(DataInputStream in) throws IOException {
+        return new String(in.readNBytes(in.readUnsignedShort()), StandardCharsets.ISO_8859_1);
     }
 
     private static byte[] loginRequest(String user, String session) {

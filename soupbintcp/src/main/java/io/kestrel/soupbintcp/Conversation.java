@@ -54,6 +54,9 @@ final class Conversation {
                     link.flush();
                     payload = service.next(PATIENCE);
                 }
+                for (String notice : service.takeNotices()) {
+                    link.send(Link.DEBUG, notice);
+                }
                 if (payload.isPresent()) {
                     link.send(Link.SEQUENCED_DATA, payload.get());
                 }

@@ -1,6 +1,7 @@
 package io.kestrel.soupbintcp;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** What a session does once its user is known. A {@link KestrelException} ends the session, and the client is told. */
@@ -16,6 +17,11 @@ sealed interface Service permits Reading, Publishing {
 
     /** The payload of the next Sequenced Data packet, if it comes in time; on the sending thread. */
     Optional<byte[]> next(Duration patience) throws InterruptedException;
+
+    /** What the client must be told before the payload that {@link #next} has just returned, or in its place. */
+    default List<String> takeNotices() {
+        return List.of();
+    }
 
     /** Whether something that the client sent has yet to be answered. */
     boolean owesAnswers();

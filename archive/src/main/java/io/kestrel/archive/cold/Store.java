@@ -20,7 +20,12 @@ public interface Store extends AutoCloseable {
     int get(String name, long offset, UnsafeBuffer into, int length);
 
     /** The first names in their natural order. */
-    List<String> list(int limit);
+    default List<String> list(int limit) {
+        return list("", limit);
+    }
+
+    /** The first names that sort after that text, in their natural order. */
+    List<String> list(String after, int limit);
 
     /** Does nothing if there is no such object. */
     void delete(String name);
@@ -30,6 +35,11 @@ public interface Store extends AutoCloseable {
      * at once how many of them may go, which may be none.
      */
     default void paceUploads(IntUnaryOperator pacer) {}
+
+    /** Whether another store can take this one's place between two calls, as the folder under a mount does when the mount goes. */
+    default boolean isMounted() {
+        return false;
+    }
 
     /** Makes the calls that are waiting fail, if it can. */
     @Override

@@ -37,6 +37,7 @@ public final class Bucket {
     private double failures;
     private long slownessNs;
     private double damagedUploads;
+    private boolean isMounted;
     private Sharing sharing;
     private long bytesPerSecond;
     /** When each direction has carried all that is waiting for it. */
@@ -63,6 +64,11 @@ public final class Bucket {
     public void limitBandwidth(long newBytesPerSecond, Sharing newSharing) {
         bytesPerSecond = newBytesPerSecond;
         sharing = newSharing;
+    }
+
+    /** From now on it stands for a folder on a mount, which may be swapped for another between two calls. */
+    public void mount() {
+        isMounted = true;
     }
 
     /** Objects of those names can never be deleted. */
@@ -134,9 +140,12 @@ public final class Bucket {
         }
 
         @Override
-        public List<String> list(int limit) {
+        public List<String> list(String after, int limit) {
             step();
-            List<String> names = objects.keySet().stream().limit(limit).toList();
+            List<String> names = objects.keySet().stream()
+                    .filter(name -> name.compareTo(after) > 0)
+                    .limit(limit)
+                    .toList();
             step();
             return names;
         }
@@ -154,6 +163,11 @@ public final class Bucket {
             world.note("expires %s", name);
             world.mark(Mark.EXPIRED_IN_STORE);
             step();
+        }
+
+        @Override
+        public boolean isMounted() {
+            return isMounted;
         }
 
         private void transfer(int bytes, boolean isUpload) {
