@@ -19,8 +19,8 @@ public final class RoomThrottle {
     /** Unused tokens are kept for this long, which covers the longest sleep of the core's thread. */
     private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** About the time between the steps of a slow store. */
-    private static final double SMOOTHING_NS = TimeUnit.SECONDS.toNanos(8);
+    /** A longer time would smooth more, but leaves that much of the store's work unused as room. */
+    private static final double SMOOTHING_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** Of the watermark, so that a fast store's room is not held back. */
     private static final double MAX_LAG_SHARE = 1.0 / 3;
