@@ -34,6 +34,9 @@
 #ifndef TRUST_DISK
 #define TRUST_DISK 0 /* 1: the new host may also get a copy for which the operator vouches */
 #endif
+#ifndef RACK
+#define RACK 0       /* 1: the only moves are those of two nodes together, with copies that are vouched for, and back */
+#endif
 #ifndef BACKUPS
 #define BACKUPS 0    /* 1: a loss may also be an old copy on a host that has not rebooted since it had standing */
 #endif
@@ -102,6 +105,9 @@
 #ifndef VOLATILE_WITNESS
 #define VOLATILE_WITNESS 1 /* A witness counts only if it is in memory, so it is never restored with a disk. */
 #endif
+#ifndef SAVER_CONFIRMED
+#define SAVER_CONFIRMED 1 /* Until its own number is saved, a node that was vouched for makes no majority for another's. */
+#endif
 #ifndef RENUMBERING
 #define RENUMBERING 1    /* A node that the operator has vouched for is given a new admission number. */
 #endif
@@ -139,6 +145,7 @@ typedef Peer {
     /* In a leader's quorum. */
     bit standing;
     bit vouched;              /* that life waits only for a majority to save its number */
+    bit unconfirmed;          /* and has not heard that one has */
     unsigned life : 3;        /* the life that has reported */
     unsigned durable : 3;
     unsigned rejoinAt : 3;    /* the end of the marker at which that life is to be admitted */
@@ -213,7 +220,7 @@ byte committedIn[LOG];        /* the earliest epoch in which that position was c
 
 /* Scratch space, which is not part of a state. */
 hidden Message m;
-hidden byte k, p, n, count, ok, shared, swapped, superseded;
+hidden byte k, p, n, count, onOnlyHost, ok, shared, swapped, superseded;
 hidden byte name[N];          /* what a trace calls each node, however symmetry.h has renamed it */
 
 #define LAST_EPOCH(x) (x.length == 0 -> 0 : x.log[x.length - 1])
@@ -281,7 +288,7 @@ inline checkNotYetRecovered() {
 /* ---- What every role does ---- */
 
 inline forgetReports(x) {
-    x.life = 0; x.standing = 0; x.vouched = 0; x.durable = 0; x.rejoinAt = 0; x.number = 0; x.saved = 0
+    x.life = 0; x.standing = 0; x.vouched = 0; x.unconfirmed = 0; x.durable = 0; x.rejoinAt = 0; x.number = 0; x.saved = 0
 }
 
 inline becomeFollower(i) {
@@ -513,11 +520,15 @@ inline commitNext(i) {
 /* Puts into m where, and under which number, leader i admits node j, if it does. Node j may be the leader itself. */
 inline attachAdmission(i, j) {
     count = i != j && node[i].standing;     /* the other nodes in good standing that have saved the number */
+    onOnlyHost = count && !node[i].vouched;
     ok = VOTED_UNANIMOUSLY(i, j);
     EACH_NODE(k) {
+        onOnlyHost = onOnlyHost + (k != j && node[i].peer[k].standing && node[i].peer[k].saved >= node[i].peer[j].number
+                && !node[i].peer[k].unconfirmed);
         count = count + (k != j && node[i].peer[k].standing && node[i].peer[k].saved >= node[i].peer[j].number);
         ok = ok && (!CONFIRMATION || k == i || node[i].peer[k].savedByVoter >= node[i].peer[j].number)
     }
+    WHEN(SAVER_CONFIRMED && count < N - 1, count = onOnlyHost);
     WHEN(ok || (node[i].commit >= node[i].peer[j].rejoinAt && (!SAVED_NUMBER || count >= MAJORITY)),
         m.position = node[i].peer[j].rejoinAt);
     m.vouched = node[i].peer[j].vouched;
@@ -543,6 +554,7 @@ inline onReport(i, j) {
         WHEN(m.fromLife != node[i].peer[j].life, forgetReports(node[i].peer[j]); node[i].peer[j].life = m.fromLife);
         WHEN(m.standing && (!SUPERSEDING || m.number >= node[i].peer[j].admission), node[i].peer[j].standing = 1);
         WHEN(!node[i].peer[j].standing && node[i].peer[j].number == 0, giveNumber(i, j));
+        node[i].peer[j].unconfirmed = (m.vouched != 0);
         WHEN(m.vouched && node[i].peer[j].number == 0, numberVouched(i, j, m.vouched, m.number));
         WHEN(m.position > node[i].peer[j].durable, node[i].peer[j].durable = m.position);
         WHEN(m.saved > node[i].peer[j].saved, node[i].peer[j].saved = m.saved);
@@ -680,6 +692,16 @@ inline copyToOldHost(i) {
         oldHost[i].peer[k].admission = node[i].peer[k].admission;
         oldHost[i].peer[k].votedFor = node[i].peer[k].votedFor
     }
+}
+
+inline moveAndVouch(i) {
+    crash(i); copyToOldHost(i);
+    node[i].standing = 1; node[i].vouched = (RENUMBERING -> UNNUMBERED : 0)
+}
+
+inline returnToOldHost(i) {
+    crash(i); swapHosts(i);
+    node[i].faulty = 1
 }
 
 /* No host can return any more, so states that differ only in the old hosts are the same. */
@@ -859,18 +881,18 @@ end:
     :: STEP(losses > 0 && MAY_FAIL_UNMARKED(I) && DURABLE(node[I]) > 0, "node %d is restored together with its witness",
             losses--; crash(I); count = node[I].length - 1; cutLog(I, count); node[I].faulty = 1)
 #endif
-#if MOVES > 0
+#if MOVES > 0 && !RACK
     :: STEP(!COPIED_DISK && moves > 1 && node[I].standing && MAY_BE_WIPED(I), "node %d moves to an empty host",
             moves--; crash(I); swapHosts(I); wipe(I))
     :: STEP(COPIED_DISK && moves > 1 && node[I].standing, "node %d moves to a new host with a copy of its disk",
             moves--; crash(I); copyToOldHost(I); node[I].standing = 0; node[I].vouched = 0)
     :: STEP(TRUST_DISK && moves > 1 && node[I].standing && !node[I].faulty,
             "node %d moves to a new host with a copy of its disk, for which the operator vouches",
-            moves--; crash(I); copyToOldHost(I); node[I].standing = 1; node[I].vouched = (RENUMBERING -> UNNUMBERED : 0))
+            moves--; moveAndVouch(I))
     /* While `status` warns of a node that was vouched for, the operator keeps its old host down. */
     :: STEP(moves > 0 && oldHost[I].standing && MAY_FAIL_UNMARKED(I) && (!TRUST_DISK || (node[I].standing && !node[I].vouched)),
             "node %d returns to its old host",
-            moves--; crash(I); swapHosts(I); node[I].faulty = 1; WHEN(moves == 0, discardOldHosts()))
+            moves--; returnToOldHost(I); WHEN(moves == 0, discardOldHosts()))
 #endif
     od
 }
@@ -900,6 +922,13 @@ end:
     :: LINK_STEP(LEADS && node[J].length > 0 && IS_BEHIND(node[J], node[I]), "node %d has recycled what node %d needs",
             writeEntries(I, J); dropLogIfOvertaken(J))
     :: LINK_STEP(!NARROW && LEADS, "node %d takes a report from node %d", writeReport(J, I); onReport(I, J))
+#if RACK
+    :: LINK_STEP(moves == 2, "nodes %d and %d move to new hosts with copies, for which the operator vouches",
+            moves--; moveAndVouch(I); moveAndVouch(J))
+    :: LINK_STEP(moves == 1 && oldHost[I].standing && oldHost[J].standing && !node[I].vouched && !node[J].vouched,
+            "nodes %d and %d return to their old hosts",
+            moves--; returnToOldHost(I); returnToOldHost(J); discardOldHosts())
+#endif
 #if NARROW
     :: LINK_STEP(REACHES && node[J].role == FOLLOWER, "node %d sends a heartbeat and entries to node %d, which reports",
             writeHeartbeat(I, J); onHeartbeat(J); writeEntries(I, J); onEntries(J); writeReport(J, I); onReport(I, J))
