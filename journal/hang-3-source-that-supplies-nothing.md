@@ -11,6 +11,8 @@ refused if the source trailed a moving stream.
 is avoided for 8 s, and twice as long each time. The patience doubles with each move in vain, so a store that is slow for all is waited for. The end is compared with the leader's first answer. The
 other hangs of searches went with [wrong-3](wrong-3-missing-called-expired.md).
 
+A relay that gets nothing for 2 s from a source that has more no longer holds the readers of its shared memory.
+
 **Test.** `CurrentSourceTest`.
 
 **Cost.** Readers whom no follower has given a byte for seconds now go to the leader.

@@ -13,6 +13,8 @@ SoupBinTCP. `Subscription.lag` gave seconds on a quiet stream, and a subscriber 
 - `lag` measured the marker that follows each commit. It now takes in what has arrived, and measures the next message.
 - An offer was dated from the start of the poll that read it. The clock is now read again.
 
+An independent check found that the ages left no room for a heartbeat's trailer, which stopped the leader if the `mtu` was small (`leaderWithASmallMtuOutlivesAFollowersLongAbsence`).
+
 **Tests.** `CurrentSourceTest`, `aSubscriptionThatHasReadEveryMessageHasNoLag`, `aReaderThatStallsIsToldThatItFellBehind`.
 
 **Cost.** A heartbeat to a follower that trails is up to 672 bytes longer. A SoupBinTCP client that takes every Debug packet for an error must learn these two. `lag` may throw as `next` does.

@@ -14,5 +14,5 @@ from the offer's time, so waiting in a socket uses it up. A relay's offers also 
 
 **Test.** `CurrentSourceTest`.
 
-**Cost.** 16 more bytes in a `Heartbeat`, 2 in an `Offer`, and 32 more in a relay's. A source that trails by more than the lease is no longer current, however few bytes that is, and each hop of
-relays uses up some 20 ms of it. `From.LIVE` can still be as old as the lease. A ring of more than eight relays is broken only when its lease runs out, again and again.
+**Cost.** 16 more bytes in a `Heartbeat`, 2 in an `Offer`, and 32 more in a relay's. A source that trails by more than the lease is no longer current, however few bytes that is, though each relay
+is allowed the time between two offers: an independent check found that five hops used up a lease of 120 ms. `From.LIVE` can still be as old as the lease and those allowances. A ring of more than eight relays is broken only when its lease runs out, again and again.

@@ -10,6 +10,7 @@ import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Upstream;
 import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
@@ -21,6 +22,7 @@ import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +37,8 @@ class CurrentSourceTest implements Subscriber.Handler {
     private final int follower = rig.follower();
     private final Machine followerHost = rig.hosts.get(follower);
     private final List<Long> delivered = new ArrayList<>();
+
+    private final List<Program> relayPrograms = new ArrayList<>();
 
     private int deliveredBeforeNotice = -1;
 
@@ -96,6 +100,47 @@ class CurrentSourceTest implements Subscriber.Handler {
         rig.world.runFor(500 * MS);
 
         assertThat(rig.world.runUntil(relay::isCurrent, 5 * SECOND)).isFalse();
+    }
+
+    @Test
+    void readerOnTheHostOfARelayThatGetsNothingReadsElsewhere() {
+        Machine host = rig.fabric.addMachine();
+        rig.await("the relay is current", startRelay(host)::isCurrent);
+        Subscriber subscriber = subscribe(host, From.LIVE, Via.AUTO, host.address(RELAY_PORT));
+        rig.await("it reads shared memory", () -> subscriber.isLocated() && subscriber.via() == Via.SHM);
+        Program relay = relayPrograms.getFirst();
+        rig.hosts.forEach(node -> rig.fabric.cut(node, host));
+        rig.tap(datagram -> {
+            if (isOn(host, datagram.to())
+                    && !isOn(host, datagram.from())
+                    && (datagram.bytes().length < 600 || !relay.listensOn(datagram.to()))) {
+                rig.fabric.deliver(datagram, 50_000);
+            }
+        });
+
+        sender.publish(3);
+
+        rig.await("it gets them", () -> delivered.size() == 3);
+    }
+
+    @Test
+    void lastOfALongChainOfRelaysIsCurrent() {
+        Machine parent = rig.fabric.addMachine();
+        Relay last = startRelay(parent);
+        for (int hop = 2; hop <= 8; hop++) {
+            Machine host = rig.fabric.addMachine();
+            last = startRelay(host, parent.address(RELAY_PORT));
+            parent = host;
+            // Each asks just before its parent has heard again.
+            rig.world.runFor(SECOND - 2 * MS);
+        }
+        Relay deepest = last;
+
+        assertThat(rig.world.runUntil(() -> !deepest.isCurrent(), 10 * SECOND)).isFalse();
+        assertThat(Arrays.stream(rig.nodes)
+                        .mapToLong(node -> node.counters().get(Counter.SUBSCRIBERS))
+                        .sum())
+                .isEqualTo(1);
     }
 
     @ParameterizedTest
@@ -330,6 +375,7 @@ class CurrentSourceTest implements Subscriber.Handler {
                 host.address(RELAY_PORT),
                 List.of(upstreams));
         relay.workers().forEach(program::run);
+        relayPrograms.add(program);
         return relay;
     }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
 import io.kestrel.client.Via;
+import io.kestrel.sim.world.World;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,6 +48,22 @@ class RollingRestartTest {
 
         assertThat(sender.failures).isEmpty();
         assertThat(sender.connection.via()).isEqualTo(Via.SHM);
+    }
+
+    @Test
+    void leaderWithASmallMtuOutlivesAFollowersLongAbsence() {
+        for (int id = 0; id < Rig.NODES; id++) {
+            restart(id, 576, rig.cluster.settings().sessionWindowBytes());
+        }
+        rig.programs[rig.follower()].kill();
+        Sender steady = new Sender(rig, rig.outside, 9).awaitOpen();
+
+        for (int i = 0; i < 1500; i++) {
+            steady.publish(1);
+            rig.world.runFor(20 * World.MS);
+        }
+
+        assertThat(steady.failures).isEmpty();
     }
 
     private void restart(int id, int mtu, int windowBytes) {

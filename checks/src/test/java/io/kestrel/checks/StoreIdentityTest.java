@@ -67,6 +67,39 @@ class StoreIdentityTest {
     }
 
     @Test
+    void identityThatWasLeftUnderTheMountDoesNotCountOnceTheRealStoreIsClaimed() {
+        Map<String, byte[]> underneath = unmount();
+        claim(cluster.cluster, true);
+        // A node that only reads what is there sees the claim with its next listing.
+        cluster.world.runFor(11 * SECOND);
+        publish(3000);
+        Map<String, byte[]> real = unmount();
+        mount(underneath);
+        restartAll(cluster.cluster);
+
+        publish(1500);
+
+        assertThat(visible).isEqualTo(underneath);
+        mount(real);
+        requireWholeStream();
+    }
+
+    @Test
+    void foldersOfAnEarlierBuildAreNotComparedWithABareMountPoint() {
+        publish(3000);
+        forgetIdentity();
+        unmount();
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        restartAll(cluster.cluster);
+
+        Disaster.Writer writer = cluster.writer(2);
+        writer.send(1, 10);
+        cluster.world.runFor(3 * SECOND);
+
+        assertThat(writer.acknowledged).isEmpty();
+    }
+
+    @Test
     void lossIsNotAcceptedWithoutTheStore() {
         publish(3000);
         wipeAll();

@@ -53,8 +53,11 @@ final class Source {
 
     int flags;
 
-    /** By this host's clock. */
-    long currentUntilNs = Long.MIN_VALUE;
+    /** When its last offer was sent, by this host's clock. */
+    long offeredNs;
+
+    /** What was left of its lease then. */
+    long currentForNs;
 
     /** The reader is a relay, and this source takes the stream from it. */
     boolean isDownstream;
@@ -152,7 +155,8 @@ final class Source {
         flags = offer.flags();
         offerAskedNs = offer.echoNs();
         clock.onAnswer(offer.echoNs(), offer.timeNs(), nowNs);
-        currentUntilNs = clock.toLocalNs(offer.timeNs()) + TimeUnit.MILLISECONDS.toNanos(offer.currentForMs());
+        offeredNs = clock.toLocalNs(offer.timeNs());
+        currentForNs = TimeUnit.MILLISECONDS.toNanos(offer.currentForMs());
     }
 
     /** Tells it to forget this reader. */

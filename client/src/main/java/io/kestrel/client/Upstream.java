@@ -192,9 +192,15 @@ public final class Upstream implements AutoCloseable {
         return isServed() && scout.active().has(Feeds.CURRENT);
     }
 
-    /** Until when a copy that reaches {@link #commit} is current, by this host's clock. */
-    public long currentUntilNs() {
-        return scout.active().currentUntilNs;
+    /**
+     * Until when a relay that reaches {@link #commit} is current, by this host's clock, and never for longer than a whole lease
+     * after the offer. It is allowed the wait for the next offer, or a few hops would use up a short lease. A path that is too
+     * long to show a ring gets no allowance, so that a lease cannot go round for ever.
+     */
+    public long currentUntilNs(long leaseNs) {
+        Source source = scout.active();
+        long allowanceNs = source.relays[Feeds.MAX_HOPS - 1] == 0 ? 2 * (ASK_GAP_NS + spreadNs) : 0;
+        return source.offeredNs + Math.min(leaseNs, source.currentForNs + allowanceNs);
     }
 
     /** Whether the source is answering, and has what is needed or may yet get it. */

@@ -4,6 +4,7 @@ import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.log.History;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
@@ -48,7 +49,7 @@ final class ColdTierCheck {
     private volatile Evidence evidence = new Evidence(0, 0, 0);
     private volatile Comparison comparison;
     private long dueNs = Long.MIN_VALUE;
-    private long claimedNs;
+    private StoreIdentity identity;
     private long historyDueNs = Long.MIN_VALUE;
     private long recordedHistory;
 
@@ -107,9 +108,9 @@ final class ColdTierCheck {
 
     /** Takes a step, and returns whether there was one. Failures are left to the cold tier's upkeep to report. */
     boolean advance() {
-        long seenNs = claimedNs;
-        claimedNs = storage.guard.claimedNs();
-        if (seenNs != 0 && seenNs != claimedNs) {
+        StoreIdentity earlier = identity;
+        identity = storage.guard.identity();
+        if (earlier != null && !earlier.equals(identity)) {
             // This may be another store than the last look saw, as when the cluster was formatted before it was
             // mounted.
             lookFrom(storage.terms.commit());
@@ -119,6 +120,8 @@ final class ColdTierCheck {
             return false;
         }
         try {
+            // First, as the rest fails while the store is down.
+            storage.guard.record();
             Comparison asked = comparison;
             if (asked != null && !asked.isDone) {
                 look(asked.logEnd);
@@ -129,7 +132,6 @@ final class ColdTierCheck {
                 look(from);
                 wantedFrom.set(NOT_WANTED);
             }
-            storage.guard.record();
             return from != NOT_WANTED;
         } catch (UncheckedIOException e) {
             dueNs = node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();

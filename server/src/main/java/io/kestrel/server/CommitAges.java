@@ -26,7 +26,7 @@ final class CommitAges {
     void write(Wire wire, long followersEnd, long nowNs) {
         long ageNs = LEAST_AGE_NS;
         while (ageNs <= GREATEST_AGE_NS
-                && wire.room() >= SAMPLE_BYTES
+                && wire.room() >= SAMPLE_BYTES + Wire.TRAILER_BYTES
                 && times.findFurthest(nowNs - ageNs, sample)
                 && sample.end > followersEnd) {
             int at = wire.extend(SAMPLE_BYTES);

@@ -166,13 +166,15 @@ final class Mirror implements Worker {
         } else if (upstream.goneBefore() >= 0) {
             locateAgain();
         } else if (upstream.isCurrent()) {
-            lease.offer(upstream.commit(), upstream.currentUntilNs());
+            lease.offer(upstream.commit(), upstream.currentUntilNs(leaseNs));
         }
         long currentUntilNs = lease.reach(terms.commit(), nowNs);
         if (currentUntilNs > nowNs) {
             terms.markCurrentUntil(currentUntilNs);
         }
-        hopefulUntilNs = upstream.isServed() ? nowNs + SEARCH_NS : hopefulUntilNs;
+        // A source that has more and supplies none of it serves nobody, and the readers on this host may do better.
+        boolean getsOn = work > 0 || upstream.commit() <= chain.position();
+        hopefulUntilNs = getsOn && upstream.isServed() ? nowNs + SEARCH_NS : hopefulUntilNs;
         if (nowNs < hopefulUntilNs) {
             terms.markServedUntil(nowNs + leaseNs);
         }

@@ -86,7 +86,12 @@ public final class Node implements AutoCloseable {
     public static void format(Cluster cluster, int id, Disk disk, Store store, Host host) {
         requireEmpty(disk);
         if (store != null && identityOf(store, host.memory()) == null) {
-            claimStore(cluster, store, host, true);
+            new StoreIdentity(
+                            cluster.id(),
+                            cluster.membersChecksum(),
+                            host.wallClock().nanoTime(),
+                            false)
+                    .writeTo(store, host.memory().allocate(StoreIdentity.BYTES));
         }
         format(cluster, id, disk, host.memory());
         if (store != null) {
@@ -96,14 +101,13 @@ public final class Node implements AutoCloseable {
 
     /** The operator's word that the store is this cluster's, and belongs to the members that the cluster file now lists. */
     public static void claimStore(Cluster cluster, Store store, Host host, boolean mayBeEmpty) {
-        if (!mayBeEmpty && store.list(1).isEmpty() && identityOf(store, host.memory()) == null) {
+        StoreIdentity found = identityOf(store, host.memory());
+        if (!mayBeEmpty && found == null && store.list(1).isEmpty()) {
             throw new KestrelException("The cold store has nothing of this cluster's; mount it or correct cold_store,"
                     + " and only if it is meant to be empty, add --empty.");
         }
-        new StoreIdentity(
-                        cluster.id(),
-                        cluster.membersChecksum(),
-                        host.wallClock().nanoTime())
+        long claimedNs = Math.max(host.wallClock().nanoTime(), found == null ? 0 : found.claimedNs() + 1);
+        new StoreIdentity(cluster.id(), cluster.membersChecksum(), claimedNs, true)
                 .writeTo(store, host.memory().allocate(StoreIdentity.BYTES));
     }
 

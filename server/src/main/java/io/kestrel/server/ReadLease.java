@@ -3,7 +3,7 @@ package io.kestrel.server;
 /**
  * Until when a follower or a relay may call itself current. A leader's lease runs from when a majority last confirmed it,
  * and is passed on with the commit position of that moment. It holds here once that position has been reached. Nobody
- * on the way extends it, so it ages in every queue and at every hop.
+ * on the way renews it, so it ages in every queue. A relay adds only the time between two offers.
  */
 final class ReadLease {
     private long latestCommit;

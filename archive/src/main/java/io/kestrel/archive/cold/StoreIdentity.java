@@ -8,20 +8,22 @@ import org.agrona.concurrent.UnsafeBuffer;
  * has nothing yet, and a copy of the cluster on other hosts would look like the cluster itself.
  *
  * @param members the checksum of the list of members that may use the store
- * @param claimedNs when it was written, by the wall clock
+ * @param writtenNs by the wall clock
+ * @param isClaim an operator wrote it, which outdates every identity that was written before, in any store
  */
-public record StoreIdentity(long clusterId, long members, long claimedNs) {
+public record StoreIdentity(long clusterId, long members, long writtenNs, boolean isClaim) {
     public static final String NAME = "identity";
-    public static final int BYTES = 36;
+    public static final int BYTES = 40;
 
     /** Stands for an object of that name which does not verify. */
-    public static final StoreIdentity DAMAGED = new StoreIdentity(0, 0, 0);
+    public static final StoreIdentity DAMAGED = new StoreIdentity(0, 0, 0, false);
 
     private static final long MAGIC_AND_VERSION = 0x4B45_5354_5354_0001L;
     private static final int CLUSTER = 8;
     private static final int MEMBERS = 16;
-    private static final int CLAIMED = 24;
-    private static final int CHECKSUM = 32;
+    private static final int WRITTEN = 24;
+    private static final int IS_CLAIM = 32;
+    private static final int CHECKSUM = 36;
 
     /** Null if the store has none. The buffer holds at least {@link #BYTES}. */
     public static StoreIdentity readFrom(Store store, UnsafeBuffer buffer) {
@@ -30,8 +32,17 @@ public record StoreIdentity(long clusterId, long members, long claimedNs) {
             return null;
         }
         return length == BYTES && buffer.getLong(0) == MAGIC_AND_VERSION && buffer.getInt(CHECKSUM) == checksum(buffer)
-                ? new StoreIdentity(buffer.getLong(CLUSTER), buffer.getLong(MEMBERS), buffer.getLong(CLAIMED))
+                ? new StoreIdentity(
+                        buffer.getLong(CLUSTER),
+                        buffer.getLong(MEMBERS),
+                        buffer.getLong(WRITTEN),
+                        buffer.getInt(IS_CLAIM) != 0)
                 : DAMAGED;
+    }
+
+    /** Orders identities: the time of the claim, or 0 for one that was written at founding or on adoption. */
+    public long claimedNs() {
+        return isClaim ? writtenNs : 0;
     }
 
     /** Replaces whatever identity the store has. */
@@ -39,7 +50,8 @@ public record StoreIdentity(long clusterId, long members, long claimedNs) {
         buffer.putLong(0, MAGIC_AND_VERSION);
         buffer.putLong(CLUSTER, clusterId);
         buffer.putLong(MEMBERS, members);
-        buffer.putLong(CLAIMED, claimedNs);
+        buffer.putLong(WRITTEN, writtenNs);
+        buffer.putInt(IS_CLAIM, isClaim ? 1 : 0);
         buffer.putInt(CHECKSUM, checksum(buffer));
         store.put(NAME, buffer, BYTES);
     }

@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -43,15 +44,18 @@ public final class GuardedStore implements Store {
     private final Segments segments;
     private final Supplier<History> history;
     private final Slots file;
+    private final AtomicLong latestClaimNs = new AtomicLong();
     private final long startedNs;
     private final Queue<UnsafeBuffer> buffers = new ConcurrentLinkedQueue<>();
 
     private final BitSet heard = new BitSet();
 
-    private boolean isRecorded;
+    /** What the file holds; negative if there is none. */
+    private long recordedClaimNs;
+
     private volatile boolean expectsIdentity;
     private volatile boolean passedLastCheck;
-    private volatile long claimedNs;
+    private volatile StoreIdentity identity;
     private volatile long furthestPeerStart;
     private volatile int heardPeers;
 
@@ -62,13 +66,15 @@ public final class GuardedStore implements Store {
         this.history = history;
         this.startedNs = node.nowNs();
         this.file = file(disk, node.host().memory());
-        this.isRecorded = file.read() != null;
-        this.expectsIdentity = isRecorded;
+        long[] recorded = file.read();
+        this.recordedClaimNs = recorded == null ? -1 : recorded[0];
+        this.expectsIdentity = recorded != null;
+        latestClaimNs.set(Math.max(0, recordedClaimNs));
     }
 
     /** Makes a new data folder remember that the cluster's store has an identity. */
     public static void expectIdentity(Disk disk, Memory memory) {
-        file(disk, memory).write(1);
+        file(disk, memory).write(0);
     }
 
     /** Whether this node or a peer has ever seen the store with an identity. From then on, only an operator can give a store one. */
@@ -76,9 +82,9 @@ public final class GuardedStore implements Store {
         return expectsIdentity;
     }
 
-    /** It changes when the store has been claimed again, or has turned out to be another than before. */
-    public long claimedNs() {
-        return claimedNs;
+    /** The last that passed the check, or null. It changes when the store is claimed, or turns out to be another than before. */
+    public StoreIdentity identity() {
+        return identity;
     }
 
     /** For the notary's thread. */
@@ -91,11 +97,12 @@ public final class GuardedStore implements Store {
         heardPeers = heard.cardinality();
     }
 
-    /** For one thread, which may wait for the disk: makes {@link #expectsIdentity} outlast a restart. */
+    /** For one thread, which may wait for the disk: makes {@link #expectsIdentity} and the latest claim outlast a restart. */
     public void record() {
-        if (expectsIdentity && !isRecorded) {
-            file.write(1);
-            isRecorded = true;
+        long claimNs = latestClaimNs.get();
+        if (expectsIdentity && claimNs > recordedClaimNs) {
+            file.write(claimNs);
+            recordedClaimNs = claimNs;
         }
     }
 
@@ -132,8 +139,14 @@ public final class GuardedStore implements Store {
             check();
         }
         List<String> names = store.list(after, limit);
-        if (!check() && !names.isEmpty() && hasOwnSeal()) {
+        if (check()) {
+            return names;
+        }
+        if (!store.list(1).isEmpty() && hasOwnSeal()) {
             adopt();
+        } else if (segments.oldest() > segments.expiry().end()) {
+            // What has left this disk went to a store, and this one shows no sign of it.
+            throw noIdentity();
         }
         return names;
     }
@@ -171,6 +184,7 @@ public final class GuardedStore implements Store {
     private boolean check() {
         // Read first, or another thread's adoption between the two would make the store seem to have lost its identity.
         boolean wasExpected = expectsIdentity;
+        long knownClaimNs = latestClaimNs.get();
         UnsafeBuffer buffer = buffers.poll();
         buffer = buffer != null ? buffer : node.host().memory().allocate(StoreIdentity.BYTES);
         StoreIdentity found;
@@ -184,7 +198,13 @@ public final class GuardedStore implements Store {
         }
         if (found != null) {
             requireOwn(found);
-            claimedNs = found.claimedNs();
+            if (found.claimedNs() < knownClaimNs) {
+                throw refusal(
+                        "has an identity from before the last `kestrel claim-store`, so it is a store that was given up;"
+                                + " mount the present one");
+            }
+            latestClaimNs.accumulateAndGet(found.claimedNs(), Math::max);
+            identity = found;
             expectsIdentity = true;
         }
         passedLastCheck = true;
@@ -220,7 +240,7 @@ public final class GuardedStore implements Store {
     private void adopt() {
         LOG.info("The cold store has no identity yet, and is adopted; `kestrel verify` names anything that it lacks");
         long nowNs = node.host().wallClock().nanoTime();
-        new StoreIdentity(node.cluster().id(), node.cluster().membersChecksum(), nowNs)
+        new StoreIdentity(node.cluster().id(), node.cluster().membersChecksum(), nowNs, false)
                 .writeTo(store, node.host().memory().allocate(StoreIdentity.BYTES));
         expectsIdentity = true;
     }
