@@ -124,10 +124,14 @@ public final class ColdImport {
 
     private void read(long stride, UnsafeBuffer into) {
         if (!cold.read(stride, into)) {
-            String message = "position " + stride + " is damaged in the cold tier; put back or remove "
-                    + Index.name(geometry.segmentStart(stride)) + ", and try again";
-            throw new UncheckedIOException(message, new IOException(message));
+            throw damageAt(stride);
         }
+    }
+
+    private UncheckedIOException damageAt(long position) {
+        String message = "position " + position + " is damaged in the cold tier; put back or remove "
+                + Index.name(geometry.segmentStart(position)) + ", and try again";
+        return new UncheckedIOException(message, new IOException(message));
     }
 
     /**
@@ -163,6 +167,11 @@ public final class ColdImport {
                 last += step;
             }
             found = last + bytes(1);
+        }
+        long unreadable = cold.nextListed(Math.max(found, committed));
+        // One that is sound has been uploaded meanwhile, by a cluster that has lost nothing.
+        if (unreadable >= 0 && cold.index(unreadable) == null) {
+            throw damageAt(unreadable);
         }
         return found;
     }
