@@ -4,6 +4,7 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.archive.Disk;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
@@ -93,6 +94,7 @@ class StoreIdentityTest {
         restartAll(cluster.cluster);
 
         Disaster.Writer writer = cluster.writer(2);
+        cluster.world.runFor(2 * SECOND);
         writer.send(1, 10);
         cluster.world.runFor(3 * SECOND);
 
@@ -241,7 +243,9 @@ class StoreIdentityTest {
         for (Site site : cluster.sites) {
             site.kill();
             Program earlierBuild = site.host.start("earlier build");
-            site.drive.mount(earlierBuild).delete("store");
+            Disk disk = site.drive.mount(earlierBuild);
+            disk.delete("store");
+            disk.syncFolder();
             earlierBuild.kill();
         }
     }
