@@ -33,6 +33,8 @@ public final class Sealer {
 
     private final NavigableMap<Long, Hash> offered = new ConcurrentSkipListMap<>();
     private volatile long sealedEnd;
+    private volatile long missingAnchor = -1;
+    private volatile Imprint storedAnchor;
     private Imprint last;
     /** The segment being hashed; negative until the catalog has been looked at. */
     private long segment = -1;
@@ -92,6 +94,16 @@ public final class Sealer {
         }
     }
 
+    /** For any thread: the segment whose imprint the chain must have before it can go on; negative if it is anchored. */
+    public long missingAnchor() {
+        return missingAnchor;
+    }
+
+    /** For any thread: that imprint, from the cold tier. */
+    public void offerAnchor(Imprint stored) {
+        storedAnchor = stored;
+    }
+
     /** Null if there is none. */
     public Long nextDoubt() {
         return doubts.pollFirst();
@@ -121,6 +133,12 @@ public final class Sealer {
         if (segment < segments.oldest()) {
             resume(durable);
         }
+        Imprint stored = storedAnchor;
+        if (!isAnchored() && stored != null && stored.segment() == frontier()) {
+            record(stored);
+        }
+        storedAnchor = isAnchored() ? null : storedAnchor;
+        missingAnchor = isAnchored() ? -1 : frontier();
         if (digest != null) {
             record(new Imprint(segment, hashedEnd, last == null ? Hash.ORIGIN : last.head(), digest));
             return true;
@@ -155,6 +173,7 @@ public final class Sealer {
         catalog.eraseFrom(changed);
         offered.clear();
         doubts.clear();
+        storedAnchor = null;
         sealedEnd = Math.min(sealedEnd, changed);
         counters.set(Counter.SEALED_END, sealedEnd);
         moveTo(-1, null);

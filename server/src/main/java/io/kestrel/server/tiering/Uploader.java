@@ -20,6 +20,7 @@ import java.util.function.LongPredicate;
  */
 public final class Uploader {
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
+    private static final int TIMEOUTS_FOR_PEERS_ANCHOR = 20;
 
     private final Context node;
     private final Tiering parts;
@@ -36,6 +37,7 @@ public final class Uploader {
     private boolean isAlone;
     private long startedNs;
     private long dueNs = Long.MIN_VALUE;
+    private long anchorDueNs = Long.MAX_VALUE;
 
     public Uploader(Context node, Network network, Tiering parts, UploadWindow window) {
         Memory memory = node.host().memory();
@@ -53,6 +55,7 @@ public final class Uploader {
 
     /** A node that hears no majority still looks for what its peers have stored, or it could never recycle. */
     public boolean advance() {
+        seekAnchor();
         storedByPeers = Math.min(parts.sealer().sealedEnd(), parts.peers().storedEnd());
         long limit = Math.max(parts.agreedEnd().getAsLong(), storedByPeers);
         long segment = node.nowNs() < dueNs ? -1 : tier.take(preferredFrom(), limit, isWanted);
@@ -81,6 +84,28 @@ public final class Uploader {
                 ? Long.MIN_VALUE
                 : node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
         return stored;
+    }
+
+    /**
+     * A node usually joins the chain of seals through a peer. After an accepted loss the only peer that has the chain may be lost
+     * before it has passed it on, and without the chain nothing is ever uploaded.
+     */
+    private void seekAnchor() {
+        long segment = parts.sealer().missingAnchor();
+        long laterNs =
+                node.nowNs() + TIMEOUTS_FOR_PEERS_ANCHOR * node.settings().electionTimeoutNs();
+        anchorDueNs = segment < 0 ? Long.MAX_VALUE : Math.min(anchorDueNs, laterNs);
+        if (node.nowNs() >= anchorDueNs) {
+            anchorDueNs = laterNs;
+            try {
+                Index index = cold.index(segment);
+                if (index != null) {
+                    parts.sealer().offerAnchor(index.imprint());
+                }
+            } catch (UncheckedIOException e) {
+                tier.onFailure(e.getMessage());
+            }
+        }
     }
 
     /** The window counts only writes, so that the next one goes out while this one is read back. */
