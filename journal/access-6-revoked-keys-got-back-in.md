@@ -10,6 +10,9 @@ stream. A revoked subscriber waited in silence, because a source that had since 
 **Fix.** A feed that has not been in touch for 2 seconds opens no new session, except for a node's or an admin's key, and says why. A revocation, the only
 rejection that is sealed, outranks every other, and no later hint replaces it.
 
+A second independent check found three gaps in that. A running reader whose idle sessions had lapsed was turned away as new, so a feed now remembers whom it has let in. A relay counted as in touch
+while it had any source, and now needs a current one. And a revoked SoupBinTCP user kept its places with heartbeats, so the relay now closes them.
+
 **Test.** `RevocationTest.nodeThatIsCutOffLetsInNoNewReaderButAnAdminUntilItIsBack` and `hintFromASourceThatHasDiedDoesNotHideARevocation`.
 
 **Cost.** Without a majority, a new reader over UDP or SoupBinTCP needs an admin key. Sessions that are open go on.

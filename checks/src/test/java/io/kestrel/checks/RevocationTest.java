@@ -6,6 +6,7 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.server.Relay;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
@@ -16,6 +17,7 @@ import io.kestrel.transport.Rejection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -182,6 +184,56 @@ class RevocationTest {
         rig.await("it has returned", operator.revoke(leaked.grant().keyId())::isDone);
 
         rig.await("it has been turned away", () -> reader.rejection().orElse(null) == Rejection.REVOKED);
+    }
+
+    @Test
+    void readerWhoseSourceDiesWithTheMajorityTurnsToTheNodeThatIsLeft() {
+        Sender sender = publishOnce(false);
+        Receiver reader = new Receiver(rig);
+        rig.world.runFor(15 * World.SECOND);
+        reader.program.pause();
+        sender.publish(100);
+        int leader = rig.leader();
+        IntStream.range(0, Rig.NODES).filter(id -> id != leader).forEach(id -> rig.programs[id].kill());
+        rig.world.runFor(4 * World.SECOND);
+
+        reader.program.resume();
+
+        rig.await("it has read everything", () -> reader.positions.equals(sender.positions));
+    }
+
+    @Test
+    void relayWhoseSourceIsCutOffLetsInNoNewReaderEither() {
+        publishOnce(false);
+        int node = rig.follower();
+        Machine host = rig.fabric.addMachine();
+        Program program = host.start("relay");
+        long relay = host.address(8000);
+        new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), relay, List.of())
+                .workers()
+                .forEach(program::run);
+        rig.world.runFor(World.SECOND);
+        for (Machine other : rig.hosts) {
+            if (other != rig.hosts.get(node)) {
+                rig.fabric.cut(other, rig.hosts.get(node));
+                rig.fabric.cut(other, host);
+            }
+        }
+        rig.world.runFor(5 * World.SECOND);
+        rig.hosts.forEach(other -> rig.fabric.cut(other, rig.outside));
+        List<Long> read = new ArrayList<>();
+
+        Subscriber reader = Rig.subscribe(
+                rig.outside.start("subscriber"),
+                rig.cluster,
+                rig.key(Grant.Role.SUBSCRIBE, 0),
+                From.START,
+                new Subscriber.Options(Via.UDP, List.of(relay)),
+                message -> read.add(message.seq()));
+        rig.world.runFor(3 * World.SECOND);
+
+        assertThat(read).isEmpty();
+        assertThat(reader.rejection()).contains(Rejection.OUT_OF_TOUCH);
     }
 
     private Subscriber readFrom(int node, Key key, Subscriber.Handler handler) {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -72,7 +73,7 @@ final class RelayCommand implements Runnable {
         List<Long> feeds = options.feeds(upstreams);
         CompletableFuture<Void> stop = Termination.intercept();
         try (Relay relay = new Relay(Hosts.of(cluster, feeds), cluster, key(), address, feeds);
-                SoupServer soup = soupAddress == null ? null : serveSoup(cluster, address);
+                SoupServer soup = soupAddress == null ? null : serveSoup(cluster, address, relay::isRevoked);
                 MetricsServer metrics = new MetricsServer(
                         address, Metrics.of(relay, () -> soup == null ? 0 : soup.sessions()), relay::isCurrent);
                 Crew _ = new Crew(relay.workers(), cluster.settings())) {
@@ -84,11 +85,12 @@ final class RelayCommand implements Runnable {
     }
 
     /** Its sessions read from this relay, whichever the cluster file lists. */
-    private SoupServer serveSoup(Cluster cluster, long relay) {
+    private SoupServer serveSoup(Cluster cluster, long relay, LongPredicate isRevoked) {
         return new SoupServer(
                 new Cluster(cluster.id(), cluster.nodes(), List.of(relay), cluster.settings()),
                 soupAddress.resolve(),
-                new Users(usersFolder == null ? options.file().resolveSibling(USERS) : usersFolder));
+                new Users(usersFolder == null ? options.file().resolveSibling(USERS) : usersFolder),
+                isRevoked);
     }
 
     private Key key() {

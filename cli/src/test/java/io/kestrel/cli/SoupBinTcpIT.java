@@ -251,6 +251,18 @@ class SoupBinTcpIT {
     }
 
     @Test
+    void aRevokedKeyCannotKeepItsPlaceWithHeartbeats() throws IOException {
+        addUser("idle", "--role=publish", "--client=31");
+        try (SoupClient writer = logIn("idle", "31", 0)) {
+            assertThat(writer.session).isNotNull();
+
+            cluster.run("key", "revoke", users.resolve("idle.key")).succeeds();
+
+            writer.awaitEnd();
+        }
+    }
+
+    @Test
     void aReaderThatStallsHoldsNobodyBackAndMissesNothing() throws IOException {
         List<String> lines =
                 IntStream.range(0, 1000).mapToObj(i -> i + "x".repeat(20_000)).toList();

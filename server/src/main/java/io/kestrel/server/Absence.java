@@ -13,6 +13,7 @@ final class Absence {
 
     private final long leaseNs;
 
+    private volatile boolean sourceIsCurrent;
     private boolean hasRun;
     private boolean isOver;
     private long lastNs;
@@ -32,9 +33,15 @@ final class Absence {
         return lastNs < inTouchUntilNs;
     }
 
-    /** @param isServed for a relay: it has a source, however far it trails */
+    /** For a relay's mirror: whether its source is current, however far the relay trails that. */
+    void setSourceIsCurrent(boolean isCurrent) {
+        if (sourceIsCurrent != isCurrent) {
+            sourceIsCurrent = isCurrent;
+        }
+    }
+
     void onCycle(boolean isCurrent, boolean isServed, long nowNs) {
-        inTouchUntilNs = isCurrent || isServed ? nowNs + MAX_WAIT_NS : inTouchUntilNs;
+        inTouchUntilNs = isCurrent || (isServed && sourceIsCurrent) ? nowNs + MAX_WAIT_NS : inTouchUntilNs;
         if (!hasRun || nowNs - lastNs > LONG_PAUSE_NS) {
             // What was sent to it during a pause is read first, and makes it seem current.
             doubtNs = hasRun ? 2 * leaseNs : 0;

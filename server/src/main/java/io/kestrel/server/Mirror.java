@@ -172,6 +172,7 @@ final class Mirror implements Worker {
         if (currentUntilNs > nowNs) {
             terms.markCurrentUntil(currentUntilNs);
         }
+        feed.absence.setSourceIsCurrent(upstream.isCurrent());
         hopefulUntilNs = upstream.isServed() ? nowNs + SEARCH_NS : hopefulUntilNs;
         if (nowNs < hopefulUntilNs) {
             terms.markServedUntil(nowNs + leaseNs);

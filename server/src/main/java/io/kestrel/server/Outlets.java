@@ -196,10 +196,13 @@ final class Outlets implements Gate.Sessions {
         return isRevoked(grant) ? Rejection.ofRevokedKey(ledger.isRevokedForGood(grant.keyId())) : null;
     }
 
-    /** A node's key cannot be revoked, and an operator must be able to read what is committed when there is no majority. */
+    /** A node's key cannot be revoked, and an operator must be able to read what is committed when there is no majority. A reader lets its sessions with the sources that it is not using lapse, and is no new reader when it turns to one. */
     @Override
-    public boolean canVouchFor(Grant grant) {
-        return feed.absence.isInTouch() || grant.role() == Grant.Role.NODE || grant.role() == Grant.Role.ADMIN;
+    public boolean canVouchFor(long id, Grant grant) {
+        return feed.absence.isInTouch()
+                || feed.switchboard.hasKnown(id, grant)
+                || grant.role() == Grant.Role.NODE
+                || grant.role() == Grant.Role.ADMIN;
     }
 
     @Override
@@ -221,6 +224,7 @@ final class Outlets implements Gate.Sessions {
         if (!feed.switchboard.takePlace(session.grant())) {
             return false;
         }
+        feed.switchboard.remember(session.id(), session.grant());
         Outlet outlet = new Outlet(session, feed, nowNs);
         byId.put(session.id(), outlet);
         inTurn.add(outlet);

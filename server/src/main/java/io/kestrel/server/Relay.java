@@ -25,6 +25,7 @@ import org.agrona.concurrent.NanoClock;
  * no vote and no disk: a reader that needs more than its term buffers hold goes to a node for it, and comes back.
  */
 public final class Relay implements AutoCloseable {
+    private final Ledger ledger;
     private final Counters counters = new Counters();
     private final Resources resources;
     private final NanoClock clock;
@@ -47,7 +48,7 @@ public final class Relay implements AutoCloseable {
             SharedStream stream = new SharedStream(host.memory(), settings, listenAddress);
             resources.add(stream::close);
             this.terms = stream.terms;
-            Ledger ledger = new Ledger(cluster.id(), settings.geometry());
+            ledger = new Ledger(cluster.id(), settings.geometry());
             DiskScheduler scheduler = new DiskScheduler(clock, settings, terms::commit, counters);
             ArchiveReader archive =
                     new ArchiveReader(host, terms, Shelf.NONE, settings.geometry(), scheduler, null, _ -> -1);
@@ -86,6 +87,11 @@ public final class Relay implements AutoCloseable {
     }
 
     /** How far it has the stream. */
+    /** For any thread: whether that key's revocation has been relayed. */
+    public boolean isRevoked(long keyId) {
+        return ledger.isRevokedForGood(keyId);
+    }
+
     public long commit() {
         return terms.commit();
     }

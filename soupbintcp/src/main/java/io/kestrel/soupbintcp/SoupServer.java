@@ -14,7 +14,9 @@ import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +24,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +37,8 @@ public final class SoupServer implements AutoCloseable {
     private static final String SESSION_NOT_AVAILABLE = "S";
     private static final long ACCEPT_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long WATCH_NS = TimeUnit.SECONDS.toNanos(1);
+    /** Time enough for a session to tell its client. */
+    private static final long REVOKED_GRACE_NS = TimeUnit.SECONDS.toNanos(10);
     /** Shared memory asks for no key, so it would let a revoked one read on. */
     private static final Kestrel.Options OPTIONS = new Kestrel.Options(Via.UDP, Kestrel.Options.DEFAULTS.timeout());
 
@@ -41,6 +46,8 @@ public final class SoupServer implements AutoCloseable {
 
     private final Cluster cluster;
     private final Users users;
+    private final LongPredicate isRevoked;
+    private final Map<Link, Long> keyIds = new ConcurrentHashMap<>();
     private final String streamName;
     private final ServerSocket listener;
     private final Lobby lobby = new Lobby();
@@ -49,7 +56,8 @@ public final class SoupServer implements AutoCloseable {
     private final Set<Link> links = ConcurrentHashMap.newKeySet();
 
     /** Sessions read from the cluster's relays if they can, and otherwise from its nodes. */
-    public SoupServer(Cluster cluster, long address, Users users) {
+    public SoupServer(Cluster cluster, long address, Users users, LongPredicate isRevoked) {
+        this.isRevoked = isRevoked;
         this.cluster = cluster;
         this.users = users;
         this.streamName = "K" + HexFormat.of().withUpperCase().toHexDigits(cluster.id(), 9);
@@ -98,10 +106,20 @@ public final class SoupServer implements AutoCloseable {
         }
     }
 
+    /** Also those whose keys have been revoked, which could otherwise keep their places with heartbeats. */
     private void dropTheHung() {
+        Map<Long, Long> revokedSinceNs = new HashMap<>();
         while (!listener.isClosed()) {
             LockSupport.parkNanos(WATCH_NS);
             links.stream().filter(link -> link.isHung(System.nanoTime())).forEach(Link::close);
+            revokedSinceNs.keySet().retainAll(keyIds.values());
+            keyIds.forEach((link, keyId) -> {
+                long nowNs = System.nanoTime();
+                if (isRevoked.test(keyId)
+                        && nowNs - revokedSinceNs.computeIfAbsent(keyId, _ -> nowNs) > REVOKED_GRACE_NS) {
+                    link.close();
+                }
+            });
         }
     }
 
@@ -134,9 +152,11 @@ public final class SoupServer implements AutoCloseable {
         } else {
             try {
                 lobby.leave(link);
+                keyIds.put(link, key.get().grant().keyId());
                 link.admit();
                 converse(link, login, key.get());
             } finally {
+                keyIds.remove(link);
                 places.release();
                 reclaim();
             }

@@ -35,8 +35,8 @@ public final class Gate {
             return 0;
         }
 
-        /** Whether it knows enough of revocations to open a first session for that grant. */
-        default boolean canVouchFor(Grant grant) {
+        /** Whether it knows enough of revocations to open that session, which it does not have at present. */
+        default boolean canVouchFor(long id, Grant grant) {
             return true;
         }
     }
@@ -105,7 +105,7 @@ public final class Gate {
         if (session != null && (!session.grant().equals(grant) || session.attempt() > hello.attempt())) {
             return;
         }
-        if (session == null && !sessions.canVouchFor(grant)) {
+        if (session == null && !sessions.canVouchFor(hello.session(), grant)) {
             reject(from, Rejection.OUT_OF_TOUCH);
             return;
         }
