@@ -343,7 +343,7 @@ public final class Subscriber implements AutoCloseable {
         long commit = terms.commit();
         long endAskedNs = cursor.isLive() || terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE;
         boolean standsStill = commit <= start && nowNs - busyNs >= standstillNs;
-        if (start >= terms.floor() && local.untendedNs(nowNs) > (standsStill ? 0 : TRAILING_NS)) {
+        if (!terms.hasLapped(start) && local.untendedNs(nowNs) > (standsStill ? 0 : TRAILING_NS)) {
             // Its writer is dead, cut off or trailing, and another source may be current.
             leaveMemory(nowNs);
             return 0;

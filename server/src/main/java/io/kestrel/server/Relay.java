@@ -86,12 +86,12 @@ public final class Relay implements AutoCloseable {
         return counters;
     }
 
-    /** How far it has the stream. */
     /** For any thread: whether that key's revocation has been relayed. */
     public boolean isRevoked(long keyId) {
         return ledger.isRevokedForGood(keyId);
     }
 
+    /** How far it has the stream. */
     public long commit() {
         return terms.commit();
     }
