@@ -3,6 +3,8 @@ package io.kestrel.archive.cold;
 import io.kestrel.archive.Imprint;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -70,18 +72,38 @@ public final class ColdReader {
         return latest;
     }
 
-    /** The first intact index at or after that segment, however wide a hole lies before it; null if there is none. */
+    /**
+     * The first intact index at or after that segment, however wide a hole lies before it; null if there is none. It throws
+     * if the store's segments are of another size, as none of its indexes would then seem intact.
+     */
     public Index nextFrom(long segment) {
-        for (String after = Index.stem(segment); ; ) {
+        for (long at = nextListed(segment); at >= 0; at = nextListed(at + 1)) {
+            buffer.setMemory(0, Imprint.BYTES, (byte) 0);
+            Index index = index(at);
+            Imprint imprint = Imprint.read(buffer, 0);
+            if (imprint != null && imprint.end() - imprint.segment() != geometry.segmentBytes()) {
+                String message = "the cold tier has segments of " + (imprint.end() - imprint.segment())
+                        + " bytes; put that size back in the cluster file, as it cannot change";
+                throw new UncheckedIOException(message, new IOException(message));
+            }
+            if (index != null) {
+                return index;
+            }
+        }
+        return null;
+    }
+
+    /** The first segment at or after that position that has an index, intact or not; -1 if there is none. */
+    long nextListed(long position) {
+        for (String after = Index.stem(position); ; ) {
             List<String> names = store.list(after, NAMES_PER_PAGE);
             for (String name : names) {
-                Index index = Index.isName(name) ? index(Index.segmentOf(name)) : null;
-                if (index != null) {
-                    return index;
+                if (Index.isName(name)) {
+                    return Index.segmentOf(name);
                 }
             }
             if (names.size() < NAMES_PER_PAGE) {
-                return null;
+                return -1;
             }
             after = names.getLast();
         }
