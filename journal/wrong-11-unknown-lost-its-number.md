@@ -13,3 +13,6 @@ The first version let two new messages behind an unknown one go out under one nu
 unknown one's number, and now names that number.
 
 **Cost.** A `Connection` allocates a copy of each unknown message that a leader turns down.
+
+**After the fix.** A further independent check sent other bytes under a kept number on a `Connection`, and they reached the new room first. Such an offer is now back-pressured
+(`TrueOutcomeTest.otherBytesAreNotSentUnderTheNumberOfAnUnknownMessage`). One that was accepted before the leader turned the first down can still overtake it, if room returns between the two.

@@ -14,3 +14,7 @@ failure to the rule that they held the success to, and the audit now demands *un
 
 **Cost.** `Publisher.EXPIRED` is gone from the API, and a SoupBinTCP retry of an expired number ends its session. The log has a new record of 16 bytes, which older builds pass over, for each change between twins. A twin's client ID takes
 2 more bytes for each recent position. A resend from beyond those positions is still called a duplicate.
+
+**After the fix.** A further independent check showed that a restarted node never learned whose copies it took, as the record was before its checkpoint. Each segment now has the record
+(`TrueOutcomeTest.nodesThatHaveRestartedKnowWhichTwinsCopiesTheyTakeFromThen`). It also showed that two twins could share a token after an accepted loss, which uses generations again. A twin now takes a new one after any loss
+(`AcceptLossTest.twinsThatLostTheirFencesAreStillToldApart`).

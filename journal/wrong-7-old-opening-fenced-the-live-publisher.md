@@ -17,3 +17,6 @@ that its client had given up while the relay was paused.
 
 **Cost.** The wire format changed, and a fence has 32 bytes for 16; older fences are still read. A new client ID takes two round trips to open, as a known one did. Checkpoints do not hold the time, so a leader that
 knows a fence only from one lets any opening that still waits displace it. Across a change of leader the times are compared with 2 s of tolerance, which is how far two leaders' clocks may differ.
+
+**After the fix.** A further independent check gave a login up with a Logout Request, which still fenced. That now counts as closing (`LinkTest`). A login with messages behind it is carried out even if the
+client has closed, as a client that has only finished sending looks the same.

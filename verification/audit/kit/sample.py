@@ -105,7 +105,10 @@ def of_clients():
             "results": [result(0, messages(3, 1, 3)) for _ in range(2)],
             "replay": result(0, messages(3, 1, 3)),
         },
-        "retry after expiry": {"retry": failure("unknown", "expired"), "replay": result(0)},
+        "retry after expiry": {
+            "retry": result(1, [{"seq": seq, "outcome": "unknown", "reason": "expired"} for seq in range(1, 101)]),
+            "replay": result(0),
+        },
         "rightful key": result(0, messages(1, 1, 1)),
         "false key": result(1),
         "lesser key": result(1),

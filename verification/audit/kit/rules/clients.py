@@ -67,14 +67,14 @@ def twins_put_each_in_once(record):
     "a number whose message has expired is not sequenced again, after every host has rebooted",
     "numbers",
     forged("retry after expiry", "retry.lines.0.outcome", "sequenced"),
-    forged("retry after expiry", "retry.lines.0.outcome", "refused"),
+    forged("retry after expiry", "retry.lines.99.outcome", "refused"),
     forged("retry after expiry", "replay.lines", DELIVERY),
 )
 def once_across_retention(record):
     retry, replay = record.one("retry after expiry")["retry"], record.one("retry after expiry")["replay"]
     demand(
         retry["status"] == 1
-        and retry["lines"]
+        and len(retry["lines"]) == 100
         and all(line["outcome"] == "unknown" and mentions(line["reason"], "expired") for line in retry["lines"]),
         f"the retries: {summary(retry)}",
     )

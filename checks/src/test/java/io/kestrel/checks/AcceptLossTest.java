@@ -7,6 +7,7 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Failure;
+import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Settings;
@@ -14,6 +15,7 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -98,6 +100,34 @@ class AcceptLossTest {
     }
 
     @Test
+    void twinsThatLostTheirFencesAreStillToldApart() {
+        begin(false);
+        Folder copy = settledCopyOf(2);
+        Program late = cluster.outside.start("late");
+        PlainClient.Caller first = cluster.plainClient(late, 7).twin(7);
+        cluster.await("it is open", first::hasOpened);
+        PlainClient.Caller second =
+                cluster.plainClient(cluster.outside.start("early"), 7).twin(7);
+        cluster.await("it is open", second::hasOpened);
+        late.pause();
+        cluster.sites.forEach(Site::wipe);
+        site(2).comeBackWith(copy);
+        acceptLossOn(0);
+        cluster.world.runFor(World.SECOND);
+        late.resume();
+        cluster.world.runFor(World.SECOND);
+
+        for (PlainClient.Caller twin : List.of(first, second)) {
+            twin.publish(1, new byte[1]);
+            cluster.await("it has its outcome", twin.outcomes.getLast()::isDone);
+        }
+
+        assertThat(List.of(first, second))
+                .map(twin -> ((Outcome.Sequenced) twin.outcomes.getLast().join()).duplicate())
+                .containsExactly(false, true);
+    }
+
+    @Test
     void gatewayThatGoesOnFromLostNumbersIsToldOfTheLoss() {
         begin(false);
         Folder copy = settledCopyOf(2);
@@ -106,7 +136,8 @@ class AcceptLossTest {
         site(2).comeBackWith(copy);
         acceptLossOn(0);
 
-        PlainClient.Caller gateway = cluster.plainClient(1).gateway(1, next);
+        PlainClient.Caller gateway =
+                cluster.plainClient(cluster.outside.start("plain"), 1).gateway(1, next);
         gateway.publish(next, new byte[1]);
 
         cluster.await("it has its outcome", gateway.outcomes.getLast()::isDone);

@@ -290,8 +290,8 @@ final class Disaster {
         return new Writer(client);
     }
 
-    PlainClient plainClient(int client) {
-        return new PlainClient(outside.start("plain"), cluster, key(Grant.Role.PUBLISH, client), 5 * World.SECOND);
+    PlainClient plainClient(Program program, int client) {
+        return new PlainClient(program, cluster, key(Grant.Role.PUBLISH, client), 5 * World.SECOND);
     }
 
     Reader reader(From from) {

@@ -101,7 +101,8 @@ class HostileTest {
 
         rig.programs[rig.leader()].kill();
         long seq = sender.publisher.nextSeq();
-        sender.publish(1).publishAs(seq);
+        assertThat(sender.publish(1).publisher.nextSeq()).isEqualTo(seq + 1);
+        sender.publishAs(seq);
 
         assertThat(sender.failures).containsExactly(Failure.FULL, Failure.UNSETTLED, Failure.UNSETTLED);
     }

@@ -138,6 +138,7 @@ class SlowClusterTest {
         repeat(500 * MS, MS, () -> flood(runaway));
 
         assertThat(modest.count(Outcome.Refused.class)).isOne();
+        assertThat(modest.outcomes.getLast().join().toString()).contains("skips ahead");
     }
 
     @Test

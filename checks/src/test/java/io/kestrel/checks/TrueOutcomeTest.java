@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient.Caller;
+import io.kestrel.client.Publisher;
 import io.kestrel.sim.world.Drive;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -108,6 +109,27 @@ class TrueOutcomeTest {
     }
 
     @Test
+    void nodesThatHaveRestartedKnowWhichTwinsCopiesTheyTakeFromThen() {
+        Caller only = first.client.twin(1);
+        first.publish(only, 1, "result 1");
+        new Sender(rig, rig.outside, 2).awaitOpen().publish(10 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
+        int leader = rig.leader();
+        for (int id : new int[] {(leader + 1) % Rig.NODES, (leader + 2) % Rig.NODES}) {
+            rig.programs[id].kill();
+            rig.start(id);
+            rig.world.runFor(SECOND);
+        }
+        first.deafenTo(leader);
+        only.publish(2, Desk.message("result 2"));
+        rig.world.runFor(10 * MS);
+
+        rig.programs[leader].kill();
+        first.awaitLast(only);
+
+        assertThat(duplicates(only)).containsExactly(false, false);
+    }
+
+    @Test
     @KnownIssue("wrong-14")
     void twinThatResendsToALeaderWhichHasForgottenTheNumberIsNotToldOfADuplicate() {
         Desk patient = new Desk(rig, 60 * SECOND);
@@ -153,6 +175,20 @@ class TrueOutcomeTest {
 
         assertThat(sender.publisher.lastSequenced()).isOne();
         assertThat(sender.publish(1).positions).containsOnlyKeys(2L);
+    }
+
+    @Test
+    void otherBytesAreNotSentUnderTheNumberOfAnUnknownMessage() {
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+        fillTheDisks();
+        rig.programs[rig.leader()].kill();
+        assertThat(sender.publish(1).failures).containsExactly(Failure.UNSETTLED);
+        UnsafeBuffer other = new UnsafeBuffer(Desk.message("other"));
+
+        assertThat(rig.world.runUntil(
+                        () -> sender.publisher.offer(1, other, 0, other.capacity()) == Publisher.Offer.ACCEPTED,
+                        SECOND))
+                .isFalse();
     }
 
     @Test

@@ -122,6 +122,7 @@ public final class Publisher {
 
     /**
      * Offers a message under a number of the caller's choice. One that is in the stream already gets its first position.
+     * Other bytes under the number of a message that is being resent are back-pressured until that is in.
      *
      * @throws IllegalArgumentException unless the number is positive and the message has 1 byte to 64 KiB
      * @throws IndexOutOfBoundsException unless the range is inside the buffer. An offer that throws has changed nothing.
@@ -150,7 +151,9 @@ public final class Publisher {
         if (state != State.OPEN) {
             return state == State.OPENING ? Offer.OPENING : Offer.ENDED;
         }
-        boolean waitsForResends = resends.isNext(this) && !isInStream(seq) && !resends.isPaused(connection.nowNs());
+        boolean waitsForResends = !isInStream(seq)
+                && ((resends.isNext(this) && !resends.isPaused(connection.nowNs()))
+                        || resends.hasOther(seq, buffer, offset, length));
         boolean isNew = seq > Math.max(highestOffered, highestUnsettled) && !resends.has(seq);
         if (waitsForResends || !enqueue(seq, isNew ? Outbox.NEW : 0, overdraws, buffer, offset, length)) {
             return Offer.BACK_PRESSURED;

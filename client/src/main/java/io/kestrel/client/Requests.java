@@ -291,9 +291,8 @@ final class Requests {
     private void settleOpen(long at, Answer kind, long value) {
         Publisher publisher = publishers.get(outbox.owner(at));
         int generation = Open.generation(Request.seq(ring, at)) + 1;
-        long token = Request.token(ring, at);
         outbox.removeFirst();
-        if (kind == Answer.RACED && publisher.isReopening() && Open.generation(value) >= publisher.opening.generation) {
+        if (kind == Answer.RACED && !publisher.twin && mayStillHold(publisher, value)) {
             // Its fence has survived, or there has been another since.
             publisher.onNotOpened(Publisher.State.FENCED, null);
         } else if (kind == Answer.RACED && publisher.wantsToOpen(host.clock().nanoTime())) {
@@ -304,13 +303,18 @@ final class Requests {
         switch (kind) {
             case RACED -> {}
             case OPENED -> {
-                publisher.token = token;
+                publisher.token = publisher.twin ? generation : publisher.token;
                 publisher.onOpened(value, generation);
             }
             case FENCED -> publisher.onNotOpened(Publisher.State.FENCED, Failure.FENCED.reason());
             case GAP -> publisher.onNotOpened(Publisher.State.REFUSED, publisher.whySkipsAhead(value));
             default -> publisher.onNotOpened(Publisher.State.REFUSED, kind == Answer.FULL ? ARCHIVE_FULL : TABLE_FULL);
         }
+    }
+
+    /** After a loss: whether the client's fence, by that ticket, is no older than this publisher's own. */
+    private static boolean mayStillHold(Publisher publisher, long ticket) {
+        return publisher.isReopening() && Open.generation(ticket) >= publisher.opening.generation;
     }
 
     private void settleCommand(Answer kind) {
@@ -333,7 +337,9 @@ final class Requests {
 
     private void addOpen(Publisher publisher, long ticket) {
         long nowNs = host.clock().nanoTime();
-        long token = publisher.twin && ticket != Open.NO_TICKET ? Open.generation(ticket) + 1L : publisher.token;
+        // Generations are used again after a loss, so a twin needs a new token. With its old one it can only rejoin.
+        boolean isNewTwin = publisher.twin && ticket != Open.NO_TICKET && !mayStillHold(publisher, ticket);
+        long token = isNewTwin ? Open.generation(ticket) + 1L : publisher.token;
         long at = outbox.add(publisher.index, 0, Open.PAYLOAD_BYTES, nowNs + timeoutNs);
         Request.putHeader(ring, at, Request.OPEN, publisher.client(), ticket, token, Open.PAYLOAD_BYTES);
         publisher.opening.putTerms(ring, at, nowNs);

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
 
 /**
  * A publisher's messages that were sent and then reported as unknown, until they are in the stream. If the cluster turns
@@ -45,6 +46,16 @@ final class Resends {
 
     boolean has(long seq) {
         return !bySeq.isEmpty() && bySeq.containsKey(seq);
+    }
+
+    /** Whether one of them has that number, and other bytes. */
+    boolean hasOther(long seq, DirectBuffer buffer, int offset, int length) {
+        byte[] kept = has(seq) ? bySeq.get(seq) : null;
+        boolean differs = kept != null && kept.length != length;
+        for (int i = 0; kept != null && !differs && i < length; i++) {
+            differs = kept[i] != buffer.getByte(offset + i);
+        }
+        return differs;
     }
 
     /** Whether that message is one of them, or one of them needs it to fill its number. */

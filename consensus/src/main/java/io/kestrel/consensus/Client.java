@@ -20,10 +20,11 @@ public final class Client {
     /** Beside {@code recent}, the tag of the twin whose copy each message is. Null until a twin has published. */
     char[] recentTwins;
 
-    /** The twin whose copies the log now takes, and the epoch that said so; 0 for none. */
+    /** The twin whose copies the log now takes, and the epoch and segment in which it said so; 0 for none. */
     long twin;
 
     int twinEpoch;
+    long twinSegment;
 
     Client(int id) {
         this.id = id;

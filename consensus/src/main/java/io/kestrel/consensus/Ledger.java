@@ -128,7 +128,7 @@ public final class Ledger implements Appender.Checkpoints {
             switch (batch.type()) {
                 case Frame.MESSAGE -> onMessage(client(batch.client()), batch.seq(), batch.framePosition());
                 case Frame.FENCE -> onFence(batch.client(), token(batch, NEW_HOLDER), beganNs(batch, NEW_HOLDER));
-                case Frame.TWIN -> onTwin(client(batch.client()), batch.seq(), batch.epoch());
+                case Frame.TWIN -> onTwin(client(batch.client()), batch.seq(), batch.epoch(), batch.position());
                 case Frame.REVOCATION -> onRevocation(batch.seq(), batch.framePosition());
                 case Frame.MARKER -> onCommit(Math.min(batch.seq(), batch.position()));
                 case Frame.CHECKPOINT -> onCheckpoint(batch.buffer(), batch.payloadOffset());
@@ -169,12 +169,13 @@ public final class Ledger implements Appender.Checkpoints {
 
     /**
      * Says whose copies follow, unless this epoch has just said so. Each epoch says it afresh, so a truncated tail leaves
-     * nothing to undo.
+     * nothing to undo; and each segment does, for a node that starts from its checkpoint.
      */
     public void appendTwin(Appender appender, Client client, long token, int epoch) {
-        if (client.twin != token || client.twinEpoch != epoch) {
-            appender.claim(Frame.TWIN, client.id, token, 0);
-            onTwin(client, token, epoch);
+        if (client.twin != token
+                || client.twinEpoch != epoch
+                || client.twinSegment != geometry.segmentStart(appender.position())) {
+            onTwin(client, token, epoch, appender.claim(Frame.TWIN, client.id, token, 0));
         }
     }
 
@@ -316,7 +317,8 @@ public final class Ledger implements Appender.Checkpoints {
         return client;
     }
 
-    private static void onTwin(Client client, long token, int epoch) {
+    private void onTwin(Client client, long token, int epoch, long position) {
+        client.twinSegment = geometry.segmentStart(position);
         client.twin = token;
         client.twinEpoch = epoch;
         if (client.recentTwins == null) {

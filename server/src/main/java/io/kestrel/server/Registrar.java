@@ -222,7 +222,9 @@ final class Registrar {
         boolean holds = client != null && client.isHeldBy(token);
         // A time that is yet to come was from a wrong clock, and shows nothing.
         long holderBeganNs = client == null || client.beganNs() > timeNs ? 0 : client.beganNs();
-        if (!holds && holderBeganNs > 0 && timeNs - waitedNs < holderBeganNs) {
+        boolean isOlder = holderBeganNs > 0 && timeNs - waitedNs < holderBeganNs;
+        boolean onlyRejoins = token > 0 && token <= generation;
+        if (!holds && (isOlder || onlyRejoins)) {
             return Answer.FENCED;
         }
         if (Open.firstSeq(in, at) > value + 1) {

@@ -69,14 +69,15 @@ final class Link implements AutoCloseable {
         return packet;
     }
 
-    /** Whether the client has closed the connection, having sent nothing more than heartbeats. Only once it is admitted. */
+    /** Whether the client has logged out or closed the connection, having sent only heartbeats. Only once it is admitted. */
     boolean isAbandoned() throws IOException {
         in.mark(BUFFER_BYTES);
         socket.setSoTimeout(1);
         try {
             for (int bytes = 0; bytes + HEARTBEAT_BYTES < BUFFER_BYTES; bytes += HEARTBEAT_BYTES) {
-                if (in.readUnsignedShort() != 1 || in.readUnsignedByte() != CLIENT_HEARTBEAT) {
-                    break;
+                int type = in.readUnsignedShort() == 1 ? in.readUnsignedByte() : UNSEQUENCED_DATA;
+                if (type != CLIENT_HEARTBEAT) {
+                    return type == LOGOUT_REQUEST;
                 }
             }
             return false;

@@ -37,6 +37,23 @@ class LinkTest {
         }
     }
 
+    @Test
+    void clientThatLogsOutBeforeItsLoginIsAnsweredHasGivenItUp() throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
+                Link link = new Link(listener.accept())) {
+            link.admit();
+            assertThat(link.isAbandoned()).isFalse();
+
+            client.getOutputStream()
+                    .write(new byte[] {0, 1, Link.DEBUG, 0, 1, Link.CLIENT_HEARTBEAT, 0, 1, Link.LOGOUT_REQUEST});
+            // Once the first packet has come, so have those in the same segment.
+            link.receive(0);
+
+            assertThat(link.isAbandoned()).isTrue();
+        }
+    }
+
     private static void sendForEver(Link link) {
         try {
             while (true) {

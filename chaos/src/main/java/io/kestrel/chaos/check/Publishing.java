@@ -183,8 +183,13 @@ final class Publishing {
         if (attempt.tenure.opening.habit() != Event.Habit.TWIN) {
             return earlier.anyMatch(other -> other != attempt);
         }
-        return earlier.anyMatch(
-                other -> !(other.outcome instanceof Event.Acked ack && ack.duplicate()) || mayHaveBeenResent(other));
+        return earlier.filter(other -> !(other.outcome instanceof Event.Failed failed && wasNotTaken(failed.failure())))
+                .anyMatch(other ->
+                        !(other.outcome instanceof Event.Acked ack && ack.duplicate()) || mayHaveBeenResent(other));
+    }
+
+    private static boolean wasNotTaken(Failure failure) {
+        return failure.isRefusal() || failure == Failure.EXPIRED || failure == Failure.MISSING;
     }
 
     /** To another leader, or in another session. */
