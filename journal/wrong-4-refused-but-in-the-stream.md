@@ -13,3 +13,6 @@ it does not fill the gap, or a resent copy might get in under a number that it h
 from a slow cluster, beside a gateway that is held back.
 
 **Cost.** Numbered messages that an outage, an overload or a full cluster keeps from being sent are *unknown*, where they were *refused*. One that skips ahead takes a round trip to be refused.
+
+**After the fix.** A further independent check sent a number that skips ahead behind an unknown message on a full cluster. It was taken to wait for room too, and was kept, so later messages were called duplicates.
+Only a number that follows the kept ones now waits with them (`TrueOutcomeTest.numberThatSkipsAheadBehindAnUnknownMessageIsNotKept`).

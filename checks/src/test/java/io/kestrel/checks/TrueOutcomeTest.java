@@ -192,6 +192,20 @@ class TrueOutcomeTest {
     }
 
     @Test
+    void numberThatSkipsAheadBehindAnUnknownMessageIsNotKept() {
+        Caller gateway = first.awaitOpen(first.client.gateway(1));
+        fillTheDisks();
+        rig.programs[rig.leader()].kill();
+        gateway.publish(Desk.message("one"));
+
+        assertThat(first.publish(gateway, 3, "skips ahead").toString()).contains("this number skips ahead");
+        rig.drives.forEach(Drive::makeRoom);
+        rig.await("the first is in", () -> gateway.lastSequenced() == 1);
+        first.publish(gateway, "two");
+        assertThat(first.publish(gateway, "three").seq()).isEqualTo(3);
+    }
+
+    @Test
     void twoNewMessagesBehindAnUnknownOneAreNeverOnTheirWayUnderOneNumber() {
         Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
         fillTheDisks();

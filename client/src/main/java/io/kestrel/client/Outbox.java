@@ -20,7 +20,10 @@ final class Outbox {
     /** A flag: the message is a copy of one whose outcome has been reported. */
     static final int RESENT = 4;
 
-    private static final int SKIPPED = 8;
+    /** A flag, with {@link #AHEAD}: nor is the number before it that of a message which is to be resent. */
+    static final int BEYOND_RESENDS = 8;
+
+    private static final int SKIPPED = 16;
 
     /** Messages leave this much free, so that what must follow an answer always fits. */
     private static final int RESERVE_BYTES = 2 * entryBytes(Open.PAYLOAD_BYTES);

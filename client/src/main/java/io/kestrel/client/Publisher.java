@@ -170,7 +170,7 @@ public final class Publisher {
         // may a
         // lone publisher fill the gap, as that message might then get in on being resent.
         boolean waits = seq <= highestAhead && (isAhead || (!twin && seq == firstUnsent()));
-        int allFlags = isAhead ? flags | Outbox.AHEAD : flags;
+        int allFlags = isAhead ? flags | Outbox.AHEAD | (seq > nextSeq() ? Outbox.BEYOND_RESENDS : 0) : flags;
         if (!isReady() || waits || !connection.enqueue(this, seq, allFlags, overdraws, buffer, offset, length)) {
             return false;
         }

@@ -259,7 +259,8 @@ final class Requests {
             case FENCED -> publisher.isReopening() ? Failure.INTERRUPTED : Failure.FENCED;
             case FULL -> onlyCopy ? Failure.FULL : Failure.UNSETTLED;
             case GAP -> {
-                boolean waitsForRoom = !publisher.twin && publisher.resends.has(value + 1);
+                boolean waitsForRoom =
+                        !publisher.twin && !outbox.has(at, Outbox.BEYOND_RESENDS) && publisher.resends.has(value + 1);
                 if (onlyCopy) {
                     yield waitsForRoom ? Failure.FULL : Failure.AFTER_GAP;
                 }
