@@ -4,6 +4,7 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.archive.Disk;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
@@ -64,6 +65,40 @@ class StoreIdentityTest {
         assertThat(visible).isEmpty();
         mount(real);
         requireWholeStream();
+    }
+
+    @Test
+    void identityThatWasLeftUnderTheMountDoesNotCountOnceTheRealStoreIsClaimed() {
+        Map<String, byte[]> underneath = unmount();
+        claim(cluster.cluster, true);
+        // A node that only reads what is there sees the claim with its next listing.
+        cluster.world.runFor(11 * SECOND);
+        publish(3000);
+        Map<String, byte[]> real = unmount();
+        mount(underneath);
+        restartAll(cluster.cluster);
+
+        publish(1500);
+
+        assertThat(visible).isEqualTo(underneath);
+        mount(real);
+        requireWholeStream();
+    }
+
+    @Test
+    void foldersOfAnEarlierBuildAreNotComparedWithABareMountPoint() {
+        publish(3000);
+        forgetIdentity();
+        unmount();
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        restartAll(cluster.cluster);
+
+        Disaster.Writer writer = cluster.writer(2);
+        cluster.world.runFor(2 * SECOND);
+        writer.send(1, 10);
+        cluster.world.runFor(3 * SECOND);
+
+        assertThat(writer.acknowledged).isEmpty();
     }
 
     @Test
@@ -208,7 +243,9 @@ class StoreIdentityTest {
         for (Site site : cluster.sites) {
             site.kill();
             Program earlierBuild = site.host.start("earlier build");
-            site.drive.mount(earlierBuild).delete("store");
+            Disk disk = site.drive.mount(earlierBuild);
+            disk.delete("store");
+            disk.syncFolder();
             earlierBuild.kill();
         }
     }

@@ -28,6 +28,7 @@ import io.kestrel.server.storage.Backfill;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.storage.Scrubber;
+import io.kestrel.server.tiering.ExpiryDelay;
 import io.kestrel.server.tiering.GuardedStore;
 import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.transport.Grant;
@@ -86,7 +87,12 @@ public final class Node implements AutoCloseable {
     public static void format(Cluster cluster, int id, Disk disk, Store store, Host host) {
         requireEmpty(disk);
         if (store != null && identityOf(store, host.memory()) == null) {
-            claimStore(cluster, store, host, true);
+            new StoreIdentity(
+                            cluster.id(),
+                            cluster.membersChecksum(),
+                            host.wallClock().nanoTime(),
+                            false)
+                    .writeTo(store, host.memory().allocate(StoreIdentity.BYTES));
         }
         format(cluster, id, disk, host.memory());
         if (store != null) {
@@ -96,14 +102,13 @@ public final class Node implements AutoCloseable {
 
     /** The operator's word that the store is this cluster's, and belongs to the members that the cluster file now lists. */
     public static void claimStore(Cluster cluster, Store store, Host host, boolean mayBeEmpty) {
-        if (!mayBeEmpty && store.list(1).isEmpty() && identityOf(store, host.memory()) == null) {
+        StoreIdentity found = identityOf(store, host.memory());
+        if (!mayBeEmpty && found == null && store.list(1).isEmpty()) {
             throw new KestrelException("The cold store has nothing of this cluster's; mount it or correct cold_store,"
                     + " and only if it is meant to be empty, add --empty.");
         }
-        new StoreIdentity(
-                        cluster.id(),
-                        cluster.membersChecksum(),
-                        host.wallClock().nanoTime())
+        long claimedNs = Math.max(host.wallClock().nanoTime(), found == null ? 0 : found.claimedNs() + 1);
+        new StoreIdentity(cluster.id(), cluster.membersChecksum(), claimedNs, true)
                 .writeTo(store, host.memory().allocate(StoreIdentity.BYTES));
     }
 
@@ -239,6 +244,9 @@ public final class Node implements AutoCloseable {
         StreamReader reader = storage.ownReader(ReadGate.OPEN);
         Retention retention = new Retention(
                 storage.segments, policy, keeping, reader, host.memory(), archives::majorityTimeNs, counters);
+        ExpiryDelay delay = new ExpiryDelay(node, archives, storage.segments);
+        Runnable reviewDelay =
+                () -> delay.review(storage.terms.isCurrent(node.nowNs()), storage.terms.commit(), vitals.stampNs());
         retention.review(writer.durable(), node.nowNs());
         Spares spares = new Spares(
                 storage.segments,
@@ -263,6 +271,7 @@ public final class Node implements AutoCloseable {
                 storage.terms,
                 reader,
                 inspector,
+                writer.durable(),
                 writer::rewriteTail);
         Backfill backfill = null;
         if (storage.store == null) {
@@ -275,7 +284,7 @@ public final class Node implements AutoCloseable {
             resources.add(backfill::close);
         }
         workers.add(new Housekeeping(
-                host.clock(), network, writer, retention, backfill, spares, scrubber, storage.witness));
+                host.clock(), network, writer, retention, reviewDelay, backfill, spares, scrubber, storage.witness));
         return retention;
     }
 
