@@ -7,12 +7,12 @@ And a mistyped `retention` on two nodes emptied the store before the rolling res
 
 **Cause.** Ages came from the stamps alone, and a majority's settings took effect at once.
 
-**Fix.** `ExpiryDelay` moves a node's say in the majority back. A shortened retention is logged, and waits until the node has run with it for an hour. And a node notes the most by which
-new stamps trailed its own clock while a peer was silent, and keeps the stream longer by that much. Dating each segment by its sealing was rejected: a wiped node seals 30 days
+**Fix.** `ExpiryDelay`. A shortened retention is logged, and waits until the node has run with it for an hour. And a node notes the most by which
+new stamps trailed its own clock while a peer was silent, and tells its peers, and all keep the stream longer by that much. Dating each segment by its sealing was rejected: a wiped node seals 30 days
 in an hour, and would then need twice the disk.
 
-**Left.** It takes a majority to keep anything. The node with the slow clock is part of that only while its clock stays slow, so if that is set right, those messages can still go early by the same bounded time.
+At first the lag counted only in the node's own say, which failed if the slow clock was set right before the third node returned. Only the nodes that saw the lag record it, so it is lost with their disks.
 
 **Tests.** `ExpiryScenarioTest`: `retentionThatIsShortenedOnAMajorityLeavesTimeToUndoIt`, `messagesThatWereStampedWhileOneSlowClockHeldTimeBackAreKeptForTheWholeRetention`.
 
-**Cost.** A new file, `retention`. A shorter retention frees room an hour later, unless that file is deleted.
+**Cost.** A new file, `retention`, and a field in `Account`. A shorter retention frees room an hour later, unless that file is deleted.

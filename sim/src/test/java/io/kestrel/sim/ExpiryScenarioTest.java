@@ -186,18 +186,21 @@ class ExpiryScenarioTest {
         stage.await("something has expired", () -> stage.world.count(Mark.EXPIRED_IN_STORE) > 0);
     }
 
-    @Test
-    void messagesThatWereStampedWhileOneSlowClockHeldTimeBackAreKeptForTheWholeRetention() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void messagesThatWereStampedWhileOneSlowClockHeldTimeBackAreKeptForTheWholeRetention(boolean isSetRight) {
         long retentionNs = 6 * SECOND;
         stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE, retentionNs, 1000));
         Member down = stage.leader();
-        stage.followers().getFirst().machine.jumpWallClock(-3600 * SECOND);
+        Member slow = stage.followers().getFirst();
+        slow.machine.jumpWallClock(-3600 * SECOND);
         stage.world.runFor(500 * MS);
         down.kill();
         stage.world.runFor(retentionNs);
         long young = stage.venue.chronicle.end();
         stage.awaitSegments(10);
 
+        slow.machine.jumpWallClock(isSetRight ? 3600 * SECOND : 0);
         down.start();
         stage.world.runFor(4 * SECOND);
 

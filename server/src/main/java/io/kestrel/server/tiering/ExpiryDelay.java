@@ -8,13 +8,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How much longer than its {@code retention} this node would keep the stream, as expiry cannot be undone. Expiry takes a
- * majority, and each node's say is moved back by this much. It belongs to the housekeeping thread.
+ * How much longer than its {@code retention} this node would keep the stream, as expiry cannot be undone.
+ * It belongs to the housekeeping thread.
  *
  * <p>A retention that has been shortened takes effect only once the node has run with it for an hour, in case it is a mistake.
  *
  * <p>While a node is down, one slow clock can hold the timestamps back, and messages then look older than they are. The node
- * notes the most by which new messages' stamps have trailed its own clock, and allows for that until those messages have gone.
+ * notes the most by which new messages' stamps have trailed its own clock, and every node allows for that until those messages have gone.
  * That lag is never more than the time for which a peer has been silent, so a clock that is far ahead cannot stop expiry.
  */
 public final class ExpiryDelay {
@@ -80,8 +80,7 @@ public final class ExpiryDelay {
         } else if (wallNs - laggedAtNs - TOLERANCE_NS > retentionNs) {
             lagNs = 0;
         }
-        long extraNs = retentionNs - node.settings().retentionNs();
-        peers.keepLongerBy(extraNs + Math.min(lagNs == 0 ? 0 : lagNs + TOLERANCE_NS, Long.MAX_VALUE - retentionNs));
+        peers.onDelays(retentionNs - node.settings().retentionNs(), lagNs == 0 ? 0 : lagNs + TOLERANCE_NS);
         if (retentionNs != record.get(RETENTION)
                 || Math.abs(lagNs - record.get(LAG)) > TOLERANCE_NS
                 || laggedAtNs - record.get(LAGGED_AT) > TOLERANCE_NS) {

@@ -17,6 +17,7 @@ public final class PeerArchives {
     private final long startedNs;
 
     private volatile long delayNs;
+    private volatile long stampLagNs;
 
     public PeerArchives(Context node) {
         this.node = node;
@@ -46,8 +47,13 @@ public final class PeerArchives {
     }
 
     /** From {@link ExpiryDelay}. */
-    void keepLongerBy(long newDelayNs) {
+    void onDelays(long newDelayNs, long newStampLagNs) {
         delayNs = newDelayNs;
+        stampLagNs = newStampLagNs;
+    }
+
+    public long stampLagNs() {
+        return stampLagNs;
     }
 
     /**
@@ -62,7 +68,13 @@ public final class PeerArchives {
         times[node.id()] = keepsFromNs();
         Arrays.sort(times);
         long agreedNs = times[times.length / 2];
-        return agreedNs == Long.MIN_VALUE ? 0 : agreedNs + node.settings().retentionNs();
+        // Any one node's word is taken for a lag, even once it has fallen silent: it is bounded, and only keeps things
+        // longer.
+        long lagNs = stampLagNs;
+        for (Account peer : accounts) {
+            lagNs = peer == null ? lagNs : Math.max(lagNs, peer.stampLagNs());
+        }
+        return agreedNs == Long.MIN_VALUE ? 0 : agreedNs + node.settings().retentionNs() - lagNs;
     }
 
     public boolean allAnswer() {

@@ -56,6 +56,7 @@ class UploadLeaseTest {
                     0,
                     0,
                     0,
+                    0,
                     null);
         }
     }
