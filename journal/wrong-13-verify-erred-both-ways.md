@@ -11,5 +11,8 @@
 | No start repaired the seal of a recycled segment | Only the scrub doubted seals, and only those of segments on the disk | `Sealer.review` walks the catalog, a block at a time, after a start and then hourly | `VerifyIT.startRepairs...` |
 | No start repaired the older slot of a small file | A bad slot was passed over | `Slots.readAndRepair` | the same |
 
+The third came back with the fix for wrong-3, which holds the store's start to the record of expiry: that record was read before the store was listed. It is now read
+after (`ExpiringAuditTest.objectsThatExpireBeforeTheStoreFirstAnswers...`).
+
 **Cost.** A write that a power loss tore in the middle looks like a lost block, so `verify --data` now reports it until the node has been started; docs/archive.md
 already said so of longer writes. `verify --cluster --from` needs a leader once a loss has been accepted.

@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Settings;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.ClusterAudit;
@@ -13,10 +14,12 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
+import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** {@code verify --cluster} on a stream whose start expires meanwhile, or that stalls. All times are virtual. */
@@ -84,6 +87,33 @@ class ExpiringAuditTest {
             assertThat(audit.verify(cold.bucket.connect(verify), 0, null, (_, _, _) -> {})
                             .end())
                     .isGreaterThan(first);
+        }
+    }
+
+    @Test
+    void objectsThatExpireBeforeTheStoreFirstAnswersAreNotCalledMissing() {
+        Disaster cold = new Disaster(1, 3, true, 10 * World.SECOND);
+        Disaster.Writer writer = cold.writer(1).publish(1000);
+        cold.world.runFor(8 * World.SECOND);
+        writer.publish(1000);
+        Program verify = cold.outside.start("verify");
+        Store store = cold.bucket.connect(verify);
+        AtomicBoolean hasAnswered = new AtomicBoolean();
+        Store slowToStart = (Store) Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+                    if (!hasAnswered.getAndSet(true)) {
+                        cold.await(
+                                "the oldest object expires",
+                                () -> !cold.bucket.objects().containsKey(Index.name(0)));
+                        cold.world.runFor(World.SECOND);
+                    }
+                    return method.invoke(store, arguments);
+                });
+
+        try (ClusterAudit audit =
+                new ClusterAudit(blocking(verify, cold.world), cold.cluster, cold.key(Grant.Role.SUBSCRIBE, 0))) {
+            assertThat(audit.verify(slowToStart, 0, null, (_, _, _) -> {}).end())
+                    .isPositive();
         }
     }
 

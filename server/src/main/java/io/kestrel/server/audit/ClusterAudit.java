@@ -67,14 +67,13 @@ public final class ClusterAudit implements AutoCloseable {
         if (store != null) {
             long onDisks = nodes.stream().mapToLong(Account::oldest).max().orElseThrow();
             long end = nodes.stream().mapToLong(Account::storedEnd).max().orElseThrow();
-            long expiredEnd =
-                    nodes.stream().mapToLong(Account::expiredEnd).max().orElseThrow();
             History history = new HistoryStore(store, geometry, host.memory(), () -> History.ORIGINAL).readHistory();
             ColdReader reader = new ColdReader(
                     new HistoryStore(store, geometry, host.memory(), () -> history), geometry, host.memory());
             requireLogReaches(reader, history, nodes);
             coldEnd = Math.max(end, onDisks);
-            copies.add(new ColdCopy(reader, geometry.segmentBytes(), onDisks, coldEnd, expiredEnd, this::hasExpired));
+            copies.add(new ColdCopy(
+                    reader, geometry.segmentBytes(), onDisks, coldEnd, this::expiredEnd, this::hasExpired));
         }
         for (Account node : nodes) {
             Network own = newNetwork();
@@ -158,8 +157,11 @@ public final class ClusterAudit implements AutoCloseable {
     private boolean hasExpired(Index index) {
         return host.wallClock().nanoTime() - index.endTimeNs()
                         > cluster.settings().retentionNs()
-                && freshAccounts(-1).stream()
-                        .anyMatch(node -> node.expiredEnd() >= index.imprint().end());
+                && expiredEnd() >= index.imprint().end();
+    }
+
+    private long expiredEnd() {
+        return freshAccounts(-1).stream().mapToLong(Account::expiredEnd).max().orElseThrow();
     }
 
     /** The nodes are asked again after the store, as it may have been given more meanwhile. */

@@ -3,6 +3,7 @@ package io.kestrel.server.audit;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.Index;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -23,14 +24,20 @@ final class ColdCopy implements Copy {
      * @param hasExpired whether a segment may be deleted by now
      */
     ColdCopy(
-            ColdReader reader, int segmentBytes, long onDisks, long end, long expiredEnd, Predicate<Index> hasExpired) {
+            ColdReader reader,
+            int segmentBytes,
+            long onDisks,
+            long end,
+            LongSupplier expiredEnd,
+            Predicate<Index> hasExpired) {
         this.hasExpired = hasExpired;
         this.reader = reader;
         this.firstAtStart = Math.min(onDisks, reader.first());
+        // After the listing, as an object is deleted only once its expiry is on record.
+        this.expiredEnd = expiredEnd.getAsLong();
         // What the store lacks beyond the record of expiry is missing, even at its start.
-        this.start = Math.min(firstAtStart, expiredEnd);
+        this.start = Math.min(firstAtStart, this.expiredEnd);
         this.end = end;
-        this.expiredEnd = expiredEnd;
         this.segmentBytes = segmentBytes;
     }
 
