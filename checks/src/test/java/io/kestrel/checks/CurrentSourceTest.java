@@ -71,6 +71,18 @@ class CurrentSourceTest implements Subscriber.Handler {
         requireStartsAtTheEnd(subscriber);
     }
 
+    @KnownIssue("wrong-5")
+    @Test
+    void liveStartAtAFollowerThatHasJustBeenCutOffIsNotInThePast() {
+        rig.world.runFor(SECOND);
+        Machine leader = rig.hosts.get(rig.leader());
+        rig.fabric.cut(leader, followerHost);
+        rig.world.after(50 * MS, () -> rig.fabric.mend(leader, followerHost));
+        sender.publish(3);
+
+        requireStartsAtTheEnd(subscribe(followerHost, From.LIVE, Via.SHM, rig.cluster.feedAddress(follower)));
+    }
+
     @Test
     void deposedLeaderThatWakesWhileCutOffIsNotCurrent() {
         int old = rig.leader();

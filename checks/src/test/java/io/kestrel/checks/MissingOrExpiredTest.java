@@ -69,6 +69,20 @@ class MissingOrExpiredTest {
         requireStartIsMissing(feeds(0));
     }
 
+    @KnownIssue("wrong-3")
+    @Test
+    void whatOnlyANodeThatIsDownKeepsIsNotSkipped() {
+        publishWithBudgets(12, 12, 1000);
+        cluster.sites.getLast().kill();
+        cluster.world.runFor(2 * SECOND);
+
+        Reader reader = read(From.START, feeds(0, 1, 2));
+
+        assertThat(reader.error != null || reader.delivered.containsKey(acknowledged.firstKey()))
+                .as("it gets the first message, or an error")
+                .isTrue();
+    }
+
     @Test
     void whatEveryNodeHasLetGoHasExpired() {
         publishWithBudgets(12, 20, 30);

@@ -135,6 +135,20 @@ class StoreIdentityTest {
         cluster.await("a node stops", () -> cluster.sites.stream().anyMatch(site -> site.lastWords != null));
     }
 
+    @KnownIssue("loss-1")
+    @Test
+    void clusterThatWasFormattedWithoutItsStoreUsesNoPositionAgain() {
+        publish(3000);
+        wipeAll();
+        unmount();
+        cluster.sites.forEach(Site::format);
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+
+        assertThat(cluster.writer(2).publish(1).acknowledged.headMap(acknowledged.lastKey()))
+                .isEmpty();
+    }
+
     @Test
     void otherMembersLeaveTheStoreAloneUntilItIsHandedToThem() {
         publish(3000);
