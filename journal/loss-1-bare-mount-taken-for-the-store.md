@@ -10,9 +10,9 @@ were then on no disk and not in the store. On new hosts, `--accept-loss` gave up
 **Fix.** A store is recognised by an object, `identity`, that names the cluster and its list of members. `GuardedStore` stands between a node and its
 store, and turns every call into an outage unless that object is right. `format` writes it, and otherwise only `kestrel claim-store` does. A data folder
 remembers that there is one (the file `store`), and a wiped node hears so from its peers. A cluster that never had one adopts its store if an index there has a
-node's seal, or at the first upload if nothing has gone cold yet. `--accept-loss` refuses a store with neither an identity nor objects.
+node's seal, or at the first upload if nothing can have gone cold yet. `--accept-loss` refuses a store with neither an identity nor objects.
 
-An independent check of the fix found two holes. An identity that `format` had left under the mount still counted after the real store had been claimed, so a node now remembers the
+An independent check of the fix found three holes. A cluster of 9013643 that had uploaded, but not yet recycled, adopted a bare mount point; now a folder that an earlier build may have uploaded from adopts only by a seal. That costs a `claim-store --empty` when a cluster that has expired something is first given a store. An identity that `format` had left under the mount still counted after the real store had been claimed, so a node now remembers the
 latest claim, which it sees within 10 s, and refuses any identity from before it. And folders of 9013643 that had recycled took a bare mount point's listing for an answer, so old backups passed the comparison with the store.
 
 **What is left.** With every disk gone, `format` cannot tell a bare mount point from a new store. When the real store comes back, the leader now sees

@@ -45,7 +45,7 @@ public final class Expiry {
     }
 
     /** False for a new folder, and for one from a build that kept this record only with a cold tier. */
-    boolean hasFile() {
+    public boolean hasFile() {
         return hasFile;
     }
 

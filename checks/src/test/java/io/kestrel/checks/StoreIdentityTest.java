@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.Expiry;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
@@ -190,7 +191,7 @@ class StoreIdentityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {10, 3000})
+    @ValueSource(ints = {10, 200, 3000})
     void storeOfAnEarlierBuildIsAdopted(int messagesBefore) {
         publish(messagesBefore);
         forgetIdentity();
@@ -201,11 +202,13 @@ class StoreIdentityTest {
         assertThat(visible).containsKey(StoreIdentity.NAME);
     }
 
-    @Test
-    void bareMountPointIsNotAdoptedOnceSomethingHasGoneCold() {
-        publish(3000);
+    @ParameterizedTest
+    @ValueSource(ints = {200, 3000})
+    void bareMountPointIsNotAdoptedOnceSomethingHasBeenUploaded(int messagesBefore) {
+        publish(messagesBefore);
         forgetIdentity();
         Map<String, byte[]> real = unmount();
+        restartAll(cluster.cluster);
         restartAll(cluster.cluster);
 
         publish(1500);
@@ -259,6 +262,7 @@ class StoreIdentityTest {
             Program earlierBuild = site.host.start("earlier build");
             Disk disk = site.drive.mount(earlierBuild);
             disk.delete("store");
+            disk.delete(Expiry.FILE);
             disk.syncFolder();
             earlierBuild.kill();
         }

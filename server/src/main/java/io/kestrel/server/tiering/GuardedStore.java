@@ -32,12 +32,15 @@ import org.slf4j.LoggerFactory;
  * its object needs only the last check, as the object speaks for itself.
  *
  * <p>A cluster that has never had an identity, because an earlier build founded it or its cold tier came later, adopts its
- * store: if an index there has this node's seal, or at the first upload if nothing has left the disks for a store yet.
+ * store: if an index there has this node's seal, or at the first upload if nothing can have gone to a store yet.
  */
 public final class GuardedStore implements Store {
     private static final Logger LOG = LoggerFactory.getLogger(GuardedStore.class);
 
     private static final int TIMEOUTS_FOR_PEERS = 20;
+
+    /** In the file: no identity has been seen, but an earlier build may have uploaded from this folder. */
+    private static final long MAY_HAVE_UPLOADED = -1;
 
     private final Context node;
     private final Store store;
@@ -46,11 +49,12 @@ public final class GuardedStore implements Store {
     private final Slots file;
     private final AtomicLong latestClaimNs = new AtomicLong();
     private final long startedNs;
+    private final boolean mayHaveUploaded;
     private final Queue<UnsafeBuffer> buffers = new ConcurrentLinkedQueue<>();
 
     private final BitSet heard = new BitSet();
 
-    /** What the file holds; negative if there is none. */
+    /** What the file holds; negative until an identity is expected. */
     private long recordedClaimNs;
 
     private volatile boolean expectsIdentity;
@@ -68,7 +72,15 @@ public final class GuardedStore implements Store {
         this.file = file(disk, node.host().memory());
         long[] recorded = file.read();
         this.recordedClaimNs = recorded == null ? -1 : recorded[0];
-        this.expectsIdentity = recorded != null;
+        this.expectsIdentity = recordedClaimNs >= 0;
+        // Only this build records that nothing has expired, and it does so at its first start.
+        boolean isOfThisBuild = segments.expiry().hasFile() && segments.expiry().end() == 0;
+        this.mayHaveUploaded = !expectsIdentity
+                && (recorded != null
+                        || (!isOfThisBuild && disk.list().stream().anyMatch(name -> name.endsWith(".imprints"))));
+        if (mayHaveUploaded && recorded == null) {
+            file.write(MAY_HAVE_UPLOADED);
+        }
         latestClaimNs.set(Math.max(0, recordedClaimNs));
     }
 
@@ -144,8 +156,8 @@ public final class GuardedStore implements Store {
         }
         if (!store.list(1).isEmpty() && hasOwnSeal()) {
             adopt();
-        } else if (segments.oldest() > segments.expiry().end()) {
-            // What has left this disk went to a store, and this one shows no sign of it.
+        } else if (mayHaveUploaded || segments.oldest() > segments.expiry().end()) {
+            // This node's segments went to a store, and this one shows no sign of them.
             throw noIdentity();
         }
         return names;
@@ -176,6 +188,7 @@ public final class GuardedStore implements Store {
                                 ? node.cluster().size() / 2
                                 : node.cluster().size() - 1)
                 && !expectsIdentity
+                && !mayHaveUploaded
                 && Math.max(segments.oldest(), furthestPeerStart)
                         <= segments.expiry().end();
     }
