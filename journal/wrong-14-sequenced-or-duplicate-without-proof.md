@@ -16,5 +16,5 @@ failure to the rule that they held the success to, and the audit now demands *un
 2 more bytes for each recent position. A resend from beyond those positions is still called a duplicate.
 
 **After the fix.** A further independent check showed that a restarted node never learned whose copies it took, as the record was before its checkpoint. Each segment now has the record
-(`TrueOutcomeTest.nodesThatHaveRestartedKnowWhichTwinsCopiesTheyTakeFromThen`). It also showed that two twins could share a token after an accepted loss, which uses generations again. A twin now takes a new one after any loss
+(`TrueOutcomeTest.nodesThatHaveRestartedKnowWhichTwinsCopiesTheyTakeFromThen`). It also showed that two twins could share a token after an accepted loss, which uses generations again. A twin now takes a new one after any loss, and believes `OWN_COPY` only of a message that it has resent under a token of this history
 (`AcceptLossTest.twinsThatLostTheirFencesAreStillToldApart`).

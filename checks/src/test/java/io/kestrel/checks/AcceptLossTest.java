@@ -114,17 +114,22 @@ class AcceptLossTest {
         site(2).comeBackWith(copy);
         acceptLossOn(0);
         cluster.world.runFor(World.SECOND);
-        late.resume();
-        cluster.world.runFor(World.SECOND);
 
-        for (PlainClient.Caller twin : List.of(first, second)) {
+        for (PlainClient.Caller twin : List.of(second, first)) {
             twin.publish(1, new byte[1]);
+            if (twin.equals(first)) {
+                late.resume();
+            }
             cluster.await("it has its outcome", twin.outcomes.getLast()::isDone);
         }
 
-        assertThat(List.of(first, second))
-                .map(twin -> ((Outcome.Sequenced) twin.outcomes.getLast().join()).duplicate())
-                .containsExactly(false, true);
+        for (PlainClient.Caller twin : List.of(second, first)) {
+            twin.publish(2, new byte[1]);
+            cluster.await("it has its outcome", twin.outcomes.getLast()::isDone);
+        }
+
+        assertThat(second.outcomes).noneMatch(outcome -> ((Outcome.Sequenced) outcome.join()).duplicate());
+        assertThat(first.outcomes).allMatch(outcome -> ((Outcome.Sequenced) outcome.join()).duplicate());
     }
 
     @Test

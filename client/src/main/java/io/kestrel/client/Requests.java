@@ -218,6 +218,10 @@ final class Requests {
         long seq = Request.seq(ring, at);
         boolean isNew = outbox.has(at, Outbox.NEW);
         boolean reported = outbox.firstWasGivenUp() || outbox.has(at, Outbox.RESENT);
+        // Until every twin has reopened after a loss, two may have one token. Only a message that was resent can meet
+        // its own copy.
+        boolean mayBeOwn =
+                !publisher.twin || (kind == Answer.OWN_COPY && !outbox.firstWasSentOnce() && !publisher.isReopening());
         Failure failure = failureOf(publisher, at, kind, value);
         if (failure != null) {
             onFailure(publisher, at, failure, reported);
@@ -236,7 +240,6 @@ final class Requests {
             return;
         }
         if (failure == null) {
-            boolean mayBeOwn = kind == Answer.OWN_COPY || !publisher.twin;
             publisher.listener.onSequenced(seq, value, kind != Answer.SEQUENCED && !(isNew && mayBeOwn));
         } else {
             publisher.listener.onFailed(seq, failure);
