@@ -1,0 +1,149 @@
+# The journal
+
+Bugs that are still open are in the [README](../README.md#known-issues).
+
+## Decisions, measurements and checks
+
+- [A crowd of replays hid the queue that it made](a-crowd-hid-its-queue.md)
+- [Readers of a crowded follower](a-crowded-follower.md)
+- [A full connection: who waits, and where](a-full-connection.md)
+- [A marker passed for a subscriber's lag](a-marker-passed-for-lag.md)
+- [A cluster that could elect, but never commit](a-stale-commit.md)
+- [Beyond a minority: stop, say so, and start a new history](accepting-a-loss.md)
+- [Telling a replaced host from the present one](admission-numbers.md)
+- [The independent check moves into the repository](audit-kit.md)
+- [The audit](audit.md)
+- [The baseline: ca1a275](baseline.md)
+- [A subscriber that was 10 s behind was not told](behind-by-age.md)
+- [The bugs that were found up to 9013643](bugs.md)
+- [After an accepted loss, one more wiped disk could stop uploads for good](chain-of-seals-lost-after-a-loss.md)
+- [When a checksum is not enough](checksums-are-not-enough.md)
+- [The cold tier](cold-tier.md)
+- [The commit window could leave a slow disk half idle](commit-window-starved-a-disk.md)
+- [Confirming a unanimous election](confirming-a-unanimous-election.md)
+- [A fresh copy races the recycling](copying-against-recycling.md)
+- [What sealing cost the peak](cost-of-sealing.md)
+- [Credit and fair queueing](credit-and-fair-queueing.md)
+- [Which tag goes on every datagram](datagram-tags.md)
+- [One scheduler for a node's disk](disk-scheduler.md)
+- [How long a leader may be silent](election-timeout.md)
+- [Feeding 2,000 sockets from one sender](feeding-a-crowd.md)
+- [Who appends, and who answers](feeding-the-sequencer.md)
+- [Fuzzing behind the seal, and showing that the instruments bite](hostile-input.md)
+- [An independent check](independent-check.md)
+- [Overload must cost readers time, never progress](leaving-a-relay.md)
+- [Replaying 8M messages a second](lending-replays.md)
+- [One scheduler for a node's link](link-scheduler.md)
+- [A load generator that does not flatter, and does not get in the way](load-generator.md)
+- [Backing off on a slow link without starving on a lossy one](loss-and-congestion.md)
+- [Timestamps within a second of the majority's clocks](majority-clock.md)
+- [Checking the protocol with Spin](model.md)
+- [Old retries must not starve their connection](old-retries.md)
+- [A crowd that trails must weigh less than one flow](one-allowance.md)
+- [How much a gateway gathers, and how much the sequencer does](pacing.md)
+- [The plain client, and what `pub` does without a majority](plain-client.md)
+- [Do the instruments bite?](planted-bugs.md)
+- [Queues bounded in time](queues-bounded-in-time.md)
+- [Remembering what has expired](remembering-expiry.md)
+- [Who sends to the followers](replicator-threads.md)
+- [A node that returns at peak](returning-at-peak.md)
+- [What a revoked key may still read](revoked-readers.md)
+- [Room, and who uploads](room-and-uploader.md)
+- [Seals: one hash chain, the same on every node](seals.md)
+- [How much a gateway may have unanswered](session-share.md)
+- [A publisher's session is a two-way pipe](sessions-as-pipes.md)
+- [Faults that 100,000 seeds had lacked](simulator-faults.md)
+- [The simulator](simulator.md)
+- [Margins on a slow store](slow-store-margins.md)
+- [A store that is slow, and who goes first](slow-store.md)
+- [SoupBinTCP: logins, acknowledgments and memory](soupbintcp.md)
+- [Which file the next write goes into](spare-segments.md)
+- [Spinning on a full host](spinning-on-a-full-host.md)
+- [One noisy interval cost a publisher its credit, and a catch-up its reads](stalls-cost-credit-and-reads.md)
+- [When a disk is trusted again](standing.md)
+- [Strides instead of an index, and checkpoints inside the log](strides-and-checkpoints.md)
+- [System calls without garbage](system-calls.md)
+- [One host name that did not resolve stopped everything from starting](unresolved-names.md)
+- [The demo, the runbook, and what trying them showed](venue-and-operations.md)
+- [Verifying a stream that expires](verifying-what-expires.md)
+- [A follower that is ready to lead](warm-followers.md)
+- [One write in flight, from a copy](writes-in-flight.md)
+
+## Bugs, from 9013643 on
+
+They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *crash*, *access* that should be denied, and a *hang*.
+
+- [loss-1: a bare mount point passed for an empty store](loss-1-bare-mount-taken-for-the-store.md)
+- [loss-2: a follower deleted its archive on the leader's word](loss-2-one-budget-erased-all.md)
+- [loss-3: a start cut a committed log at a flipped bit, and called the disk intact](loss-3-a-start-cut-the-committed-log.md)
+- [loss-4: a failed `stat` was taken for a missing file](loss-4-failed-stat-taken-for-absence.md)
+- [loss-5: one damaged stride cost every older segment](loss-5-damage-cost-sound-segments.md)
+- [loss-6: after `--trust-disk` on a copy, the replaced host still counted](loss-6-trust-disk-left-the-old-host-trusted.md)
+- [loss-7: a witness that was restored with its disk vouched for it](loss-7-a-witness-on-a-disk.md)
+- [loss-8: a refused start threw the witness away](loss-8-a-refused-start-forgot-the-witness.md)
+- [loss-9: writes were acknowledged from a file that had lost its name](loss-9-acknowledged-from-a-nameless-file.md)
+- [loss-10: a log older than 1,024 elections was dropped](loss-10-old-epochs-restarted-the-copy.md)
+- [loss-11: copies were recycled that the store had lost](loss-11-recycled-without-a-second-look.md)
+- [loss-12: old copies acknowledged messages at used positions, though the store could prove them old](loss-12-old-copies-acknowledged-while-the-store-was-out.md)
+- [loss-13: `--accept-loss` gave up what had survived](loss-13-accept-loss-gave-up-what-survived.md)
+- [loss-14: a left-over `--accept-loss` gave up the only good node, or made a loss where there was none](loss-14-a-left-over-flag.md)
+- [loss-15: a drill on spare hosts wrote to the real cluster's store](loss-15-drill-wrote-to-the-real-store.md)
+- [loss-16: young messages expired everywhere](loss-16-young-messages-expired.md)
+- [loss-17: the scrub never got round](loss-17-the-scrub-never-got-round.md)
+- [loss-18: the first release misread a folder after a loss, and an interrupted upgrade left no ballot](loss-18-downgrade-and-upgrade.md)
+- [loss-19: a broken answer from S3 was taken for a missing object, or an empty bucket](loss-19-a-broken-s3-answer-taken-for-absence.md)
+- [loss-20: with another `segment`, `--accept-loss` took a full cold tier for an empty one](loss-20-another-segment-size-hid-the-cold-tier.md)
+- [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
+- [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
+- [wrong-3, for publishers: a retry was called expired, and so sequenced, though its first copy was kept](wrong-3-retry-called-expired-though-kept.md)
+- [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
+- [wrong-4: messages were called refused, and were in the stream](wrong-4-refused-but-in-the-stream.md)
+- [wrong-5 and hang-6: a stale source called itself current](wrong-5-stale-source-called-current.md)
+- [wrong-6: a fenced twin was let in again](wrong-6-fenced-twin-came-back.md)
+- [wrong-7: an opening that was old, had failed or was rejected fenced the live publisher](wrong-7-old-opening-fenced-the-live-publisher.md)
+- [wrong-8: a twin that had missed a number could never publish again](wrong-8-twin-never-rejoined.md)
+- [wrong-9: `sub --to TIME` ended early](wrong-9-to-time-ended-early.md)
+- [wrong-10 and wrong-19: a message's age was too low, or too high](wrong-10-stale-and-not-told.md)
+- [wrong-11: a message that was called unknown lost its number](wrong-11-unknown-lost-its-number.md)
+- [wrong-12: outcomes were never reported](wrong-12-outcomes-never-reported.md)
+- [wrong-13: `verify` passed what it had not read, and failed what was sound](wrong-13-verify-erred-both-ways.md)
+- [wrong-14: other bytes were called sequenced, and both twins were told "duplicate"](wrong-14-sequenced-or-duplicate-without-proof.md)
+- [wrong-15: a healthy cluster gave false errors](wrong-15-false-errors-from-a-healthy-cluster.md)
+- [wrong-16: after an accepted loss, clients were given wrong reasons and answers](wrong-16-wrong-reasons-after-a-loss.md)
+- [wrong-17: `/ready` and `status` said that all was well when it was not](wrong-17-all-is-well-when-it-is-not.md)
+- [wrong-18: the examples published wrong trades, died on a bad order, and invited a double order](wrong-18-examples-misled.md)
+- [wrong-20: `verify --data` failed on a sound backup that was mounted read-only](wrong-20-verify-needed-write-access.md)
+- [wrong-21: a leader that woke from a pause stamped messages before they were sent](wrong-21-woken-leader-stamped-in-the-past.md)
+- [wrong-22, hang-16 and hang-20: three faults of the subscriber](wrong-22-start-moved-on.md)
+- [wrong-23: the Python publisher, once fenced, logged in again and fenced its successor](wrong-23-fenced-script-took-its-id-back.md)
+- [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
+- [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
+- [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
+- [crash-4: sessions that were allowed did not fit the heap](crash-4-sessions-outgrew-the-heap.md)
+- [crash-5: a temporary folder that is `noexec` or full stopped every node at the first upload](crash-5-zstd-could-not-load.md)
+- [crash-6: the seals of a lost history condemned the new one](crash-6-seals-of-a-lost-history.md)
+- [crash-7: an out-of-date witness marked current disks as lost](crash-7-an-old-witness-condemned-current-disks.md)
+- [crash-8: damage that peers could repair stopped a node](crash-8-bad-sector-and-missing-file.md)
+- [crash-9: full shared memory ended a client, and a stalled subscriber kept a node from starting](crash-9-shared-memory-and-clients.md)
+- [crash-10: the files of seals used up the disk's slack](crash-10-seals-filled-the-disk.md)
+- [crash-11: growing the leader's disk first killed both followers](crash-11-growing-the-leader-first.md)
+- [crash-12: `--accept-loss` could not start on a full disk that was a little behind the cold tier](crash-12-accept-loss-on-a-full-disk.md)
+- [crash-13: a backlog of deletions starved recycling](crash-13-expiry-starved-recycling.md)
+- [crash-14: the `expire_by_size` remedy stranded the old leader](crash-14-remedy-stranded-the-old-leader.md)
+- [access-1: replayed datagrams between nodes were believed](access-1-replayed-datagrams.md)
+- [access-2: one publish key ran leader after leader out of heap](access-2-client-ids-filled-the-heap.md)
+- [access-3: a publisher over shared memory could stop a node, or rewrite its stream](access-3-publishers-could-write-shared-memory.md)
+- [access-4: requests to the metrics port cost elections, and blocked `/ready`](access-4-metrics-port-had-no-bounds.md)
+- [access-5: one key could lock the others out](access-5-one-key-locked-others-out.md)
+- [access-6: a revoked key read from a node that was cut off, or was never told](access-6-revoked-keys-got-back-in.md)
+- [hang-1: one slow disk kept a majority from electing a leader, or from keeping one](hang-1-one-slow-disk.md)
+- [hang-3 and hang-7: readers waited for ever](hang-3-source-that-supplies-nothing.md)
+- [hang-5: a new `mtu` or `session_window` stranded running clients](hang-5-ends-disagreed-on-sizes.md)
+- [hang-9: one long message ended every SoupBinTCP reader, and hung clients were never dropped](hang-9-soup-sessions-ended-or-never-did.md)
+- [hang-11: lowering `disk_budget` stopped all commits](hang-11-lower-budget-stopped-commits.md)
+- [hang-12: once the temporary folder had been swept, no node could read S3](hang-12-s3-socket-swept.md)
+- [hang-14: one retry that met a hung store blocked its client's retries from the disk](hang-14-hung-look-up-blocked-later-retries.md)
+- [hang-15: while a folder store hung, SIGTERM left a node half stopped for 20 s](hang-15-hung-store-half-stopped-a-node.md)
+- [hang-17: subscriptions that waited on virtual threads stopped every other virtual thread](hang-17-virtual-threads-starved.md)
+- [hang-18: the example engine published nothing until its 200th order](hang-18-engine-withheld-its-trades.md)
+- [hang-19: S3 settings that were given as Java properties did not reach a node's client](hang-19-s3-properties-did-not-reach-nodes.md)
