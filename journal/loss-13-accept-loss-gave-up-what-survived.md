@@ -11,7 +11,7 @@ segment, and advised moving every segment aside when only the `start` file was o
 history. A log that is dropped is set aside, and what the store lacks of it is uploaded. An only copy goes on from its first file.
 
 **After that.** An independent check found that going on past a hole dropped what the survivor held of that very segment. A log cannot hold both, so the node with the flag now stops and
-names the choices. A peer of that node still sets such a file aside, where no reader can get at it.
+names the choices. It also stops if a peer's log ends in such a hole.
 
 **Test.** `AcceptLossKeepsTest`. `AcceptLossMishapTest.oneMissingObjectLosesNothingElse` required that a hole near the end be the end, and now requires that what follows be kept.
 

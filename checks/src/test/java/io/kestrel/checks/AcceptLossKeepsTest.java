@@ -109,6 +109,26 @@ class AcceptLossKeepsTest extends LossScenario {
     }
 
     @Test
+    void startOfASegmentThatOnlyAPeerHasIsNotDroppedEither() {
+        begin(1, true);
+        Folder behind = site(1).backUp();
+        long segment = writer.acknowledged.lastKey() / SEGMENT_BYTES * SEGMENT_BYTES;
+        writer.publish(300);
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(Site::wipe);
+        cluster.bucket.objects().keySet().removeIf(name -> Index.segmentOf(name) == segment);
+        site(1).comeBackWith(behind);
+        site(1).start();
+        site(2).start();
+
+        for (int start = 0; start < 2; start++) {
+            flag(0);
+            cluster.await("it stops", () -> site(0).lastWords != null);
+            assertThat(site(0).lastWords).contains("Node 1 has messages in " + Segments.name(segment));
+        }
+    }
+
+    @Test
     void historyThatTheColdTierLosesIsPutBack() {
         begin(1, true);
         acceptTheLossOfEveryDisk();

@@ -6,11 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
-import io.kestrel.archive.cold.Index;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Frame;
-import io.kestrel.log.From;
-import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Program;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -70,32 +67,6 @@ class StartKnownIssuesTest extends LossScenario {
 
         cluster.awaitHealthy();
         assertThat(site(1).state().history()).isZero();
-    }
-
-    @Test
-    @KnownIssue("loss-13")
-    void startOfASegmentThatOnlyAPeerHasIsNotDroppedForWhatTheStoreHasBeyondIt() {
-        begin(1, true);
-        Folder behind = site(1).backUp();
-        long last = writer.acknowledged.lastKey();
-        writer.publish(300);
-        cluster.world.runFor(SECOND);
-        cluster.sites.forEach(site -> site.wipe());
-        cluster.bucket
-                .objects()
-                .keySet()
-                .removeIf(name -> Index.segmentOf(name) == last / SEGMENT_BYTES * SEGMENT_BYTES);
-        site(1).comeBackWith(behind);
-        site(1).start();
-        site(2).start();
-
-        flag(0);
-        cluster.world.runFor(2 * SECOND);
-
-        if (site(0).runs()) {
-            assertThat(cluster.reader(From.position(last)).awaitOrError(last).delivered)
-                    .containsKey(last);
-        }
     }
 
     private void beginNearTheStartOfASegment() {

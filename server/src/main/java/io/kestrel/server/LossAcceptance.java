@@ -11,6 +11,7 @@ import io.kestrel.server.Announcement.BeforeImport;
 import io.kestrel.server.Announcement.Founding;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -45,6 +46,7 @@ final class LossAcceptance {
     private final Peers peers;
     private final Announcer announcer;
     private final StartMode mode;
+    private final Set<Long> holes;
     private final Consumer<String> stop;
 
     private boolean accepts;
@@ -92,6 +94,7 @@ final class LossAcceptance {
         this.peers = peers;
         this.announcer = new Announcer(node, peers);
         this.mode = mode;
+        this.holes = storage.holes();
         this.stop = stop;
         this.hasLostBallot = storage.identity.found() == null;
         this.knownEnd = storage.knownEnd();
@@ -276,6 +279,7 @@ final class LossAcceptance {
                         "This log goes on past an earlier loss, and without its own file named ballot its"
                                 + " positions are unknown; put that file back, or start the node on an empty folder.");
             }
+            survivors.present().forEach(this::requireNoEndInAHole);
             Founding how = new Founding(survivors.nonces(), longest.disk() == DiskState.RESTORED);
             join(HistoryStart.after(replica, survivors, node), how, survivors, nowNs);
         }
@@ -349,6 +353,18 @@ final class LossAcceptance {
                     "The only copy of the stream is damaged in "
                             + Segments.name(node.geometry().segmentStart(damaged))
                             + "; put back a sound copy of that file, or move it and all later segments aside and accept the loss again.");
+        }
+    }
+
+    /** A peer's whole segments go back to the store, but a part of one could never be read again. */
+    private void requireNoEndInAHole(Announcement peer) {
+        long segment = node.geometry().segmentStart(peer.commit().position());
+        if (peer.commit().position() > segment && holes.contains(segment)) {
+            throw new KestrelException(
+                    "Node " + peer.node() + " has messages in " + Segments.name(segment) + ", which the cold"
+                            + " tier lacks, and going on from the store's end would drop them; put that segment back in the store."
+                            + " Otherwise start this node on an empty folder without the flag, and give the flag to that node,"
+                            + " which names the choices.");
         }
     }
 

@@ -30,6 +30,7 @@ import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.tiering.GuardedStore;
 import io.kestrel.transport.Network;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     private Vouching vouching = Vouching.NONE;
     private Cut cut = Cut.NONE;
     private BeforeImport beforeImport = BeforeImport.NOTHING;
+    private Set<Long> holes = Set.of();
     private long knownEnd;
     private volatile long sealsErasedFrom;
     private volatile History history = History.ORIGINAL;
@@ -114,6 +116,11 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     /** As of the start. */
     Vouching vouching() {
         return vouching;
+    }
+
+    /** Of a log that was taken from the cold tier: recent segments that neither it nor the store has. */
+    Set<Long> holes() {
+        return holes;
     }
 
     BeforeImport beforeImport() {
@@ -373,6 +380,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             cut = recovery.findCut();
             recovery.finish(cut);
         }
+        holes = state.disk() == DiskState.RESTORED ? cold.holesBeforeTheLog() : holes;
         ledger.onCommit(Math.min(cold.end(), chain.position()));
     }
 }

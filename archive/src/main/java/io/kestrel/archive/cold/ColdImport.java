@@ -8,6 +8,9 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Finds where the cold tier ends, and copies its last segments to a disk that is behind it, before the node runs. */
@@ -81,6 +84,15 @@ public final class ColdImport {
     /** A segment not long before {@link #end} that neither the store nor the disk has; or -1. Only a full check finds older ones. */
     public long recentHole() {
         return firstMissing(Math.max(Math.max(committed, cold.first()), end - bytes(SEGMENTS_SEARCHED_FOR_HOLES)), end);
+    }
+
+    /** The segments not long before the disk's oldest that the store lacks. */
+    public Set<Long> holesBeforeTheLog() {
+        long from = Math.max(cold.first(), segments.oldest() - bytes(SEGMENTS_SEARCHED_FOR_HOLES));
+        return LongStream.iterate(from, segment -> segment < segments.oldest(), segment -> segment + bytes(1))
+                .filter(segment -> !isStored(segment))
+                .boxed()
+                .collect(Collectors.toSet());
     }
 
     /** Whether the disk's last committed segment is in the store with other bytes. */
