@@ -17,4 +17,5 @@ while it had any source, and now needs a current one. And a revoked SoupBinTCP u
 
 **Cost.** Without a majority, a new reader over UDP or SoupBinTCP needs an admin key. Sessions that are open go on.
 
-**Open.** An accepted loss still makes a key valid again if the revocation was in the part that is lost.
+**Open.** A running reader is still new to a node that it has never spoken to, so if its source dies with the majority, it waits for the majority.
+An accepted loss still makes a key valid again if the revocation was in the part that is lost.

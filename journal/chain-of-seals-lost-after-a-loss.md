@@ -7,7 +7,7 @@
 **Cause.** The founders of a history are in good standing at once, before they have taken the chain of seals from the one that has the copy. That node was wiped in between, so no
 node had an imprint to go on from.
 
-**Fix.** A node that has had no anchor for twenty timeouts reads the imprint before its first segment from the cold tier.
+**Fix.** A node in good standing that has had no anchor for twenty timeouts reads the imprint before its first segment from the cold tier.
 
 **Test.** That seed.
 

@@ -187,9 +187,21 @@ class RevocationTest {
     }
 
     @Test
-    void readerWhoseSourceDiesWithTheMajorityTurnsToTheNodeThatIsLeft() {
+    void readerWhoseSourceDiesWithTheMajorityGoesBackToTheNodeThatIsLeft() {
+        loseSourceAndMajority(rig.leader(), rig.follower());
+    }
+
+    /** A reader that is content with its first source never speaks to the others, so to them it is new. */
+    @KnownIssue("access-6")
+    @Test
+    void readerWhoseSourceDiesWithTheMajorityTurnsToANodeThatHasNeverMetIt() {
+        loseSourceAndMajority(rig.follower(), rig.leader());
+    }
+
+    private void loseSourceAndMajority(int firstChoice, int secondChoice) {
         Sender sender = publishOnce(false);
-        Receiver reader = new Receiver(rig);
+        Receiver reader =
+                new Receiver(rig, List.of(rig.cluster.feedAddress(firstChoice), rig.cluster.feedAddress(secondChoice)));
         rig.world.runFor(15 * World.SECOND);
         reader.program.pause();
         sender.publish(100);

@@ -108,15 +108,15 @@ public final class SoupServer implements AutoCloseable {
 
     /** Also those whose keys have been revoked, which could otherwise keep their places with heartbeats. */
     private void dropTheHung() {
-        Map<Long, Long> revokedSinceNs = new HashMap<>();
+        Map<Link, Long> revokedSinceNs = new HashMap<>();
         while (!listener.isClosed()) {
             LockSupport.parkNanos(WATCH_NS);
             links.stream().filter(link -> link.isHung(System.nanoTime())).forEach(Link::close);
-            revokedSinceNs.keySet().retainAll(keyIds.values());
+            revokedSinceNs.keySet().retainAll(keyIds.keySet());
             keyIds.forEach((link, keyId) -> {
                 long nowNs = System.nanoTime();
                 if (isRevoked.test(keyId)
-                        && nowNs - revokedSinceNs.computeIfAbsent(keyId, _ -> nowNs) > REVOKED_GRACE_NS) {
+                        && nowNs - revokedSinceNs.computeIfAbsent(link, _ -> nowNs) > REVOKED_GRACE_NS) {
                     link.close();
                 }
             });
@@ -147,6 +147,8 @@ public final class SoupServer implements AutoCloseable {
         Optional<Key> key = users.authenticate(login);
         if (key.isEmpty()) {
             reject(link, NOT_AUTHORIZED, "Wrong user or password.");
+        } else if (isRevoked.test(key.get().grant().keyId())) {
+            reject(link, NOT_AUTHORIZED, "This key has been revoked; ask the operator for a new one.");
         } else if (!places.tryAcquire()) {
             reject(link, SESSION_NOT_AVAILABLE, "This relay has " + MAX_SESSIONS + " sessions; use another.");
         } else {

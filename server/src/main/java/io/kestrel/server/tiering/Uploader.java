@@ -91,7 +91,9 @@ public final class Uploader {
      * before it has passed it on, and without the chain nothing is ever uploaded.
      */
     private void seekAnchor() {
-        long segment = parts.sealer().missingAnchor();
+        // A node that is recovering publishes no commit position, and must have the chain from a peer before it has
+        // standing.
+        long segment = parts.terms().commit() > 0 ? parts.sealer().missingAnchor() : -1;
         long laterNs =
                 node.nowNs() + TIMEOUTS_FOR_PEERS_ANCHOR * node.settings().electionTimeoutNs();
         anchorDueNs = segment < 0 ? Long.MAX_VALUE : Math.min(anchorDueNs, laterNs);
