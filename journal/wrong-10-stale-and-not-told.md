@@ -15,6 +15,8 @@ SoupBinTCP. `Subscription.lag` gave seconds on a quiet stream, and a subscriber 
 
 An independent check found that the ages left no room for a heartbeat's trailer, which stopped the leader if the `mtu` was small (`leaderWithASmallMtuOutlivesAFollowersLongAbsence`).
 
+Another found that a reader which left a stopped node was told that it had caught up, as its new source's first offer made everything look recent. What the last source knew now counts too (`BacklogTest`).
+
 **Tests.** `CurrentSourceTest`, `aSubscriptionThatHasReadEveryMessageHasNoLag`, `aReaderThatStallsIsToldThatItFellBehind`.
 
 **Cost.** A heartbeat to a follower that trails is up to 672 bytes longer. A SoupBinTCP client that takes every Debug packet for an error must learn these two. `lag` may throw as `next` does.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Expiry;
+import io.kestrel.archive.Slots;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
@@ -100,6 +101,20 @@ class StoreIdentityTest {
         cluster.world.runFor(3 * SECOND);
 
         assertThat(writer.acknowledged).isEmpty();
+    }
+
+    @Test
+    void slotOfAnotherFileThatLandsInTheRecordOfTheStoreIsNoClaim() {
+        publish(10);
+        for (Site site : cluster.sites) {
+            site.kill();
+            Program drive = site.host.start("misdirected write");
+            new Slots(site.drive.mount(drive), drive.host().memory(), "store", 1).write(1 << 20);
+            drive.kill();
+        }
+        restartAll(cluster.cluster);
+
+        requireWholeStream();
     }
 
     @Test

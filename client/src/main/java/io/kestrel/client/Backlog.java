@@ -113,7 +113,8 @@ final class Backlog {
 
     /** Whether a message has waited so little that the reader which takes it is level. */
     boolean isRecent(long position) {
-        return times.find(position, sample) && clock.nanoTime() - sample.timeNs < limitNs / 2;
+        // A new source may at first know only that all was committed by now.
+        return times.find(position, sample) && ageNs(position) < limitNs / 2;
     }
 
     private long ageNs(CommitTimes known, long position, long nowNs) {

@@ -22,6 +22,22 @@ class BacklogTest {
     }
 
     @Test
+    void whatTheLastSourceKnewToBeOldIsNotRecentForANewOne() {
+        long secondNs = 1_000_000_000;
+        Backlog moving = new Backlog(() -> 10 * secondNs, secondNs);
+        CommitTimes left = new CommitTimes();
+        left.record(1000, 3 * secondNs);
+        moving.readFrom(left);
+        moving.leaveSource(500);
+        CommitTimes firstOffer = new CommitTimes();
+        firstOffer.record(2000, 10 * secondNs);
+
+        moving.readFrom(firstOffer);
+
+        assertThat(moving.isLevel(500, 10 * secondNs)).isFalse();
+    }
+
+    @Test
     void aFastReaderReadsTheClockOnceInSixteenMessagesAndAllocatesNothing() {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         handleFast(1000);

@@ -70,7 +70,8 @@ public final class GuardedStore implements Store {
         this.history = history;
         this.startedNs = node.nowNs();
         this.file = file(disk, node.host().memory());
-        long[] recorded = file.read();
+        long[] slot = file.read();
+        long[] recorded = slot != null && slot[1] == ~slot[0] ? slot : null;
         this.recordedClaimNs = recorded == null ? -1 : recorded[0];
         this.expectsIdentity = recordedClaimNs >= 0;
         // Only this build records that nothing has expired, and it does so at its first start.
@@ -79,14 +80,14 @@ public final class GuardedStore implements Store {
                 && (recorded != null
                         || (!isOfThisBuild && disk.list().stream().anyMatch(name -> name.endsWith(".imprints"))));
         if (mayHaveUploaded && recorded == null) {
-            file.write(MAY_HAVE_UPLOADED);
+            write(file, MAY_HAVE_UPLOADED);
         }
         latestClaimNs.set(Math.max(0, recordedClaimNs));
     }
 
     /** Makes a new data folder remember that the cluster's store has an identity. */
     public static void expectIdentity(Disk disk, Memory memory) {
-        file(disk, memory).write(0);
+        write(file(disk, memory), 0);
     }
 
     /** Whether this node or a peer has ever seen the store with an identity. From then on, only an operator can give a store one. */
@@ -113,7 +114,7 @@ public final class GuardedStore implements Store {
     public void record() {
         long claimNs = latestClaimNs.get();
         if (expectsIdentity && claimNs > recordedClaimNs) {
-            file.write(claimNs);
+            write(file, claimNs);
             recordedClaimNs = claimNs;
         }
     }
@@ -269,7 +270,12 @@ public final class GuardedStore implements Store {
         return new UncheckedIOException(message, new IOException(message));
     }
 
+    /** With its complement, so that another small file's slot, misdirected here, does not pass for a claim. */
+    private static void write(Slots file, long value) {
+        file.write(value, ~value);
+    }
+
     private static Slots file(Disk disk, Memory memory) {
-        return new Slots(disk, memory, "store", 1);
+        return new Slots(disk, memory, "store", 2);
     }
 }
