@@ -11,7 +11,7 @@ stream. A revoked subscriber waited in silence, because a source that had since 
 rejection that is sealed, outranks every other, and no later hint replaces it.
 
 A second independent check found three gaps in that. A running reader whose idle sessions had lapsed was turned away as new, so a feed now remembers whom it has let in. A relay counted as in touch
-while it had any source, and now needs a current one. And a revoked SoupBinTCP user kept its places with heartbeats, so the relay now closes them.
+while it had any source, and now needs a chain of sources that ends at a current one, however far each trails. And a revoked SoupBinTCP user kept its places with heartbeats, so the relay now closes them.
 
 **Test.** `RevocationTest.nodeThatIsCutOffLetsInNoNewReaderButAnAdminUntilItIsBack` and `hintFromASourceThatHasDiedDoesNotHideARevocation`.
 

@@ -248,6 +248,37 @@ class RevocationTest {
         assertThat(reader.rejection()).contains(Rejection.OUT_OF_TOUCH);
     }
 
+    @Test
+    void relayBelowOneThatTrailsLetsInNewReaders() {
+        Sender sender = publishOnce(false);
+        List<Machine> hosts = List.of(rig.fabric.addMachine(), rig.fabric.addMachine());
+        List<Long> upstreams = List.of();
+        for (Machine host : hosts) {
+            Program program = host.start("relay");
+            new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), host.address(8000), upstreams)
+                    .workers()
+                    .forEach(program::run);
+            upstreams = List.of(host.address(8000));
+        }
+        rig.hosts.forEach(node -> rig.fabric.cut(node, hosts.getLast()));
+        rig.world.runFor(World.SECOND);
+        rig.hosts.forEach(node -> rig.fabric.throttle(node, hosts.getFirst(), 200_000, 16 << 10));
+        sender.publish(4000);
+        rig.world.runFor(4 * World.SECOND);
+        rig.hosts.forEach(node -> rig.fabric.cut(node, rig.outside));
+
+        Subscriber reader = Rig.subscribe(
+                rig.outside.start("subscriber"),
+                rig.cluster,
+                rig.key(Grant.Role.SUBSCRIBE, 0),
+                From.START,
+                new Subscriber.Options(Via.UDP, upstreams),
+                _ -> {});
+        rig.world.runFor(World.SECOND);
+
+        assertThat(reader.rejection()).isEmpty();
+    }
+
     private Subscriber readFrom(int node, Key key, Subscriber.Handler handler) {
         Subscriber.Options options = new Subscriber.Options(Via.UDP, List.of(rig.cluster.feedAddress(node)));
         return Rig.subscribe(rig.outside.start("subscriber"), rig.cluster, key, From.START, options, handler);

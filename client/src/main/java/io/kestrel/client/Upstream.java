@@ -192,6 +192,11 @@ public final class Upstream implements AutoCloseable {
         return isServed() && scout.active().has(Feeds.CURRENT);
     }
 
+    /** Whether the source is answering, and is current or a relay whose own sources lead to one that is. */
+    public boolean isInTouch() {
+        return isServed() && scout.active().has(Feeds.CURRENT | Feeds.IN_TOUCH);
+    }
+
     /**
      * Until when a relay that reaches {@link #commit} is current, by this host's clock, and never for longer than a whole lease
      * after the offer. It is allowed the wait for the next offer, or a few hops would use up a short lease. A path that is too

@@ -13,7 +13,7 @@ final class Absence {
 
     private final long leaseNs;
 
-    private volatile boolean sourceIsCurrent;
+    private volatile boolean sourceIsInTouch;
     private boolean hasRun;
     private boolean isOver;
     private long lastNs;
@@ -33,15 +33,15 @@ final class Absence {
         return lastNs < inTouchUntilNs;
     }
 
-    /** For a relay's mirror: whether its source is current, however far the relay trails that. */
-    void setSourceIsCurrent(boolean isCurrent) {
-        if (sourceIsCurrent != isCurrent) {
-            sourceIsCurrent = isCurrent;
+    /** For a relay's mirror: whether its source is in touch, however far the relay trails that. */
+    void setSourceIsInTouch(boolean isInTouch) {
+        if (sourceIsInTouch != isInTouch) {
+            sourceIsInTouch = isInTouch;
         }
     }
 
     void onCycle(boolean isCurrent, boolean isServed, long nowNs) {
-        inTouchUntilNs = isCurrent || (isServed && sourceIsCurrent) ? nowNs + MAX_WAIT_NS : inTouchUntilNs;
+        inTouchUntilNs = isCurrent || (isServed && sourceIsInTouch) ? nowNs + MAX_WAIT_NS : inTouchUntilNs;
         if (!hasRun || nowNs - lastNs > LONG_PAUSE_NS) {
             // What was sent to it during a pause is read first, and makes it seem current.
             doubtNs = hasRun ? 2 * leaseNs : 0;

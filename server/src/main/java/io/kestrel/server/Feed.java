@@ -274,6 +274,7 @@ final class Feed implements Worker {
                 | (outlet.isStuck() ? Feeds.STUCK : 0)
                 | (outlet.isMissing() ? Feeds.MISSING : 0)
                 | (nowNs < movingUntilNs ? Feeds.MOVING : 0)
+                | (isRelay() && absence.isInTouch() ? Feeds.IN_TOUCH : 0)
                 | (isRelay() ? Feeds.RELAY : 0);
         wire.begin(offer)
                 .session(outlet.session.id())

@@ -172,7 +172,7 @@ final class Mirror implements Worker {
         if (currentUntilNs > nowNs) {
             terms.markCurrentUntil(currentUntilNs);
         }
-        feed.absence.setSourceIsCurrent(upstream.isCurrent());
+        feed.absence.setSourceIsInTouch(upstream.isInTouch());
         // A source that has more and supplies none of it serves nobody, and the readers on this host may do better.
         boolean getsOn = work > 0 || upstream.commit() <= chain.position();
         hopefulUntilNs = getsOn && upstream.isServed() ? nowNs + SEARCH_NS : hopefulUntilNs;

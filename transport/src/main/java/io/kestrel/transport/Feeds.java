@@ -18,6 +18,9 @@ public final class Feeds {
     /** The source is stuck because its cold tier has lost that part of the stream. */
     public static final int MISSING = 32;
 
+    /** On a relay: its chain of sources ends at one that is current, however far each trails. */
+    public static final int IN_TOUCH = 64;
+
     /** How many of the relays that a stream has come through an offer names. */
     public static final int MAX_HOPS = 8;
 
