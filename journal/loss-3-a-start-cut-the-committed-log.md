@@ -17,7 +17,10 @@ The simulator then found a node that took a leader's seal ahead of its own log, 
 segment is now searched, for any header that names its own position, and past blocks that cannot be read. Batches of an earlier epoch than the log's last are
 passed over: left beyond a log that had gone on, they kept a sound cluster from electing anybody.
 
+**A fault of that fix.** Another check made messages look like batches of a later position. Recycled files kept them, and after a reboot nobody was elected. A header now counts only at a
+stride's start or if it holds its predecessor's checksum. The search by position is kept for files that were never full, so in a recycled file a lost header in the last stride goes unnoticed.
+
 **Test.** The first three of `DiskEvidenceTest`, and five in `RecoveryTest`, one of which replaces a test that required the deletion. In the model: `cuts`, and `unmarked-cut` without the rule.
 
 **Cost.** A start without a witness reads the rest of its last segment. `Announcement` has two more fields. A publisher who guesses where a log will end could plant a false batch
-in a message; after a power loss its node would then vote for nobody until the file is cut. Damage to the last 20 ms of a log, or to everything from some point to its end, still looks like a torn write after a reboot.
+in a message; if that write is torn, its node would then vote for nobody until the file is cut. Damage to the last 20 ms of a log, or to everything from some point to its end, still looks like a torn write after a reboot.

@@ -48,6 +48,7 @@ public final class Recovery {
 
     private long end;
     private int lastEpoch;
+    private int lastCrc;
 
     public Recovery(Segments segments, Memory memory, long clusterId) {
         this.segments = segments;
@@ -133,6 +134,7 @@ public final class Recovery {
                 int offset = 0;
                 while (chain.extend(strides, offset, bytes - offset) == Chain.Link.JOINED) {
                     lastEpoch = chain.batch().epoch();
+                    lastCrc = chain.batch().crc();
                     listener.onBatch(chain.batch());
                     offset = (int) (chain.position() - start);
                 }
@@ -157,8 +159,9 @@ public final class Recovery {
     private long statedCommit(long segment, long from, boolean isBroken) {
         long commit = 0;
         try (Disk.File file = segments.disk().open(Segments.name(segment))) {
+            boolean mayScan = file != null && isBroken && wasNeverFull(file);
             for (long at = from; file != null && at < segment + geometry.segmentBytes(); at = geometry.strideEnd(at)) {
-                long stated = statedInStride(at, readWhatCanBe(file, geometry.strideStart(at) - segment));
+                long stated = statedInStride(at, readWhatCanBe(file, geometry.strideStart(at) - segment), mayScan);
                 if (stated < 0 && !isBroken) {
                     break;
                 }
@@ -166,6 +169,12 @@ public final class Recovery {
             }
         }
         return commit;
+    }
+
+    /** A recycled file has a batch at the start of every stride, and between those whatever publishers once sent. */
+    private boolean wasNeverFull(Disk.File file) {
+        int bytes = readWhatCanBe(file, geometry.segmentBytes() - geometry.strideBytes());
+        return bytes < Batch.HEADER_BYTES || new Batch().wrap(strides, 0).length() == 0;
     }
 
     /** One stride. A block that cannot be read is left as zeros. */
@@ -188,25 +197,35 @@ public final class Recovery {
     }
 
     /**
-     * Finds batches by the positions that they name; negative if there is none. It steps over those of a recycled file, and
-     * over those of an earlier epoch than the log's last, which are the remains of a tail that was given up.
+     * Negative if there is no sound batch. A message may be made to look like one, so a header counts only at the stride's
+     * start, or if it holds its predecessor's checksum, which no publisher can foresee. With {@code mayScan}, one that
+     * follows a lost header is found by the position that it names. Batches of an earlier epoch than the log's last are the
+     * remains of a tail that was given up.
      */
-    private long statedInStride(long from, int bytes) {
+    private long statedInStride(long from, int bytes, boolean mayScan) {
         long stride = geometry.strideStart(from);
         Chain probe = new Chain(geometry);
         Batch batch = new Batch();
         long commit = -1;
+        int previousCrc = lastCrc;
         for (long at = from; at + Batch.HEADER_BYTES <= stride + bytes; ) {
             int offset = (int) (at - stride);
-            long named = batch.wrap(strides, offset).position();
-            probe.startAt(named);
-            boolean isSound = named >= 0
-                    && (named - at) % geometry.segmentBytes() == 0
-                    && probe.extend(strides, offset, bytes - offset) == Chain.Link.JOINED;
-            if (isSound && named == at && batch.epoch() >= lastEpoch) {
+            batch.wrap(strides, offset);
+            boolean isNamed = batch.position() == at
+                    && batch.length() >= Batch.HEADER_BYTES
+                    && batch.length() % Frame.ALIGNMENT == 0;
+            boolean isLinked = isNamed && (at == stride || batch.previousCrc() == previousCrc);
+            if (!isLinked && !mayScan) {
+                break;
+            }
+            probe.startAt(at);
+            boolean isSound = isNamed && probe.extend(strides, offset, bytes - offset) == Chain.Link.JOINED;
+            if (isSound && batch.epoch() >= lastEpoch) {
                 commit = Math.max(commit, Math.min(statedBy(batch), at));
             }
-            at += isSound ? batch.length() : Frame.ALIGNMENT;
+            boolean steps = isSound || (isLinked && batch.end() <= stride + bytes);
+            previousCrc = steps ? batch.crc() : previousCrc;
+            at += steps ? batch.length() : Frame.ALIGNMENT;
         }
         return commit;
     }

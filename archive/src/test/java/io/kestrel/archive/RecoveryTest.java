@@ -4,10 +4,14 @@ import static io.kestrel.archive.Archive.SEGMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.log.Batch;
+import io.kestrel.log.Frame;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,6 +142,33 @@ class RecoveryTest {
             archive.epoch++;
             archive.commitUntil(24576);
         }
+
+        try (Archive archive = new Archive(folder)) {
+            assertThat(archive.cut).isEqualTo(Cut.NONE);
+        }
+    }
+
+    @Test
+    void oldMessageInARecycledFileThatLooksLikeALaterBatchIsNoEvidence() throws IOException {
+        try (Archive archive = new Archive(folder)) {
+            archive.commitUntil(2L * SEGMENT + 100);
+            archive.segments.expireBefore(2L * SEGMENT, 0);
+            assertThat(archive.segments.recycleAs(3L * SEGMENT)).isTrue();
+            archive.commitUntil(3L * SEGMENT + 100);
+        }
+        int offset = 12_400;
+        int length = Batch.HEADER_BYTES + Frame.HEADER_BYTES;
+        byte[] bytes = Files.readAllBytes(file(3L * SEGMENT));
+        UnsafeBuffer forged = new UnsafeBuffer(bytes, offset, length);
+        forged.putInt(4, length);
+        forged.putLong(8, 3L * SEGMENT + offset);
+        forged.putInt(Batch.HEADER_BYTES, Frame.MARKER << 24);
+        forged.putLong(Batch.HEADER_BYTES + 8, Long.MAX_VALUE);
+        forged.putInt(20, Integer.MAX_VALUE);
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, offset + 4, length - 4);
+        forged.putInt(0, (int) crc.getValue());
+        Files.write(file(3L * SEGMENT), bytes);
 
         try (Archive archive = new Archive(folder)) {
             assertThat(archive.cut).isEqualTo(Cut.NONE);

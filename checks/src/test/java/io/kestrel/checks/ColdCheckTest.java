@@ -97,6 +97,8 @@ class ColdCheckTest extends LossScenario {
 
     private void losePowerWhileTheStoreIsOut() {
         begin(1, true);
+        writer.publish(200);
+        cluster.world.runFor(SECOND);
         cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
         cluster.bucket.trouble(_ -> true, 1, 0);
         cluster.sites.forEach(Site::start);

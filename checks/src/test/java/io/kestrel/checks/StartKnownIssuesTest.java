@@ -34,7 +34,7 @@ class StartKnownIssuesTest extends LossScenario {
         cluster.requireNoLeaderForAWhile();
     }
 
-    /** The block is what a torn write, or a recycled file, leaves of a message whose bytes were made to look like a batch. */
+    /** The block is what a torn write into a new file leaves of a message whose bytes were made to look like a batch. */
     @Test
     @KnownIssue("loss-3")
     void falseBatchBeyondTheLogsEndBlocksNoElection() {

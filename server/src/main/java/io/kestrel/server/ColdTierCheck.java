@@ -33,6 +33,7 @@ final class ColdTierCheck {
     /** One request to have a log that ends there compared. Only its own answer counts. */
     static final class Comparison {
         private final long logEnd;
+        private volatile boolean sawSegments;
         private volatile boolean isDone;
 
         private Comparison(long logEnd) {
@@ -99,6 +100,11 @@ final class ColdTierCheck {
         return isWaived || (comparison != null && comparison.isDone && beyond(logEnd) == null);
     }
 
+    /** A bare mount point on one host of several must not speak for the store, so an empty one clears only a leader's own log. */
+    boolean clearsForLeader(long logEnd) {
+        return clears(logEnd) && (isWaived || comparison.sawSegments);
+    }
+
     /** A node that expects no identity in the store could take a bare mount for it, so it compares only its own log, as a leader. */
     boolean mayCompareForLeader() {
         return isOwed() && storage.guard.expectsIdentity();
@@ -136,6 +142,7 @@ final class ColdTierCheck {
             Comparison asked = comparison;
             if (asked != null && !asked.isDone) {
                 look(asked.logEnd);
+                asked.sawSegments = cold.first() != Long.MAX_VALUE;
                 asked.isDone = true;
             }
             recordHistoryIfDue();

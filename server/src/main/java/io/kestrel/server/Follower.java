@@ -370,7 +370,7 @@ final class Follower {
                 .timeNs(node.nowNs())
                 .heartbeatQueueNs(heartbeatQueueNs)
                 .vouching((byte) replica.vouching().ordinal())
-                .waivesComparison(Wire.flag(coldTierCheck.clears(replica.end())));
+                .waivesComparison(Wire.flag(coldTierCheck.clearsForLeader(replica.end())));
         heartbeatQueueNs = -1;
         peers.send(leader);
     }
