@@ -11,6 +11,7 @@ And a mistyped `retention` on two nodes emptied the store before the rolling res
 new stamps trailed its own clock while a peer was silent, and tells its peers, and all keep the stream longer by that much. Dating each segment by its sealing was rejected: a wiped node seals 30 days
 in an hour, and would then need twice the disk.
 
+An independent check showed that one broken link to a slow leader freezes the stamps with no peer silent, so the time for which they stand still counts too.
 At first the lag counted only in the node's own say, which failed if the slow clock was set right before the third node returned. Only the nodes that saw the lag record it, so it is lost with their disks.
 
 **Tests.** `ExpiryScenarioTest`: `retentionThatIsShortenedOnAMajorityLeavesTimeToUndoIt`, `messagesThatWereStampedWhileOneSlowClockHeldTimeBackAreKeptForTheWholeRetention`.

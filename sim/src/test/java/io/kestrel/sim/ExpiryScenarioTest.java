@@ -13,6 +13,7 @@ import io.kestrel.sim.world.Mark;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -207,6 +208,26 @@ class ExpiryScenarioTest {
         assertThat(stage.venue.members).allMatch(member -> member.state().oldest() <= young);
         stage.venue.await(
                 "they go in the end", 3 * retentionNs, () -> down.state().oldest() > young);
+    }
+
+    @Test
+    void messagesThatASlowLeaderStampedWhileItMissedOnePeerAreKeptForTheWholeRetention() {
+        long retentionNs = 6 * SECOND;
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE, retentionNs, 1000));
+        Member slow = stage.followers().getFirst();
+        Member missed = stage.followers().getLast();
+        slow.machine.jumpWallClock(-3600 * SECOND);
+        stage.faults.partition(List.of(slow.machine), List.of(missed.machine), 60 * SECOND);
+        Operator.start(stage.venue, stage.venue.clientHosts.getFirst(), OptionalInt.of(slow.id));
+        stage.await("it leads", slow::leads);
+        stage.world.runFor(retentionNs);
+        long young = stage.venue.chronicle.end();
+        stage.awaitSegments(10);
+
+        stage.faults.heal();
+        stage.world.runFor(4 * SECOND);
+
+        assertThat(stage.venue.members).allMatch(member -> member.state().oldest() <= young);
     }
 
     @Test

@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>While a node is down, one slow clock can hold the timestamps back, and messages then look older than they are. The node
  * notes the most by which new messages' stamps have trailed its own clock, and every node allows for that until those messages have gone.
- * That lag is never more than the time for which a peer has been silent, so a clock that is far ahead cannot stop expiry.
+ * That lag is never more than the time for which a peer has been silent or the stamps have stood still,
+ * so a clock that is far ahead cannot stop expiry.
  */
 public final class ExpiryDelay {
     private static final Logger LOG = LoggerFactory.getLogger(ExpiryDelay.class);
@@ -38,6 +39,9 @@ public final class ExpiryDelay {
     private long laggedAtNs;
 
     private long allAnsweredNs;
+    private long lastStampNs = -1;
+    private long stampMovedNs;
+    private long lastFrozenNs;
     private long lastCommit = Long.MAX_VALUE;
 
     public ExpiryDelay(Context node, PeerArchives peers, Segments segments) {
@@ -72,7 +76,15 @@ public final class ExpiryDelay {
         long wallNs = node.host().wallClock().nanoTime();
         retentionNs = nowNs >= graceEndNs ? node.settings().retentionNs() : retentionNs;
         allAnsweredNs = peers.allAnswer() ? nowNs : allAnsweredNs;
-        long seenNs = isCurrent && commit > lastCommit ? Math.min(wallNs - stampNs, nowNs - allAnsweredNs) : 0;
+        stampMovedNs = stampNs != lastStampNs ? nowNs : stampMovedNs;
+        lastStampNs = stampNs;
+        long seenNs = 0;
+        if (isCurrent && commit > lastCommit) {
+            // Seen twice, as the stamp may be read a moment before that of the first batch after a quiet time.
+            long frozenNs = Math.min(lastFrozenNs, nowNs - stampMovedNs);
+            lastFrozenNs = nowNs - stampMovedNs;
+            seenNs = Math.min(wallNs - stampNs, Math.max(Math.max(nowNs - allAnsweredNs, frozenNs), lagNs));
+        }
         lastCommit = isCurrent ? commit : Long.MAX_VALUE;
         if (seenNs > TOLERANCE_NS) {
             lagNs = Math.max(lagNs, seenNs);
