@@ -10,4 +10,4 @@
 
 **Test.** `UdpNetworkTest.virtualThreadsThatWaitLeaveTheirCarriersToOthers`.
 
-**Cost.** A subscription that is read on a virtual thread gets a message up to a millisecond later.
+**Cost.** A subscription that is read on a virtual thread gets a message up to a millisecond later, and costs more while idle: 200 of them took 3.0 cores, against 0.8 on platform threads (one run).

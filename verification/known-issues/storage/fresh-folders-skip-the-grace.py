@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
 """Every disk is lost, and the cluster is restored from the cold tier with a mistyped retention (3s for 3d).
---upgrade: the mistake comes with the upgrade from 9013643 instead. --control: the same mistake, on the folders of this build."""
+--control: the same mistake, on the folders of this build."""
 from roomlib import *
-UPGRADE = "--upgrade" in sys.argv
 
 
 def scenario():
-    c = Hosts(cold=True, settings={"retention": "3d", "disk_budget": "12MiB"}, program=BASE if UPGRADE else None).found()
+    c = Hosts(cold=True, settings={"retention": "3d", "disk_budget": "12MiB"}).found()
     stored = lambda: len(glob.glob(c.cold + "/**/*.index", recursive=True))
     acks = c.fill(1, 500, size=60000)
     need(until(lambda: stored() >= 29, 30), "not uploaded")
@@ -16,7 +15,7 @@ def scenario():
     c.program = [KESTREL]
     for n in range(3):
         c.configure(n, retention="3s")
-    if CONTROL or UPGRADE:
+    if CONTROL:
         c.start(0, 1, 2)
     else:
         c.wipe(0, 1, 2); c.reboot(0, 1, 2)

@@ -6,7 +6,7 @@ own_mounts()
 
 
 def scenario():
-    c = Hosts(cold=True, program=BASE if "--base" in sys.argv else None).disks(40 << 10).found()
+    c = Hosts(cold=True).disks(40 << 10).found()
     stored = lambda: len(glob.glob(c.cold + "/*/*/*.index"))
     lead(c, 1)
     acks = c.fill(1, 640, size=60000)

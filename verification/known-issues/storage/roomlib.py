@@ -1,5 +1,4 @@
 from s3lib import *
-BASE = ["env", "KESTREL_JAR=/work/base/target/run/kestrel.jar", "/work/base/kestrel"]
 MIB = 1 << 20
 
 
