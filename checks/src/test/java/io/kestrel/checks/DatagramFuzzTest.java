@@ -45,6 +45,7 @@ import io.kestrel.transport.wire.WelcomeEncoder;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 
 /**
  * Datagrams and requests with valid seals and hostile contents, amid real traffic. Each input gets a fresh simulated
@@ -169,6 +170,20 @@ class DatagramFuzzTest {
         assertThat(staleDatagrams())
                 .as("lies that did not get past the guard against replays")
                 .isEqualTo(staleBefore);
+    }
+
+    /** Otherwise the target above would pass with every lie dropped for its tag. */
+    @Test
+    void lyingPeersDatagramsAreBelieved() {
+        Rig own = new Rig();
+        Forger forger = new Forger(own).overhearPeers();
+        int to = own.leader();
+        int epoch = own.nodes[to].state().epoch() + 100;
+
+        forger.wire.begin(new ReportEncoder()).sender(own.follower()).epoch(epoch);
+        forger.sendAsPeer(to, own.cluster.peerAddress(to));
+
+        own.await("it has taken the epoch", () -> own.nodes[to].state().epoch() >= epoch);
     }
 
     private long staleDatagrams() {

@@ -4,21 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.From;
 import io.kestrel.log.Memory;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.MemoryPipe;
+import io.kestrel.transport.Network;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -27,6 +31,9 @@ import io.kestrel.transport.wire.HeartbeatEncoder;
 import io.kestrel.transport.wire.MatchEncoder;
 import io.kestrel.transport.wire.ProbeDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +43,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Holders of valid keys that misbehave, and coincidences too rare for a random run. All times are virtual. */
 class HostileTest {
@@ -162,10 +169,35 @@ class HostileTest {
         assertThat(supplied).allMatch(position -> position < Rig.SEGMENT_BYTES);
     }
 
-    /** A region is of the wrong size, or comes from one that knows the session but not its key. */
+    @Test
+    void publisherThatInsistsOnSharedMemoryOffersAgainAfterAFailure() {
+        Rig rig = new Rig();
+        Program program = rig.hosts.get(rig.leader()).start("publisher");
+        long mendedNs = rig.world.nowNs() + 100 * World.MS;
+        Memory failing = (Memory) Proxy.newProxyInstance(
+                Memory.class.getClassLoader(), new Class<?>[] {Memory.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("offer") && rig.world.nowNs() < mendedNs) {
+                        throw new UncheckedIOException(new IOException("Too many open files"));
+                    }
+                    return method.invoke(program.host().memory(), arguments);
+                });
+        Network network = program.host().networks().get();
+        Connection connection = new Connection(
+                program.host().with(failing),
+                network,
+                rig.cluster,
+                rig.key(Grant.Role.ADMIN, 0),
+                new Connection.Options(Via.SHM, 5 * World.SECOND, 128 << 10));
+        Rig.run(program, network, connection::poll);
+
+        rig.await("it is served", connection.revoke(99)::isDone);
+    }
+
+    /** A stranger knows the session but not its key. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void offerOfSharedMemoryThatIsNotFitForTheSessionFallsBackToUdp(boolean isStrangers, @TempDir Path folder) {
+    @CsvSource({"false, true, true", "false, false, false", "true, true, false"})
+    void offerOfSharedMemoryIsTakenOnlyIfItFitsTheSession(
+            boolean isStrangers, boolean hasTheSize, boolean isTaken, @TempDir Path folder) {
         Rig rig = new Rig();
         int id = rig.follower();
         rig.programs[id].kill();
@@ -176,7 +208,7 @@ class HostileTest {
                 .offer(
                         Cluster.inboxName(rig.cluster.laneAddress(id, 0)),
                         Session.regionName((isStrangers ? rig.key(Grant.Role.PUBLISH, 1) : key).write(), 7, 1),
-                        isStrangers ? MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes)) : 64)) {
+                        hasTheSize ? MemoryPipe.regionBytes(windowBytes, Answer.ringBytes(windowBytes)) : 64)) {
             while (!offer.hasArrived()) {
                 Thread.onSpinWait();
             }
@@ -198,7 +230,7 @@ class HostileTest {
             return !sharing.isEmpty();
         });
 
-        assertThat(sharing).containsExactly(false);
+        assertThat(sharing).containsExactly(isTaken);
         rig.nodes[id].close();
     }
 

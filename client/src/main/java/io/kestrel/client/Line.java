@@ -53,7 +53,8 @@ final class Line {
     private Memory.Region region;
     private Memory.Offer offered;
     private long offeredNs;
-    /** For {@link Via#SHM}, when to offer again after the node has not taken an offer up. */
+    private boolean offerHasFailed;
+    /** For {@link Via#SHM}, when to offer again after an offer has failed, or has not been taken up. */
     private long offerAgainNs = NOT_WAITING;
 
     private int offeredAttempt;
@@ -163,7 +164,7 @@ final class Line {
             offered = null;
             pipe = MemoryPipe.asking(region.buffer(), offeredWindowBytes);
         }
-        offerAgainNs = pipe == null && offered != null ? nowNs + OFFER_GAP_NS : NOT_WAITING;
+        offerAgainNs = pipe == null && (offered != null || offerHasFailed) ? nowNs + OFFER_GAP_NS : NOT_WAITING;
         withdrawOffer();
         silentSinceNs = NOT_WAITING;
         probedNs = nowNs;
@@ -175,6 +176,7 @@ final class Line {
             withdrawOffer();
             offeredAttempt = handshake.attempt();
             offeredNs = nowNs;
+            offerHasFailed = false;
             offeredWindowBytes = handshake.windowBytes();
             if (Integer.bitCount(offeredWindowBytes) != 1
                     || offeredWindowBytes < MIN_WINDOW_BYTES
@@ -187,6 +189,7 @@ final class Line {
                         Session.regionName(proof, handshake.id(), offeredAttempt),
                         MemoryPipe.regionBytes(offeredWindowBytes, Answer.ringBytes(offeredWindowBytes)));
             } catch (UncheckedIOException e) {
+                offerHasFailed = true;
                 return false;
             }
         }

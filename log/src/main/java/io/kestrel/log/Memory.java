@@ -37,7 +37,7 @@ public interface Memory {
 
     /**
      * Makes a zeroed, touched region that only this process and the owner of that inbox can map, and that neither can cut short.
-     * Returns null if there is no such inbox that this process may use, or it is full.
+     * Returns null if there is no such inbox that this process may use, and throws for a failure that may pass.
      */
     Offer offer(String inbox, String name, int bytes);
 

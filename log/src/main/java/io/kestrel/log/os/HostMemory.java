@@ -151,10 +151,14 @@ public final class HostMemory implements Memory {
 
     @Override
     public Offer offer(String inbox, String name, int bytes) {
-        int socket = isTrusted() && folder.hasOwnersFile(path(inbox)) ? UnixSockets.connect(path(inbox)) : -1;
-        if (socket < 0) {
+        if (!isTrusted() || !folder.hasOwnersFile(path(inbox))) {
             return null;
         }
+        int socket = UnixSockets.connect(path(inbox));
+        if (socket == -Descriptors.ENOENT || socket == -Descriptors.EACCES || socket == -UnixSockets.ECONNREFUSED) {
+            return null;
+        }
+        LibcFunction.require(socket, "connect to " + path(inbox));
         int file = -1;
         Offer offer = null;
         try {

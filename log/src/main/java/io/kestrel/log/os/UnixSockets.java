@@ -17,6 +17,8 @@ import java.util.function.IntConsumer;
  * an errno negated.
  */
 final class UnixSockets {
+    static final int ECONNREFUSED = 111;
+
     private static final int AF_UNIX = 1;
     private static final int SOCK_SEQPACKET = 5;
     private static final int FLAGS = Descriptors.O_NONBLOCK | Descriptors.O_CLOEXEC;
