@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """--accept-loss on a survivor with a 40 MiB disk that is 60 segments behind the store, which lacks one segment that the survivor has.
---control: the store lacks nothing. --base runs 9013643."""
+--control: the store lacks nothing."""
 from roomlib import *
 own_mounts()
 

@@ -160,9 +160,19 @@ class FullDiskScenarioTest {
                 () -> !stage.venue.bucket.objects().containsKey(Index.name(0)));
 
         stage.awaitSegments(40);
-        assertThat(stage.venue.bucket.objects()).containsKeys(Index.name(SEGMENT), Index.name(2L * SEGMENT));
+        for (long segment = SEGMENT; segment < stage.leader().state().oldest(); segment += SEGMENT) {
+            assertThat(stage.venue.bucket.objects()).containsKey(Index.name(segment));
+        }
         assertThat(stage.venue.members)
                 .allMatch(member -> stage.venue.chronicle.end() - member.state().oldest() <= 16L * SEGMENT);
+
+        stage.gateway.finish();
+        stage.venue.bucket.hold(_ -> false);
+        stage.venue.await(
+                "expiry goes on once the hold is lifted",
+                15 * SECOND,
+                () -> !stage.venue.bucket.objects().containsKey(Index.name(10L * SEGMENT)));
+        stage.finish();
     }
 
     @Test
