@@ -12,3 +12,6 @@ reason. The cache holds that a number is too old only until the archive reaches 
 **Test.** `MissingOrExpiredTest.leaderThatKeepsLessThanItsPeersCallsNoRetryExpiredOrSequenced` and `holeInTheStoreFailsOnlyTheRetriesWhoseFirstCopyIsInIt`; `RecallTest`.
 
 **Cost.** A new answer on the wire. The leader does not fetch the first copy from a peer that has it, so such a retry gets an error, and not its position, until another node leads.
+
+**After the fix.** The audit saw a retry of an expired number called missing. Nodes expire a segment moments apart, and the leader cannot tell whether a number is in what only a peer still has. It now waits 2 s
+for its peers before it says so (`MissingOrExpiredTest.retryIsNotCalledMissingForAPeerThatExpiresAMomentLater`).

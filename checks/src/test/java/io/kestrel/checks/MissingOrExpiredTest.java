@@ -221,6 +221,19 @@ class MissingOrExpiredTest {
         assertThat(retryOfTheFirstNumber()).containsExactly(Failure.CONFLICT);
     }
 
+    @Test
+    void retryIsNotCalledMissingForAPeerThatExpiresAMomentLater() {
+        publishWithBudgets(12, 12, 12);
+        List<Site> followers = cluster.sites.stream()
+                .filter(site -> !site.is(NodeState.Role.LEADER))
+                .toList();
+        followers.forEach(site -> site.hold("disk-housekeeping", SECOND));
+        cluster.writer(2).publish(100);
+        cluster.world.runFor(300 * MS);
+
+        assertThat(retryOfTheFirstNumber()).containsExactly(Failure.EXPIRED);
+    }
+
     private void leadWithTheSmallestArchive() {
         publishWithBudgets(12, 1000, 1000);
         while (!cluster.sites.getFirst().is(NodeState.Role.LEADER)) {

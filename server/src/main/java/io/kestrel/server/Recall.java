@@ -5,6 +5,7 @@ import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntArrayList;
@@ -19,6 +20,7 @@ final class Recall {
     static final Recall NOTHING = new Recall(-1, 0);
 
     private static final int MAX_BYTES = 256 << 10;
+    private static final long PEERS_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final int client;
     private final long firstSeq;
@@ -30,6 +32,7 @@ final class Recall {
     private long oldest;
 
     private long lastSeqBefore;
+    private long peersAwaitedUntilNs = Long.MIN_VALUE;
     private int bytes;
 
     private Recall(int client, long firstSeq) {
@@ -86,6 +89,15 @@ final class Recall {
 
     long lastSeqBefore() {
         return lastSeqBefore;
+    }
+
+    /**
+     * Nodes expire a segment moments apart, and hear of it later still. So what a peer seems to keep is not called missing
+     * until this long after that was first asked.
+     */
+    boolean awaitsPeers(long nowNs) {
+        peersAwaitedUntilNs = peersAwaitedUntilNs == Long.MIN_VALUE ? nowNs + PEERS_NS : peersAwaitedUntilNs;
+        return nowNs < peersAwaitedUntilNs;
     }
 
     long oldest() {

@@ -159,13 +159,14 @@ final class Registrar {
         if (value < buffers.floor()) {
             Recall recall = recalls.find(id, seq);
             long expiredEnd = recall != null && recall.lacks(seq) ? recalls.expiredEnd() : 0;
-            if (recall == null || expiredEnd < 0) {
+            boolean isMissing = recall != null && recall.lacks(seq) && recall.oldest() > expiredEnd;
+            if (recall == null || expiredEnd < 0 || (isMissing && recall.awaitsPeers(nowNs))) {
                 value = client.lastSeq();
                 return Answer.AGAIN;
             }
             if (recall.lacks(seq)) {
                 value = 0;
-                return recall.oldest() <= expiredEnd ? Answer.EXPIRED : Answer.MISSING;
+                return isMissing ? Answer.MISSING : Answer.EXPIRED;
             }
             first = recall.frames();
             offset = recall.offsetOf(seq);
