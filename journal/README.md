@@ -17,6 +17,7 @@ Bugs that are still open are in the [README](../README.md#known-issues).
 - [A subscriber that was 10 s behind was not told](behind-by-age.md)
 - [The bugs that were found up to 9013643](bugs.md)
 - [After an accepted loss, one more wiped disk could stop uploads for good](chain-of-seals-lost-after-a-loss.md)
+- [The fixes since 9013643: what they have passed, and what they cost](checks-of-the-fixes.md)
 - [When a checksum is not enough](checksums-are-not-enough.md)
 - [The cold tier](cold-tier.md)
 - [The commit window could leave a slow disk half idle](commit-window-starved-a-disk.md)
