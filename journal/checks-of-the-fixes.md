@@ -9,6 +9,7 @@ Independent checks found 63 bugs in 9013643, and about 20 more while those were 
 | The 168 cases that showed the 63 bugs, on a crowded host | aae9d47a | 147 held. 18 showed bugs that are [known issues](../README.md#known-issues), and one showed wrong-13 again, which was mended. Two could not run against a right answer; each was replaced by one as strict, which holds and which fails on 9013643 |
 | Independent checks that tried to break the fixes | various | About 40 finds, some half of them caused by a fix. The entries of the bugs concerned have those that were mended, and the known issues have the rest |
 | Clients' records under faults, about 1.4 million messages, on 3 and 5 nodes | 9cadc95 | Nothing acknowledged was lost, moved or doubled. Two of the finds came from them |
+| The same, about 520,000 acknowledgments, with a cold tier | b20c567 | Nothing was lost, moved or doubled. A count and a live start were stale for a moment, as wrong-5 describes |
 | `verification/audit/run` | ecc14bd | 60 rules held, and one was skipped. One failed, as an expired retry was called missing; that was mended, and only its scenario was run again |
 | `ops/drill` | ecc14bd | Passed |
 | 3,000 new simulator seeds | about be9d129 | Two made no progress. One of them, a replay that stalls on an idle cluster, is not traced. 100,000 have not been run |
