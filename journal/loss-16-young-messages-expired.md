@@ -1,19 +1,26 @@
 # loss-16: young messages expired everywhere
 
-**Found by** an independent check of 9013643, in two ways; the documents had admitted the second.
+**Found by** an independent check of 9013643, in two ways; the documents had admitted the second. Later checks found four ways round the first fixes.
 
 **How it showed.** With one slow clock and one node down, timestamps stood still, and when the node returned, messages that were seconds old expired as if they were as old as the outage.
 And a mistyped `retention` on two nodes emptied the store before the rolling restart had ended.
 
 **Cause.** Ages came from the stamps alone, and a majority's settings took effect at once.
 
-**Fix.** `ExpiryDelay`. A shortened retention is logged, and waits until the node has run with it for an hour. And a node notes the most by which
-new stamps trailed its own clock while a peer was silent, and tells its peers, and all keep the stream longer by that much. Dating each segment by its sealing was rejected: a wiped node seals 30 days
-in an hour, and would then need twice the disk.
+**Fix, for the clock.** The leader writes a *date* into each segment's checkpoint, and ages count from that (`SegmentDates`). A stamp is the median of the clocks with an unknown one taken for the earliest, since
+a stamp that is too late can never be taken back. The date is the median with an unknown clock taken for the latest that is known, since a date that is too late costs only room, and any later segment's date corrects it.
+The leader knows a majority's clocks, so one of them is right. The date is in the log, so wiped nodes, the store and a restored cluster all have it, and nodes keep no record of their own.
 
-An independent check showed that one broken link to a slow leader freezes the stamps with no peer silent, so the time for which they stand still counts too.
-At first the lag counted only in the node's own say, which failed if the slow clock was set right before the third node returned. Only the nodes that saw the lag record it, so it is lost with their disks.
+Two designs were rejected.
 
-**Tests.** `ExpiryScenarioTest`: `retentionThatIsShortenedOnAMajorityLeavesTimeToUndoIt`, `messagesThatWereStampedWhileOneSlowClockHeldTimeBackAreKeptForTheWholeRetention`.
+- *Each node notes how far the stamps trail its clock, and tells its peers.* This was the first fix. It had to bound the lag so that one fast clock could not stop expiry, and each bound hid a real lag: a cut link, a clock
+  that was set right, a quiet spell. The record was also lost with the disks that had it.
+- *Each node dates a segment when it seals it.* A wiped node seals 30 days in an hour, so replacing two hosts would double the archive. If it goes by the stamps instead, it outvotes the one node that knows better, together with the node whose clock was slow.
 
-**Cost.** A new file, `retention`, and a field in `Account`. A shorter retention frees room an hour later, unless that file is deleted.
+**Fix, for the setting.** `RetentionGrace`. A shortened retention is logged, and waits until the node has run with it for an hour. A folder with no record of the earlier retention at first took it for unchanged, so a typing error in
+a restore or an upgrade still emptied the store. It is now taken for infinite, except at founding. The wait ends as soon as a majority acts on the new retention anyway, so one wiped node costs nothing.
+
+**Tests.** `RetentionGraceTest`. In `ExpiryScenarioTest`: `retentionThatIsShortenedOnAMajorityLeavesTimeToUndoIt`, the three tests of stamps that a slow clock held back, and `clockThatWasAheadWhileANodeWasDownDoesNotStopExpiry`.
+
+**Cost.** A file, `retention`; a field in `Account`; and the date, in a word of the checkpoint's frame that earlier releases ignore. Expiring an object reads one stride of the next. After a restore, an upgrade or a
+shortening, room is freed an hour later, unless the operator makes the file `retention.confirmed`.

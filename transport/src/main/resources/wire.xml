@@ -292,6 +292,6 @@
     <field name="leads" id="14" type="int8"/>
     <field name="fitToUpload" id="15" type="int8"/>
     <field name="expectsStoreIdentity" id="20" type="int8"/>
-    <field name="stampLagNs" id="21" type="int64"/>
+    <field name="graceNs" id="21" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -1,6 +1,5 @@
 package io.kestrel.archive;
 
-import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
@@ -97,6 +96,8 @@ public final class Retention {
     private final EpochNanoClock wallClock;
     private final Counters counters;
     private final UnsafeBuffer stride;
+    private final SegmentDates dates;
+    private final SegmentDates asideDates;
     private final Map<String, Long> asideTimesNs = new HashMap<>();
     private final Forecast forecast = new Forecast();
     private final StallTimer checking = new StallTimer();
@@ -109,8 +110,6 @@ public final class Retention {
     private volatile boolean isShort;
     private volatile long measuredNs;
     private volatile long dueEnd;
-    private long datedSegment = -1;
-    private long datedTimeNs;
     private long furthestStored;
     private long storeWasUpNs;
     private long failures;
@@ -139,6 +138,8 @@ public final class Retention {
         this.wallClock = wallClock;
         this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
+        this.dates = new SegmentDates(geometry, stride, at -> reader.read(at, stride) > 0, reader::commit);
+        this.asideDates = new SegmentDates(geometry, stride, at -> reader.read(at, stride) > 0, reader::commit);
         boolean isFarAboveBudget = segments.fileBytes() - bytes(1 + policy.spareSegments()) > policy.budgetBytes();
         this.graceBytes = isFarAboveBudget && custody.heldEnd() >= 0 ? segments.fileBytes() : 0;
         if (custody.checkedEnd() < 0 && !segments.expiry().hasFile()) {
@@ -229,22 +230,12 @@ public final class Retention {
         return isSound;
     }
 
-    /** A segment's messages are all as old as the start of the next, or of any later one if that cannot be read. */
     private boolean startedLongAgo(long segment) {
-        for (long aheadBytes = 0; segment != datedSegment; aheadBytes = 2 * aheadBytes + geometry.segmentBytes()) {
-            if (segment + aheadBytes >= reader.commit()) {
-                return false;
-            }
-            if (reader.read(segment + aheadBytes, stride) > 0) {
-                datedSegment = segment;
-                datedTimeNs = new Batch().wrap(stride, 0).timeNs();
-            }
-        }
-        return isLongAgo(datedTimeNs);
+        return dates.beganBefore(segment, keepsFromNs());
     }
 
-    private boolean isLongAgo(long timeNs) {
-        return wallClock.nanoTime() - timeNs > policy.ageNs();
+    private long keepsFromNs() {
+        return wallClock.nanoTime() - policy.ageNs();
     }
 
     /** Age and size take the oldest file first, and the newest files are spares. The janitor has the proof by the store. */
@@ -278,7 +269,13 @@ public final class Retention {
             return true;
         }
         long timeNs = asideTimesNs.computeIfAbsent(name, this::lastTimeNs);
-        return timeNs == Long.MIN_VALUE || (timeNs != NEVER && isLongAgo(timeNs));
+        long next = SetAside.segmentOf(name) + geometry.segmentBytes();
+        long keepsFromNs = keepsFromNs();
+        // Its timestamps may have been held back, and its date is in the next segment, unless that has expired too.
+        return timeNs == Long.MIN_VALUE
+                || (timeNs < keepsFromNs
+                        && (next <= segments.expiry().end()
+                                || asideDates.beganBefore(Math.max(next, segments.oldest()), keepsFromNs)));
     }
 
     /** Of the last intact batch in a file that was set aside: the least value if it has none, the greatest if unreadable. */

@@ -8,7 +8,8 @@ import org.agrona.concurrent.NanoClock;
 /**
  * The time with which a leader stamps batches: its own wall clock, held within a second of the latest time that a
  * majority's clocks have reached. Timestamps never go back, so one clock that is far ahead would otherwise freeze all
- * later ones; and ages are counted from them, so one that is far behind would expire messages early.
+ * later ones. A clock that is not known counts as the earliest, so while a node is down one slow clock holds the stamps back.
+ * Ages are therefore counted from {@link #latestNs}, for which it counts as the latest.
  *
  * <p>Votes carry the voters' clocks, so a majority's are known before the first batch. Reports keep them fresh.
  */
@@ -25,6 +26,7 @@ public final class MajorityClock implements EpochNanoClock {
 
     private final long[] sorted;
     private long majorityOffset;
+    private long latestOffset;
 
     public MajorityClock(int id, int size, EpochNanoClock own, NanoClock monotonic) {
         this.monotonic = monotonic;
@@ -58,7 +60,17 @@ public final class MajorityClock implements EpochNanoClock {
         Arrays.sort(sorted);
         long median = sorted[sorted.length / 2];
         majorityOffset = median == UNKNOWN ? offsets[id] : median;
+        int unknown = 0;
+        while (sorted[unknown] == UNKNOWN) {
+            unknown++;
+        }
+        latestOffset = sorted[Math.min(sorted.length / 2 + unknown, sorted.length - 1)];
         return offsets[id] - majorityOffset;
+    }
+
+    /** No earlier than the true time, as long as a majority's clocks are right and a majority's are known. */
+    public long latestNs() {
+        return monotonic.nanoTime() + latestOffset;
     }
 
     /** Both clocks are read afresh, as the thread may have been paused since its cycle began. */

@@ -19,6 +19,7 @@ public final class Appender {
     private final Chain chain;
     private final Checkpoints checkpoints;
     private final EpochNanoClock wallClock;
+    private final EpochNanoClock dates;
     private final int epoch;
 
     /** The end of the open batch; the chain's own position if none is open. */
@@ -26,6 +27,7 @@ public final class Appender {
 
     private int messages;
 
+    /** For a writer that has only one clock. */
     public Appender(
             Geometry geometry,
             TermBuffers terms,
@@ -33,12 +35,25 @@ public final class Appender {
             Checkpoints checkpoints,
             EpochNanoClock wallClock,
             int epoch) {
+        this(geometry, terms, chain, checkpoints, wallClock, wallClock, epoch);
+    }
+
+    /** @param dates gives each segment its {@linkplain Checkpoint#dateNs date} */
+    public Appender(
+            Geometry geometry,
+            TermBuffers terms,
+            Chain chain,
+            Checkpoints checkpoints,
+            EpochNanoClock wallClock,
+            EpochNanoClock dates,
+            int epoch) {
         this.geometry = geometry;
         this.terms = terms;
         this.buffer = terms.ring().buffer();
         this.chain = chain;
         this.checkpoints = checkpoints;
         this.wallClock = wallClock;
+        this.dates = dates;
         this.epoch = epoch;
         this.next = chain.position();
     }
@@ -90,7 +105,7 @@ public final class Appender {
         boolean startsSegment = next == geometry.segmentStart(next);
         next += Batch.HEADER_BYTES;
         if (startsSegment) {
-            long position = place(Frame.CHECKPOINT, 0, 0, checkpoints.checkpointBytes());
+            long position = place(Frame.CHECKPOINT, 0, dates.nanoTime(), checkpoints.checkpointBytes());
             checkpoints.writeCheckpoint(buffer, payloadOffset(position));
         }
     }

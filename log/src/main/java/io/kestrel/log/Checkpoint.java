@@ -21,6 +21,14 @@ public record Checkpoint(int version, int segmentBytes, long clusterId, long com
         return new Checkpoint(buffer.getInt(at), buffer.getInt(at + 4), buffer.getLong(at + 8), commit(buffer, at));
     }
 
+    /**
+     * The latest time at which the segment that this batch opens can have been begun. One slow clock can hold the timestamps back, but
+     * not this. The batch must be looked at from before its first frame. Earlier releases wrote no date.
+     */
+    public static long dateNs(Batch first) {
+        return Math.max(first.timeNs(), first.nextFrame() && first.type() == Frame.CHECKPOINT ? first.seq() : 0);
+    }
+
     /** How far the log was committed when the checkpoint with that payload was written. */
     public static long commit(DirectBuffer buffer, int at) {
         return buffer.getLong(at + 16);

@@ -13,7 +13,7 @@ import io.kestrel.archive.Imprint;
  * @param storedEnd the first segment that it does not know to be in the cold tier; negative if it cannot tell
  * @param uploadLease the number of the lease by which it uploads, or 0
  * @param keepsFromNs its clock less its retention
- * @param stampLagNs the most by which it has seen the timestamps of messages that are still kept trail its clock
+ * @param graceNs how much longer it keeps the stream for now, as that retention may be a mistake
  * @param history the ID of its history
  * @param damageCount how many damaged strides it has found since it started
  * @param imprint that of the segment asked about, or else its newest; null if it has none
@@ -30,7 +30,7 @@ public record Account(
         long storedEnd,
         long uploadLease,
         long keepsFromNs,
-        long stampLagNs,
+        long graceNs,
         long history,
         long damageCount,
         long lastDamaged,

@@ -112,7 +112,7 @@ public final class Accounts {
                 account.storedEnd(),
                 account.uploadLease(),
                 account.keepsFromNs(),
-                account.stampLagNs(),
+                account.graceNs(),
                 account.history(),
                 account.damageCount(),
                 account.lastDamaged(),

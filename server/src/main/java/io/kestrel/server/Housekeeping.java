@@ -5,6 +5,7 @@ import io.kestrel.archive.Retention;
 import io.kestrel.archive.Spares;
 import io.kestrel.server.storage.Backfill;
 import io.kestrel.server.storage.Scrubber;
+import io.kestrel.server.tiering.RetentionGrace;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +20,7 @@ final class Housekeeping implements Worker {
     private final Network network;
     private final DiskWriter writer;
     private final Retention retention;
-    private final Runnable reviewExpiryDelay;
+    private final RetentionGrace grace;
     /** Null with a cold tier. */
     private final Backfill backfill;
 
@@ -36,7 +37,7 @@ final class Housekeeping implements Worker {
             Network network,
             DiskWriter writer,
             Retention retention,
-            Runnable reviewExpiryDelay,
+            RetentionGrace grace,
             Backfill backfill,
             Spares spares,
             Scrubber scrubber,
@@ -46,7 +47,7 @@ final class Housekeeping implements Worker {
         this.network = network;
         this.writer = writer;
         this.retention = retention;
-        this.reviewExpiryDelay = reviewExpiryDelay;
+        this.grace = grace;
         this.backfill = backfill;
         this.spares = spares;
         this.scrubber = scrubber;
@@ -66,7 +67,7 @@ final class Housekeeping implements Worker {
             witness.lookForFile();
         }
         if (nowNs >= reviewDueNs) {
-            reviewExpiryDelay.run();
+            grace.review();
             reviewDueNs = retention.review(durable, nowNs) ? nowNs : nowNs + REVIEW_NS;
         }
         dueNs = Math.min(reviewDueNs, Math.min(spares.prepare(durable, nowNs), scrubber.poll(durable, nowNs)));

@@ -28,9 +28,9 @@ import io.kestrel.server.storage.Backfill;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.storage.Scrubber;
-import io.kestrel.server.tiering.ExpiryDelay;
 import io.kestrel.server.tiering.GuardedStore;
 import io.kestrel.server.tiering.PeerArchives;
+import io.kestrel.server.tiering.RetentionGrace;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -215,7 +215,7 @@ public final class Node implements AutoCloseable {
                 feed.onPublished();
             }
         });
-        Retention retention = addHousekeeping(node, storage, writer, keeping, archives);
+        Retention retention = addHousekeeping(node, disk, storage, writer, keeping, archives);
         workers.addAll(keeping.workers(writer, retention));
         Handoff[] handoffs = addLanes(node, coreNetwork, storage.ledger);
         Core.Parts parts = new Core.Parts(
@@ -233,7 +233,7 @@ public final class Node implements AutoCloseable {
     }
 
     private Retention addHousekeeping(
-            Context node, Storage storage, DiskWriter writer, Keeping keeping, PeerArchives archives) {
+            Context node, Disk disk, Storage storage, DiskWriter writer, Keeping keeping, PeerArchives archives) {
         Host host = node.host();
         Settings settings = node.settings();
         Retention.Policy policy = new Retention.Policy(
@@ -244,9 +244,8 @@ public final class Node implements AutoCloseable {
         StreamReader reader = storage.ownReader(ReadGate.OPEN);
         Retention retention = new Retention(
                 storage.segments, policy, keeping, reader, host.memory(), archives::majorityTimeNs, counters);
-        ExpiryDelay delay = new ExpiryDelay(node, archives, storage.segments);
-        Runnable reviewDelay =
-                () -> delay.review(storage.terms.isCurrent(node.nowNs()), storage.terms.commit(), vitals.stampNs());
+        boolean isFounding = storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0;
+        RetentionGrace grace = new RetentionGrace(node, archives, storage.segments, disk, isFounding);
         retention.review(writer.durable(), node.nowNs());
         Spares spares = new Spares(
                 storage.segments,
@@ -256,7 +255,7 @@ public final class Node implements AutoCloseable {
                 writer.durable(),
                 node.nowNs());
         resources.add(spares::close);
-        if (storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0) {
+        if (isFounding) {
             spares.prepareFirst();
         }
         Network network = resources.network();
@@ -284,7 +283,7 @@ public final class Node implements AutoCloseable {
             resources.add(backfill::close);
         }
         workers.add(new Housekeeping(
-                host.clock(), network, writer, retention, reviewDelay, backfill, spares, scrubber, storage.witness));
+                host.clock(), network, writer, retention, grace, backfill, spares, scrubber, storage.witness));
         return retention;
     }
 

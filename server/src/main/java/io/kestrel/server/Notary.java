@@ -225,7 +225,7 @@ final class Notary implements Worker {
                 .storedEnd(tier == null ? -1 : tier.storedEnd())
                 .uploadLease(parts.lease.number())
                 .keepsFromNs(parts.peers.keepsFromNs())
-                .stampLagNs(parts.peers.stampLagNs())
+                .graceNs(parts.peers.graceNs())
                 .history(history)
                 .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
                 .lastDamaged(parts.storage.segments.lastDamaged())

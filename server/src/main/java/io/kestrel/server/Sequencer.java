@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.consensus.Ledger;
+import io.kestrel.consensus.MajorityClock;
 import io.kestrel.log.Appender;
 import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Counter;
@@ -20,7 +21,6 @@ import io.kestrel.transport.Request;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2IntHashMap;
-import org.agrona.concurrent.EpochNanoClock;
 
 /**
  * Puts the lanes' requests into one order, in batches. The {@link Registrar} rules on each, and its answer goes back at
@@ -96,7 +96,7 @@ final class Sequencer {
             Core.Parts parts,
             MajorityRoom room,
             Reign reign,
-            EpochNanoClock stamps,
+            MajorityClock stamps,
             Registrar.StepDown stepDown) {
         this.history = parts.replica().history();
         this.geometry = node.geometry();
@@ -108,7 +108,7 @@ final class Sequencer {
         this.link = node.link();
         this.epoch = reign.epoch;
         this.queue = new FairQueue(node.settings().keyBytesPerSecond(), geometry.maxPayloadBytes(), node.nowNs());
-        this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, stamps, epoch);
+        this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, stamps, stamps::latestNs, epoch);
         this.registrar = new Registrar(node, parts, room, appender, stamps, epoch, stepDown);
         this.maxUncommittedBytes = geometry.segmentBytes() / 2;
 

@@ -30,7 +30,6 @@ final class Vitals {
     private volatile long durable;
     private volatile long behindBytes;
     private volatile long catchUpNs;
-    private volatile long stampNs;
 
     Vitals(Context node, Shelf shelf) {
         this.node = node;
@@ -54,14 +53,8 @@ final class Vitals {
         durable = history.positionOf(replica.durable());
         behindBytes = newBehindBytes;
         catchUpNs = newCatchUpNs;
-        stampNs = replica.chain.timeNs();
         node.counters().set(Counter.VOUCHED_UNCONFIRMED, election.vouching() == Vouching.NONE ? 0 : 1);
         node.counters().set(Counter.CUT_OFF_BYTES, Math.max(0, replica.cut().statedCommit() - replica.durable()));
-    }
-
-    /** The timestamp of the log's last batch. */
-    long stampNs() {
-        return stampNs;
     }
 
     /** Returns whether that is a change. */

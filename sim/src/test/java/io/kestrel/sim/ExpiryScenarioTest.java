@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.cold.Index;
 import io.kestrel.client.Cluster;
+import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.check.Entry;
@@ -208,6 +209,53 @@ class ExpiryScenarioTest {
         assertThat(stage.venue.members).allMatch(member -> member.state().oldest() <= young);
         stage.venue.await(
                 "they go in the end", 3 * retentionNs, () -> down.state().oldest() > young);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {16, 1000})
+    void messagesThatOneSlowClockStampedAfterAQuietSpellAreKeptThoughEveryDiskIsReplaced(long diskSegments) {
+        long retentionNs = 12 * SECOND;
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE, retentionNs, diskSegments));
+        Member down = stage.leader();
+        Member slow = stage.followers().getFirst();
+        slow.machine.jumpWallClock(-retentionNs);
+        stage.gateway.finish();
+        stage.world.runFor(retentionNs + SECOND);
+        down.kill();
+        long young = stage.venue.chronicle.end();
+        long sentNs = stage.world.nowNs();
+        Gateway second =
+                Gateway.start(stage.venue, stage.venue.clientHosts.getFirst(), Gateway.Load.steady(2), Via.UDP);
+        stage.awaitSegments(30);
+        second.finish();
+
+        slow.machine.jumpWallClock(retentionNs);
+        for (Member member : List.of(down, slow)) {
+            stage.damage.wipe(member, true);
+            member.start();
+            stage.await("it is back", member::hasStanding);
+        }
+        stage.world.runFor(sentNs + retentionNs - SECOND - stage.world.nowNs());
+
+        assertThat(firstInStore()).isLessThanOrEqualTo(young);
+        assertThat(stage.world.count(Mark.EXPIRED_IN_STORE)).isZero();
+    }
+
+    @Test
+    void clockThatWasAheadWhileANodeWasDownDoesNotStopExpiry() {
+        long retentionNs = 3 * SECOND;
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE, retentionNs, 1000));
+        Member down = stage.leader();
+        stage.followers().getFirst().machine.jumpWallClock(365 * DAY_NS);
+        down.kill();
+        stage.awaitSegments(10);
+        down.start();
+        stage.await("it is back", down::hasStanding);
+        long end = stage.venue.chronicle.end();
+        stage.awaitSegments(30);
+        stage.gateway.finish();
+
+        stage.await("they have expired", () -> down.state().oldest() > end);
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.kestrel.archive.Hasher;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Retention;
+import io.kestrel.archive.SegmentDates;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.SetAside;
 import io.kestrel.archive.StreamReader;
@@ -49,6 +50,7 @@ public final class ColdTierJanitor {
     private final StreamReader reader;
     private final Hasher hasher;
     private final UnsafeBuffer stride;
+    private final SegmentDates dates;
     private final int segmentBytes;
 
     private final Packer packer;
@@ -81,6 +83,11 @@ public final class ColdTierJanitor {
         this.packer = new Packer(store, node.geometry(), memory, node.id(), network::giveWay);
         this.hasher = new Hasher(network::giveWay);
         this.stride = memory.allocate(node.geometry().strideBytes());
+        this.dates = new SegmentDates(
+                node.geometry(),
+                stride,
+                at -> at < segments.oldest() ? cold.read(at, stride) : reader.read(at, stride) > 0,
+                reader::commit);
         this.segmentBytes = node.geometry().segmentBytes();
     }
 
@@ -169,8 +176,8 @@ public final class ColdTierJanitor {
         if (missed < segments.expiry().end()) {
             agedEnd = Math.min(next, segments.expiry().end());
         } else if (next < oldest || reader.read(next, stride) > 0) {
-            long ageNs =
-                    parts.peers().majorityTimeNs() - new Batch().wrap(stride, 0).timeNs();
+            long ageNs = parts.peers().majorityTimeWithoutGraceNs()
+                    - new Batch().wrap(stride, 0).timeNs();
             agedEnd = ageNs > node.settings().retentionNs() ? next : agedEnd;
             segments.expiry().extendTo(agedEnd);
         }
@@ -187,7 +194,7 @@ public final class ColdTierJanitor {
         for (int i = 0; i < names.size() && Index.segmentOf(names.get(i)) < limit; i++) {
             long segment = Index.segmentOf(names.get(i));
             Index index = Index.isName(names.get(i)) ? cold.index(segment) : null;
-            if (index != null && timeNs - index.endTimeNs() <= node.settings().retentionNs()) {
+            if (index != null && !isOlder(index, timeNs - node.settings().retentionNs())) {
                 break;
             }
             if (index != null) {
@@ -200,6 +207,12 @@ public final class ColdTierJanitor {
             }
         }
         return deleted > 0;
+    }
+
+    /** Its timestamps may have been held back, and its date is in the next segment, unless that has expired too. */
+    private boolean isOlder(Index index, long timeNs) {
+        long next = index.imprint().end();
+        return index.endTimeNs() < timeNs && (next < segments.expiry().end() || dates.beganBefore(next, timeNs));
     }
 
     /**

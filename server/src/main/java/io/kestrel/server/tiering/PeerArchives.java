@@ -16,8 +16,7 @@ public final class PeerArchives {
     private final long[] times;
     private final long startedNs;
 
-    private volatile long delayNs;
-    private volatile long stampLagNs;
+    private volatile long retentionInForceNs = Long.MAX_VALUE;
 
     public PeerArchives(Context node) {
         this.node = node;
@@ -43,38 +42,44 @@ public final class PeerArchives {
 
     /** What this node's own clock and setting would keep. */
     public long keepsFromNs() {
-        return node.host().wallClock().nanoTime() - node.settings().retentionNs() - delayNs;
+        return node.host().wallClock().nanoTime() - node.settings().retentionNs();
     }
 
-    /** From {@link ExpiryDelay}. */
-    void onDelays(long newDelayNs, long newStampLagNs) {
-        delayNs = newDelayNs;
-        stampLagNs = newStampLagNs;
+    /** How much longer than that this node keeps the stream for now: see {@link RetentionGrace}. */
+    public long graceNs() {
+        return retentionInForceNs - node.settings().retentionNs();
     }
 
-    public long stampLagNs() {
-        return stampLagNs;
+    void setRetentionInForce(long retentionNs) {
+        retentionInForceNs = retentionNs;
     }
 
     /**
      * The time by which ages are judged; 0 if too few answer. A majority finds too old whatever this node then does, so
      * neither one wrong clock nor one wrong setting expires anything.
      */
-    public synchronized long majorityTimeNs() {
+    public long majorityTimeNs() {
+        return medianTimeNs(keepsFromNs() - graceNs(), peer -> peer.keepsFromNs() - peer.graceNs());
+    }
+
+    /** As {@link #majorityTimeNs}, but only to explain what is gone already. */
+    long majorityTimeWithoutGraceNs() {
+        return medianTimeNs(keepsFromNs(), Account::keepsFromNs);
+    }
+
+    /** Whether a majority already lets go what this node's setting would, allowing for the age of its accounts. */
+    boolean majorityKeepsNoMore() {
+        return node.host().wallClock().nanoTime() - majorityTimeNs() <= silenceNs();
+    }
+
+    private synchronized long medianTimeNs(long ownKeepsFromNs, ToLongFunction<Account> keepsFromNs) {
         for (int id = 0; id < times.length; id++) {
             Account peer = live(id);
-            times[id] = peer == null ? Long.MIN_VALUE : peer.keepsFromNs();
+            times[id] = peer == null ? Long.MIN_VALUE : keepsFromNs.applyAsLong(peer);
         }
-        times[node.id()] = keepsFromNs();
+        times[node.id()] = ownKeepsFromNs;
         Arrays.sort(times);
-        long agreedNs = times[times.length / 2];
-        // Any one node's word is taken for a lag, even once it has fallen silent: it is bounded, and only keeps things
-        // longer.
-        long lagNs = stampLagNs;
-        for (Account peer : accounts) {
-            lagNs = peer == null ? lagNs : Math.max(lagNs, peer.stampLagNs());
-        }
-        return agreedNs == Long.MIN_VALUE ? 0 : agreedNs + node.settings().retentionNs() - lagNs;
+        return Math.max(0, times[times.length / 2] + node.settings().retentionNs());
     }
 
     public boolean allAnswer() {

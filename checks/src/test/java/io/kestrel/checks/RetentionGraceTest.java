@@ -1,0 +1,79 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.client.Cluster;
+import io.kestrel.server.StartMode;
+import io.kestrel.server.tiering.RetentionGrace;
+import io.kestrel.sim.world.Program;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A retention that may be mistyped is not acted on at once, though the folders have no record of the earlier one. */
+class RetentionGraceTest {
+    private final Disaster cluster = new Disaster(1, 3, true);
+    private final Cluster mistyped = new Cluster(
+            cluster.cluster.id(),
+            cluster.cluster.nodes(),
+            cluster.cluster.relays(),
+            Disaster.settings(true, SECOND, Disaster.SEGMENT_BYTES));
+
+    @BeforeEach
+    void fillTheStore() {
+        cluster.writer(1).publish(3000);
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(Site::kill);
+    }
+
+    @Test
+    void restoreOnEmptyFoldersExpiresNothing() {
+        cluster.sites.forEach(Site::wipe);
+
+        cluster.sites.forEach(
+                site -> site.start(mistyped, site.id == 0 ? StartMode.acceptLossIn(0) : StartMode.NORMAL));
+
+        assertThat(keepsTheFirstSegment()).isTrue();
+        assertThat(cluster.trace).anyMatch(line -> line.contains("no record of what it was"));
+    }
+
+    @Test
+    void foldersOfAnEarlierBuildExpireNothingHoweverOftenTheyAreStarted() {
+        changeFolders(disk -> disk.delete("retention"));
+
+        for (int start = 0; start < 2; start++) {
+            cluster.sites.forEach(site -> site.start(mistyped, StartMode.NORMAL));
+            assertThat(keepsTheFirstSegment()).isTrue();
+        }
+    }
+
+    @Test
+    void retentionThatTheOperatorConfirmsTakesEffectAtOnce() {
+        changeFolders(disk ->
+                disk.create(RetentionGrace.CONFIRMATION, disk.blockBytes()).close());
+
+        cluster.sites.forEach(site -> site.start(mistyped, StartMode.NORMAL));
+
+        assertThat(keepsTheFirstSegment()).isFalse();
+        cluster.sites.forEach(Site::kill);
+        changeFolders(disk -> assertThat(disk.list()).doesNotContain(RetentionGrace.CONFIRMATION));
+    }
+
+    private boolean keepsTheFirstSegment() {
+        cluster.awaitHealthy();
+        cluster.world.runFor(5 * SECOND);
+        return cluster.bucket.objects().containsKey(Index.name(0));
+    }
+
+    private void changeFolders(Consumer<Disk> change) {
+        for (Site site : cluster.sites) {
+            Program operator = site.host.start("operator");
+            change.accept(site.drive.mount(operator));
+            operator.kill();
+        }
+    }
+}
