@@ -12,6 +12,9 @@ on any node ends it. The next index is found by listing the store.
 
 **After that.** An independent check found that publishing waited for good if only the leader could not reach the store. A follower that has the leader's marker now compares too, and reports it.
 
-**Test.** `ColdCheckTest`.
+Another found that a leader whose host had been formatted before its mount was up compared old backups with its bare mount point, to which `format` had given an identity. [No host now writes one alone](loss-1-bare-mount-taken-for-the-store.md),
+and a store without one clears no log. An identity that 20dc3a8's `format` left under a mount still counts, until `claim-store` has been run once on the real store.
+
+**Test.** `ColdCheckTest`; `StoreIdentityTest.oldBackupsAreNotComparedWithTheBareMountPointOnWhichTheLeaderWasFormatted`.
 
 **Cost.** After a total power loss, and when a cluster is founded, publishing waits for one listing of the store; so do revocations and `step-down`. One byte each in `Heartbeat` and `Report`.

@@ -109,6 +109,9 @@ final class Disaster {
         /** Why it last stopped by itself; null if it has not. */
         String lastWords;
 
+        /** What this host sees as the store. */
+        Bucket mounted = bucket;
+
         private Program program;
         private Node node;
 
@@ -119,7 +122,7 @@ final class Disaster {
 
         void format() {
             Program format = host.start("format");
-            var store = cluster.settings().cold().exists() ? bucket.connect(format) : null;
+            var store = cluster.settings().cold().exists() ? mounted.connect(format) : null;
             Node.format(cluster, id, drive.mount(format), store, format.host());
             format.kill();
         }
@@ -137,7 +140,7 @@ final class Disaster {
                 return failure instanceof KestrelException;
             });
             program.execute(() -> {
-                var store = file.settings().cold().exists() ? bucket.connect(program) : null;
+                var store = file.settings().cold().exists() ? mounted.connect(program) : null;
                 node = new Node(program.host(), file, nodeKey, id, drive.mount(program), store, mode);
                 node.workers().forEach(program::run);
             });

@@ -7,12 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Expiry;
 import io.kestrel.archive.Slots;
+import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoreProbe;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
+import io.kestrel.client.NodeState;
 import io.kestrel.log.From;
 import io.kestrel.server.Node;
 import io.kestrel.server.StartMode;
+import io.kestrel.sim.world.Bucket;
+import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Program;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +38,7 @@ class StoreIdentityTest {
     @BeforeEach
     void putTheStoreOnAMount() {
         cluster.bucket.mount();
+        cluster.await("the store is adopted", () -> visible.containsKey(StoreIdentity.NAME));
     }
 
     @ParameterizedTest
@@ -151,6 +157,78 @@ class StoreIdentityTest {
         cluster.await("a node stops", () -> cluster.sites.stream().anyMatch(site -> site.lastWords != null));
     }
 
+    @Test
+    void clusterThatWasFormattedOnEachHostsBareMountPointAcknowledgesNothing() {
+        publish(3000);
+        wipeAll();
+        cluster.sites.forEach(site -> site.mounted = bareMountPoint());
+        cluster.sites.forEach(Site::format);
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+
+        requireNothingIsAcknowledged();
+        assertThat(cluster.trace).anyMatch(line -> line.contains("no majority of the nodes sees the same"));
+    }
+
+    @Test
+    void oldBackupsAreNotComparedWithTheBareMountPointOnWhichTheLeaderWasFormatted() {
+        wipeAll();
+        unmount();
+        Site first = cluster.sites.getFirst();
+        Bucket underneath = bareMountPoint();
+        first.mounted = underneath;
+        cluster.sites.forEach(Site::format);
+        first.mounted = cluster.bucket;
+        restartAll(cluster.cluster);
+        publish(10);
+        cluster.sites.forEach(Site::kill);
+        List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();
+        restartAll(cluster.cluster);
+        publish(3000);
+
+        for (Site site : cluster.sites) {
+            site.comeBackWith(backups.get(site.id));
+            site.mounted = site == first ? underneath : bareMountPoint();
+        }
+        restartAll(cluster.cluster);
+        while (!first.is(NodeState.Role.LEADER)) {
+            cluster.sites.stream()
+                    .filter(site -> site.is(NodeState.Role.LEADER))
+                    .forEach(Site::start);
+            cluster.awaitHealthy();
+        }
+
+        requireNothingIsAcknowledged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void hostWithoutTheMountAdoptsNothingWhenAClusterIsFirstGivenAStore(int id) {
+        Disaster plain = new Disaster(1, 3, false);
+        Cluster own = plain.cluster;
+        Cluster withStore = new Cluster(own.id(), own.nodes(), own.relays(), cluster.cluster.settings());
+        Bucket bare = new Bucket(plain.world, 0);
+        plain.sites.get(id).mounted = bare;
+        plain.writer(1).publish(200);
+
+        plain.sites.forEach(site -> site.start(withStore, StartMode.NORMAL));
+
+        plain.await("the others upload", () -> plain.bucket.objects().containsKey(Index.name(0)));
+        assertThat(bare.objects().keySet()).isSubsetOf(StoreProbe.NAME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 3000})
+    void identityThatIsDeletedIsPutBack(int messagesBefore) {
+        publish(messagesBefore);
+        byte[] identity = visible.remove(StoreIdentity.NAME);
+
+        requireWholeStream();
+
+        assertThat(visible.get(StoreIdentity.NAME)).isEqualTo(identity);
+    }
+
+    /** Every host sees the same empty store, and no record of the earlier cluster is left anywhere else. */
     @KnownIssue("loss-1")
     @Test
     void clusterThatWasFormattedWithoutItsStoreUsesNoPositionAgain() {
@@ -243,6 +321,14 @@ class StoreIdentityTest {
         acknowledged.putAll(writer.acknowledged);
     }
 
+    private void requireNothingIsAcknowledged() {
+        Disaster.Writer writer = cluster.writer(++clients);
+        cluster.world.runFor(2 * SECOND);
+        writer.send(1, 10);
+        cluster.world.runFor(3 * SECOND);
+        assertThat(writer.acknowledged).isEmpty();
+    }
+
     private void requireWholeStream() {
         cluster.world.runFor(12 * SECOND);
         int before = acknowledged.size();
@@ -252,6 +338,12 @@ class StoreIdentityTest {
         assertThat(reader.error).isNull();
         assertThat(reader.delivered.entrySet().containsAll(acknowledged.entrySet()))
                 .isTrue();
+    }
+
+    private Bucket bareMountPoint() {
+        Bucket folder = new Bucket(cluster.world, 0);
+        folder.mount();
+        return folder;
     }
 
     private Map<String, byte[]> unmount() {

@@ -112,7 +112,7 @@ final class DevCommand implements Callable<Integer> {
         InitCommand.found(draft, endpoints, List.of(), all);
         Cluster cluster = ClusterFile.read(draft);
         for (int id = 0; id < count; id++) {
-            FormatCommand.format(cluster, id, DevNodes.dataFolder(file, id));
+            FormatCommand.format(cluster, id, DevNodes.dataFolder(file, id), false);
         }
         Files.move(draft, file);
         return cluster;

@@ -6,6 +6,8 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.server.Node;
 import io.kestrel.transport.Host;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,7 +20,8 @@ import picocli.CommandLine.Option;
             "",
             "Never format to replace a lost disk: run `kestrel node` on an empty folder.",
             "With a cold tier, it waits for the store, and refuses if that holds the stream.",
-            "Otherwise it marks the store as this cluster's, so see that it is mounted.",
+            "Otherwise it leaves a probe there, by which the nodes find that they see the",
+            "same store, so see that it is mounted.",
             "",
             "Example:",
             "  kestrel format --cluster venue/cluster.toml --id 0 --data /data/kestrel"
@@ -38,21 +41,40 @@ final class FormatCommand implements Runnable {
 
     @Override
     public void run() {
-        format(cluster.cluster(), cluster.node("--id", id), data);
+        Cluster members = cluster.cluster();
+        int node = cluster.node("--id", id);
+        // After the loss of every disk, only this can show that an empty store is not a new one.
+        Path mark = cluster.file().resolveSibling(".formatted-%016x-%d".formatted(members.id(), node));
+        boolean hasStore = members.settings().cold().exists();
+        format(members, node, data, Files.exists(mark));
+        if (hasStore) {
+            leave(mark);
+        }
         output.print(
                 "Formatted " + data + " for node " + id + ".",
                 Output.object().put("id", id).put("data", data.toString()));
     }
 
-    static void format(Cluster cluster, int id, Path data) {
+    static void format(Cluster cluster, int id, Path data, boolean isAgain) {
         Host host = Hosts.of(cluster);
         try (Store store = ColdStores.open(cluster, id)) {
             if (store != null) {
                 Node.requireUnused(cluster, store, host.memory());
+                if (isAgain) {
+                    Node.requireRecognised(store, host.memory());
+                }
             }
             try (FolderDisk disk = new FolderDisk(data)) {
                 Node.format(cluster, id, disk, store, host);
             }
+        }
+    }
+
+    private static void leave(Path mark) {
+        try {
+            Files.write(mark, new byte[0]);
+        } catch (IOException _) {
+            // The cluster file's folder may be read-only, and the nodes still compare their views of the store.
         }
     }
 }

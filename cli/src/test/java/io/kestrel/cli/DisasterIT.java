@@ -16,6 +16,7 @@ import io.kestrel.transport.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -88,7 +89,7 @@ class DisasterIT {
     }
 
     @Test
-    void coldTierAloneIsEnoughToGoOnFromButNotToFormatOver() {
+    void coldTierAloneIsEnoughToGoOnFromButNotToFormatOver() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + cold, SMALL_DISK)) {
             List<JsonNode> acks = publish(cluster, 1, 14);
             Run.until(
@@ -98,6 +99,10 @@ class DisasterIT {
             cluster.ids().forEach(cluster::forgetWitness);
 
             cluster.run("format", "--id=0", "--data", cluster.data(0)).failsWith(1, "cold tier holds", "--accept-loss");
+            Path unmounted = Files.move(cold, cold.resolveSibling(cold.getFileName() + "-away"));
+            Files.createDirectory(cold);
+            cluster.run("format", "--id=0", "--data", cluster.data(0)).failsWith(1, "formatted before", "mount it");
+            Files.move(unmounted, cold, StandardCopyOption.REPLACE_EXISTING);
             List.of(0, 2).forEach(cluster::start);
             cluster.start(1, "--accept-loss");
             cluster.awaitHealthy();

@@ -14,6 +14,7 @@ import io.kestrel.archive.Imprint;
  * @param uploadLease the number of the lease by which it uploads, or 0
  * @param keepsFromNs its clock less its retention
  * @param graceNs how much longer it keeps the stream for now, as that retention may be a mistake
+ * @param storeProbe what it has read from a store that has no identity yet, or 0
  * @param history the ID of its history
  * @param damageCount how many damaged strides it has found since it started
  * @param imprint that of the segment asked about, or else its newest; null if it has none
@@ -31,6 +32,7 @@ public record Account(
         long uploadLease,
         long keepsFromNs,
         long graceNs,
+        long storeProbe,
         long history,
         long damageCount,
         long lastDamaged,

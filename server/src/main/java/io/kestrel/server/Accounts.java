@@ -113,6 +113,7 @@ public final class Accounts {
                 account.uploadLease(),
                 account.keepsFromNs(),
                 account.graceNs(),
+                account.storeProbe(),
                 account.history(),
                 account.damageCount(),
                 account.lastDamaged(),

@@ -137,10 +137,10 @@ final class ColdTierCheck {
             return false;
         }
         try {
-            // First, as the rest fails while the store is down.
-            storage.guard.record();
+            storage.guard.review();
             Comparison asked = comparison;
-            if (asked != null && !asked.isDone) {
+            // A store without an identity may be a bare mount point, whose being empty shows nothing.
+            if (asked != null && !asked.isDone && storage.guard.identity() != null) {
                 look(asked.logEnd);
                 asked.sawSegments = cold.first() != Long.MAX_VALUE;
                 asked.isDone = true;

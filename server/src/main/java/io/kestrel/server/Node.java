@@ -11,6 +11,7 @@ import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoreProbe;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeState;
@@ -83,27 +84,22 @@ public final class Node implements AutoCloseable {
         new Identity(cluster, id, disk, memory).save(HardState.blank(DiskState.FORMATTED));
     }
 
-    /** As the other {@link #format}, and gives the cold tier, unless that is null, its identity if it has none. */
+    /** As the other {@link #format}, and leaves a probe in the cold tier, unless that is null or has an identity. */
     public static void format(Cluster cluster, int id, Disk disk, Store store, Host host) {
         requireEmpty(disk);
         if (store != null && identityOf(store, host.memory()) == null) {
-            new StoreIdentity(
-                            cluster.id(),
-                            cluster.membersChecksum(),
-                            host.wallClock().nanoTime(),
-                            false)
-                    .writeTo(store, host.memory().allocate(StoreIdentity.BYTES));
+            StoreProbe.writeIfAbsent(store, host.memory().allocate(StoreProbe.BYTES), host.random());
         }
         format(cluster, id, disk, host.memory());
         if (store != null) {
-            GuardedStore.expectIdentity(disk, host.memory());
+            GuardedStore.expectProbe(disk, host.memory());
         }
     }
 
     /** The operator's word that the store is this cluster's, and belongs to the members that the cluster file now lists. */
     public static void claimStore(Cluster cluster, Store store, Host host, boolean mayBeEmpty) {
         StoreIdentity found = identityOf(store, host.memory());
-        if (!mayBeEmpty && found == null && store.list(1).isEmpty()) {
+        if (!mayBeEmpty && found == null && !StoreIdentity.holdsStream(store)) {
             throw new KestrelException("The cold store has nothing of this cluster's; mount it or correct cold_store,"
                     + " and only if it is meant to be empty, add --empty.");
         }
@@ -115,11 +111,20 @@ public final class Node implements AutoCloseable {
     /** Before {@link #format}: waits for the cold tier, and throws if it shows that the cluster was founded already. */
     public static void requireUnused(Cluster cluster, Store store, Memory memory) {
         HistoryStore view = new HistoryStore(store, cluster.settings().geometry(), memory, () -> History.ORIGINAL);
-        if (store.list(2).stream().anyMatch(name -> !name.equals(StoreIdentity.NAME))
-                || view.readHistory().id() != 0) {
+        if (StoreIdentity.holdsStream(store) || view.readHistory().id() != 0) {
             throw new KestrelException(
                     "The cold tier holds this cluster's stream, whose positions formatting would use again;"
                             + " start the nodes on empty folders instead, and if most disks are lost, one with --accept-loss.");
+        }
+    }
+
+    /** Before {@link #format} of a node that has been formatted before: an empty store may then be a bare mount point. */
+    public static void requireRecognised(Store store, Memory memory) {
+        if (identityOf(store, memory) == null
+                && StoreProbe.read(store, memory.allocate(StoreProbe.BYTES)) == StoreProbe.NONE) {
+            throw new KestrelException(
+                    "This node has been formatted before, and the cold store shows no sign of that; mount it or correct"
+                            + " cold_store, and after a loss use --accept-loss. Only if it is meant to be new, run `kestrel claim-store --empty`.");
         }
     }
 

@@ -226,6 +226,7 @@ final class Notary implements Worker {
                 .uploadLease(parts.lease.number())
                 .keepsFromNs(parts.peers.keepsFromNs())
                 .graceNs(parts.peers.graceNs())
+                .storeProbe(tier == null ? 0 : parts.storage.guard.probe())
                 .history(history)
                 .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
                 .lastDamaged(parts.storage.segments.lastDamaged())

@@ -40,7 +40,12 @@ public record StoreIdentity(long clusterId, long members, long writtenNs, boolea
                 : DAMAGED;
     }
 
-    /** Orders identities: the time of the claim, or 0 for one that was written at founding or on adoption. */
+    /** Whether the store has more than an identity and a probe, whose names sort after those of the stream's objects. */
+    public static boolean holdsStream(Store store) {
+        return store.list(1).stream().anyMatch(name -> name.compareTo(NAME) < 0);
+    }
+
+    /** Orders identities: the time of the claim, or 0 for one that was written on adoption. */
     public long claimedNs() {
         return isClaim ? writtenNs : 0;
     }

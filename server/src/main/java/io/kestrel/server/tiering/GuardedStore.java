@@ -7,6 +7,7 @@ import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoreProbe;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.server.Account;
@@ -17,8 +18,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -31,16 +35,21 @@ import org.slf4j.LoggerFactory;
  * any time, so there it is also read before each write, and after each answer that an object is absent. A read that finds
  * its object needs only the last check, as the object speaks for itself.
  *
- * <p>A cluster that has never had an identity, because an earlier build founded it or its cold tier came later, adopts its
- * store: if an index there has this node's seal, or at the first upload if nothing can have gone to a store yet.
+ * <p>What one host sees may be its own bare mount point, so no node writes an identity on its own view of an empty store. A cluster that
+ * has never had one adopts its store once a majority has read the same {@link StoreProbe} from it, if nothing can have gone to a store yet. An index
+ * with this node's seal speaks for itself: such a store is adopted too, and gets its identity back if that is deleted.
  */
 public final class GuardedStore implements Store {
     private static final Logger LOG = LoggerFactory.getLogger(GuardedStore.class);
 
     private static final int TIMEOUTS_FOR_PEERS = 20;
+    private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
 
     /** In the file: no identity has been seen, but an earlier build may have uploaded from this folder. */
     private static final long MAY_HAVE_UPLOADED = -1;
+
+    /** In the file: no identity has been seen, but {@code format} has left a probe in the store, so one without it is another. */
+    private static final long FORMATTED = -2;
 
     private final Context node;
     private final Store store;
@@ -52,11 +61,19 @@ public final class GuardedStore implements Store {
     private final boolean mayHaveUploaded;
     private final Queue<UnsafeBuffer> buffers = new ConcurrentLinkedQueue<>();
 
+    private final boolean isFormatted;
+    private final UnsafeBuffer probeBuffer;
+
     private final BitSet heard = new BitSet();
+    private final AtomicLongArray peersProbes;
 
     /** What the file holds; negative until an identity is expected. */
     private long recordedClaimNs;
 
+    private long probeDueNs = Long.MIN_VALUE;
+    private long warningDueNs = Long.MAX_VALUE;
+
+    private volatile long probe;
     private volatile boolean expectsIdentity;
     private volatile boolean passedLastCheck;
     private volatile StoreIdentity identity;
@@ -76,7 +93,11 @@ public final class GuardedStore implements Store {
         this.expectsIdentity = recordedClaimNs >= 0;
         // Only this build records that nothing has expired, and it does so at its first start.
         boolean isOfThisBuild = segments.expiry().hasFile() && segments.expiry().end() == 0;
+        this.isFormatted = recordedClaimNs == FORMATTED;
+        this.probeBuffer = node.host().memory().allocate(StoreProbe.BYTES);
+        this.peersProbes = new AtomicLongArray(node.cluster().size());
         this.mayHaveUploaded = !expectsIdentity
+                && !isFormatted
                 && (recorded != null
                         || (!isOfThisBuild && disk.list().stream().anyMatch(name -> name.endsWith(".imprints"))));
         if (mayHaveUploaded && recorded == null) {
@@ -85,9 +106,9 @@ public final class GuardedStore implements Store {
         latestClaimNs.set(Math.max(0, recordedClaimNs));
     }
 
-    /** Makes a new data folder remember that the cluster's store has an identity. */
-    public static void expectIdentity(Disk disk, Memory memory) {
-        write(file(disk, memory), 0);
+    /** Makes a new data folder remember that the cluster's store has a probe. */
+    public static void expectProbe(Disk disk, Memory memory) {
+        write(file(disk, memory), FORMATTED);
     }
 
     /** Whether this node or a peer has ever seen the store with an identity. From then on, only an operator can give a store one. */
@@ -100,28 +121,43 @@ public final class GuardedStore implements Store {
         return identity;
     }
 
+    /** The probe that this node has just read from a store that it would adopt. */
+    public long probe() {
+        return expectsIdentity ? StoreProbe.NONE : probe;
+    }
+
     /** For the notary's thread. */
     public void onAccount(Account peer) {
         if (peer.expectsStoreIdentity()) {
             expectsIdentity = true;
         }
         furthestPeerStart = Math.max(furthestPeerStart, peer.oldest());
+        peersProbes.set(peer.node(), peer.storeProbe());
         heard.set(peer.node());
         heardPeers = heard.cardinality();
     }
 
-    /** For one thread, which may wait for the disk: makes {@link #expectsIdentity} and the latest claim outlast a restart. */
-    public void record() {
+    /**
+     * For one thread, which may wait for the disk and the store. It makes {@link #expectsIdentity} and the latest claim outlast a
+     * restart, and adopts a new store.
+     */
+    public void review() {
         long claimNs = latestClaimNs.get();
         if (expectsIdentity && claimNs > recordedClaimNs) {
             write(file, claimNs);
             recordedClaimNs = claimNs;
         }
+        if (identity == null && node.nowNs() >= probeDueNs) {
+            probeDueNs = node.nowNs() + node.settings().electionTimeoutNs();
+            if (!check()) {
+                compareProbes();
+            }
+        }
     }
 
     /** Throws if the store has neither this cluster's identity nor its objects. Empty folders remember nothing to hold it to. */
     public void requireKnown() {
-        if (!check() && store.list(1).isEmpty()) {
+        if (!check() && !StoreIdentity.holdsStream(store)) {
             throw noIdentity();
         }
     }
@@ -155,7 +191,7 @@ public final class GuardedStore implements Store {
         if (check()) {
             return names;
         }
-        if (!store.list(1).isEmpty() && hasOwnSeal()) {
+        if (hasOwnSeal(true)) {
             adopt();
         } else if (mayHaveUploaded || segments.oldest() > segments.expiry().end()) {
             // This node's segments went to a store, and this one shows no sign of them.
@@ -174,24 +210,57 @@ public final class GuardedStore implements Store {
         if (check()) {
             return;
         }
-        if (!mayStartEmpty() && (store.list(1).isEmpty() || !hasOwnSeal())) {
+        if (!hasOwnSeal(true)) {
             throw noIdentity();
         }
         adopt();
     }
 
-    /** A node on an empty folder remembers no identity, so it needs its peers' word that there never was one. */
-    private boolean mayStartEmpty() {
-        boolean hasWaited =
-                node.nowNs() - startedNs > TIMEOUTS_FOR_PEERS * node.settings().electionTimeoutNs();
-        return heardPeers
-                        >= (hasWaited
-                                ? node.cluster().size() / 2
-                                : node.cluster().size() - 1)
-                && !expectsIdentity
-                && !mayHaveUploaded
-                && Math.max(segments.oldest(), furthestPeerStart)
-                        <= segments.expiry().end();
+    private void compareProbes() {
+        if (mayHaveUploaded
+                || Math.max(segments.oldest(), furthestPeerStart)
+                        > segments.expiry().end()) {
+            probe = StoreProbe.NONE;
+            return;
+        }
+        // A node on an empty folder remembers no identity, so it needs its peers' word that there never was one.
+        long patienceNs = TIMEOUTS_FOR_PEERS * node.settings().electionTimeoutNs();
+        int size = node.cluster().size();
+        boolean hasHeardPeers = heardPeers >= (node.nowNs() - startedNs > patienceNs ? size / 2 : size - 1);
+        if (hasHeardPeers && !isFormatted && !expectsIdentity) {
+            StoreProbe.writeIfAbsent(store, probeBuffer, node.host().random());
+        }
+        long found = StoreProbe.read(store, probeBuffer);
+        probe = found;
+        if (!hasHeardPeers || expectsIdentity) {
+            return;
+        }
+        long peersAlike = IntStream.range(0, size)
+                .filter(id -> peersProbes.get(id) == found)
+                .count();
+        warningDueNs = warningDueNs == Long.MAX_VALUE ? node.nowNs() + patienceNs : warningDueNs;
+        if (found != StoreProbe.NONE && peersAlike >= size / 2) {
+            adopt();
+            store.delete(StoreProbe.NAME);
+        } else if (node.nowNs() >= warningDueNs) {
+            warningDueNs = node.nowNs() + WARNING_GAP_NS;
+            LOG.warn(
+                    "The cold store {} is not used, as no majority of the nodes sees the same new store there; mount it on"
+                            + " every host, and if it was not mounted for `format`, run `kestrel claim-store --empty`",
+                    node.settings().cold().store());
+        }
+    }
+
+    /** Only what this process has read is put back, so a copy of the cluster cannot take over a store that has lost its identity. */
+    private StoreIdentity restoreIdentity() {
+        StoreIdentity lost = identity;
+        if (lost == null || !hasOwnSeal(false)) {
+            throw noIdentity();
+        }
+        LOG.warn(
+                "The cold store's object named identity has been deleted, and is put back; see that nothing else deletes objects");
+        lost.writeTo(store, node.host().memory().allocate(StoreIdentity.BYTES));
+        return lost;
     }
 
     /** Returns false if the store has no identity and none is expected yet. Throws if it is not this cluster's. */
@@ -208,7 +277,7 @@ public final class GuardedStore implements Store {
             buffers.add(buffer);
         }
         if (found == null && wasExpected) {
-            throw noIdentity();
+            found = restoreIdentity();
         }
         if (found != null) {
             requireOwn(found);
@@ -236,13 +305,23 @@ public final class GuardedStore implements Store {
         }
     }
 
-    /** A node that joined late has no seals from the store's start, and the store may not reach this node's. */
-    private boolean hasOwnSeal() {
+    /**
+     * Looks around the start of this node's disk.
+     *
+     * @param mayBeBehind whether the store's first segment will do, which a store that was given up long ago has too
+     */
+    private boolean hasOwnSeal(boolean mayBeBehind) {
+        if (!StoreIdentity.holdsStream(store)) {
+            return false;
+        }
         Memory memory = node.host().memory();
         ColdReader cold =
                 new ColdReader(new HistoryStore(store, node.geometry(), memory, history), node.geometry(), memory);
         long oldest = segments.oldest();
-        return LongStream.of(cold.first(), oldest - node.geometry().segmentBytes(), oldest)
+        return LongStream.of(
+                        mayBeBehind ? cold.first() : -1,
+                        oldest - node.geometry().segmentBytes(),
+                        oldest)
                 .filter(segment -> segment >= 0 && segment != Long.MAX_VALUE)
                 .mapToObj(cold::index)
                 .anyMatch(index -> index != null
@@ -256,7 +335,7 @@ public final class GuardedStore implements Store {
         long nowNs = node.host().wallClock().nanoTime();
         new StoreIdentity(node.cluster().id(), node.cluster().membersChecksum(), nowNs, false)
                 .writeTo(store, node.host().memory().allocate(StoreIdentity.BYTES));
-        expectsIdentity = true;
+        check();
     }
 
     private UncheckedIOException noIdentity() {

@@ -57,6 +57,7 @@ class UploadLeaseTest {
                     0,
                     0,
                     0,
+                    0,
                     null);
         }
     }

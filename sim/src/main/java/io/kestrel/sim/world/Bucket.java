@@ -1,6 +1,7 @@
 package io.kestrel.sim.world;
 
 import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreProbe;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
@@ -161,7 +162,9 @@ public final class Bucket {
             }
             objects.remove(name);
             world.note("expires %s", name);
-            world.mark(Mark.EXPIRED_IN_STORE);
+            if (!name.equals(StoreProbe.NAME)) {
+                world.mark(Mark.EXPIRED_IN_STORE);
+            }
             step();
         }
 
