@@ -145,6 +145,8 @@
     <field name="owesComparison" id="11" type="int8" description="The log has yet to be compared with the cold tier, so no client's request is taken"/>
     <field name="receiversTimeNs" id="20" type="int64" description="The least that the receiver's clock can show when this is sent"/>
     <field name="currentForNs" id="21" type="int64"/>
+    <field name="end" id="30" type="int64" description="Of the sender's log"/>
+    <field name="keysInTouch" id="31" type="int8" description="About how many publishers' keys get through to the sender, and hear it"/>
   </sbe:message>
   <sbe:message name="Report" id="32" description="To the core: what is synced">
     <field name="sender" id="1" type="int32"/>

@@ -72,6 +72,7 @@ public final class Election {
     private Phase phase = Phase.FOLLOWER;
     private int leader = Ballot.NOBODY;
     private long leaderHeardNs;
+    private boolean isLeaderFailing;
     private long canvassDueNs;
     private Canvass voteOwed;
 
@@ -218,9 +219,16 @@ public final class Election {
         leader = sender;
         mayStillWin = false;
         leaderHeardNs = nowNs;
+        isLeaderFailing = false;
         timer.onLeader(sender);
         timer.onEstablished();
         timer.waitForLeader(nowNs);
+    }
+
+    /** The leader that this node follows is alive, but does not serve. So it holds back no trial, of this node or another. */
+    public void onFailingLeader(long nowNs) {
+        leaderHeardNs = nowNs;
+        isLeaderFailing = true;
     }
 
     /**
@@ -370,7 +378,7 @@ public final class Election {
     }
 
     private void onTrial(Canvass canvass, boolean upToDate, long nowNs) {
-        boolean leaderLives = hasLiveLeader(nowNs);
+        boolean leaderLives = phase == Phase.LEADER || (hasLiveLeader(nowNs) && !isLeaderFailing);
         answer(canvass, saved && upToDate && !leaderLives && canvass.epoch() > epoch());
         if (phase == Phase.FOLLOWER && !leaderLives && leader != Ballot.NOBODY) {
             timer.onRival(upToDate, nowNs);

@@ -50,6 +50,8 @@ final class Follower {
     private final Election election;
     private final Matching matching;
     private final CatchUp catchUp;
+    private final Handoff[] handoffs;
+    private final LeaderWatch watch;
     private final int leader;
     private final int epoch;
     private final int windowBytes;
@@ -105,6 +107,8 @@ final class Follower {
         this.peers = peers;
         this.election = election;
         this.catchUp = catchUp;
+        this.handoffs = parts.handoffs();
+        this.watch = new LeaderWatch(node.settings().electionTimeoutNs());
         this.leader = election.leader();
         this.epoch = election.epoch();
         this.replicatorAddress = node.cluster().replicatorAddress(leader, node.id());
@@ -122,7 +126,7 @@ final class Follower {
             return;
         }
         election.onHeartbeatGap(echoNs == Long.MIN_VALUE ? 0 : heartbeat.timeNs() - echoNs, nowNs);
-        election.onLeader(leader, nowNs);
+        judge(heartbeat, nowNs);
         echoNs = heartbeat.timeNs();
         heartbeatQueueNs = heartbeatDelay.queueNs(nowNs - echoNs, nowNs);
         if (heartbeat.reportQueueNs() >= 0) {
@@ -153,6 +157,32 @@ final class Follower {
             admission = admissions.of(node.id());
         }
         date(heartbeat);
+    }
+
+    private void judge(HeartbeatDecoder heartbeat, long nowNs) {
+        boolean wasFailing = watch.isFailing();
+        boolean isHeldUp = !replica.isSettled() || replica.durable() < replica.end() || lacksRoom();
+        int keys = Handoff.keysInTouch(handoffs, nowNs);
+        watch.onHeartbeat(heartbeat, received(), isHeldUp, keys);
+        if (watch.isFailing() && !wasFailing) {
+            LOG.warn(
+                    "Node {} is alive but does not serve, so node {} asks for another leader: {} bytes of its log wait to be"
+                            + " committed, and publishers with {} keys reach it, against {} here; check its disk and its links",
+                    leader,
+                    node.id(),
+                    heartbeat.end() - heartbeat.commit(),
+                    heartbeat.keysInTouch(),
+                    keys);
+        }
+        heedLeader(nowNs);
+    }
+
+    private void heedLeader(long nowNs) {
+        if (watch.isFailing()) {
+            election.onFailingLeader(nowNs);
+        } else {
+            election.onLeader(leader, nowNs);
+        }
     }
 
     /** A heartbeat may have waited in the socket through a pause, so what it says counts from when it was sent. */
@@ -248,7 +278,7 @@ final class Follower {
             reject(nowNs);
         }
         if (replica.end() > before) {
-            election.onLeader(leader, nowNs);
+            heedLeader(nowNs);
         } else if (inflow.received() < leaderFloor) {
             enter(Stage.CATCHING_UP, nowNs);
         }
@@ -325,6 +355,10 @@ final class Follower {
         long inMemory = Math.min(replica.end() + windowBytes, replica.terms.limit(replica.durable()));
         offeredEnd = Math.min(inMemory, Math.max(offeredEnd, mayOverdraw ? NEVER : retention.copyEnd()));
         return offeredEnd;
+    }
+
+    private boolean lacksRoom() {
+        return !mayOverdraw && received() >= retention.copyEnd();
     }
 
     private void warnIfFull(long nowNs) {

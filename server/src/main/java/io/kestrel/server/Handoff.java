@@ -10,6 +10,7 @@ import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
+import java.util.concurrent.TimeUnit;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -21,6 +22,9 @@ final class Handoff {
     private static final int ANSWER = 16;
     private static final int HOLD = ANSWER + Answer.BYTES;
     static final int REPLY_BYTES = HOLD + Long.BYTES;
+
+    /** Three keep-alives. */
+    static final long IN_TOUCH_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     /** The lane's end. */
     final Pipe lane;
@@ -34,6 +38,11 @@ final class Handoff {
     volatile Reign reign;
     /** Set by the lane. */
     volatile boolean isLaneSaturated;
+
+    /** Set by the lane: a bit, chosen by hash, for each key that has a session in touch with it; and when it last looked. */
+    volatile long keyBits;
+
+    volatile long keysSeenNs = Long.MIN_VALUE;
 
     private final int index;
     private final Memory memory;
@@ -69,6 +78,15 @@ final class Handoff {
 
     SessionQueue queue(int slot) {
         return queues[slot];
+    }
+
+    /** About how many publishers' keys are in touch with any of those lanes; at most 64. */
+    static int keysInTouch(Handoff[] handoffs, long nowNs) {
+        long bits = 0;
+        for (Handoff handoff : handoffs) {
+            bits |= handoff.keysSeenNs > nowNs - IN_TOUCH_NS ? handoff.keyBits : 0;
+        }
+        return Long.bitCount(bits);
     }
 
     static long answer(long reply) {

@@ -326,6 +326,8 @@ final class Leader {
                         .timeNs(nowNs)
                         .commit(replica.commit())
                         .floor(replica.terms.floor())
+                        .end(replica.end())
+                        .keysInTouch((byte) Handoff.keysInTouch(handoffs, nowNs))
                         .incarnation(quorum.incarnation(peer))
                         .admitAt(quorum.admitAt(peer))
                         .reportQueueNs(reportQueuesNs[peer])

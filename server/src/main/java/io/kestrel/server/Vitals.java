@@ -40,14 +40,14 @@ final class Vitals {
     }
 
     void update(Election election, Replica replica, long newBehindBytes, long newCatchUpNs) {
+        leader = election.hasLiveLeader(node.nowNs()) ? election.leader() : Ballot.NOBODY;
         NodeState.Role current = switch (election.phase()) {
             case LEADER -> NodeState.Role.LEADER;
             case FOLLOWER -> NodeState.Role.FOLLOWER;
-            case TRIAL, CANDIDATE -> NodeState.Role.CANDIDATE;
+            case TRIAL, CANDIDATE -> leader == Ballot.NOBODY ? NodeState.Role.CANDIDATE : NodeState.Role.FOLLOWER;
         };
         role = replica.hasStanding() ? current : NodeState.Role.RECOVERING;
         epoch = election.epoch();
-        leader = election.hasLiveLeader(node.nowNs()) ? election.leader() : Ballot.NOBODY;
         disk = election.state().disk();
         history = replica.history();
         commit = history.positionOf(replica.commit());

@@ -63,6 +63,15 @@ final class Faults {
         undoAfter(durationNs, () -> from.forEach(one -> to.forEach(other -> venue.fabric.mend(one, other))));
     }
 
+    /** Only short datagrams get from the first hosts to the second. */
+    void narrow(List<Machine> from, List<Machine> to, int maxBytes, long durationNs) {
+        world.note("%s loses datagrams of over %d bytes to %s for %d ms", from, maxBytes, to, durationNs / MS);
+        from.forEach(one -> to.forEach(other -> venue.fabric.narrow(one, other, maxBytes)));
+        undoAfter(
+                durationNs,
+                () -> from.forEach(one -> to.forEach(other -> venue.fabric.narrow(one, other, Integer.MAX_VALUE))));
+    }
+
     void partition(List<Machine> side, List<Machine> otherSide, long durationNs) {
         cut(side, otherSide, durationNs);
         cut(otherSide, side, durationNs);

@@ -12,6 +12,9 @@ import java.util.concurrent.TimeUnit;
 public final class UdpPipe extends Pipe implements Outflow.Source {
     private static final int FROM_ASKER = 1;
     private static final int PROBE = 2;
+    /** The sender has heard nothing since its last probe. */
+    private static final int UNANSWERED = 4;
+
     private static final int BURST_BYTES = 64 << 10;
 
     private final Session session;
@@ -26,6 +29,8 @@ public final class UdpPipe extends Pipe implements Outflow.Source {
 
     private boolean replyOwed;
     private boolean probeOwed;
+    private boolean isUnanswered;
+    private long inTouchNs = Long.MIN_VALUE;
     private long toldConsumed;
     private int paceToAskUs;
     private long paceNs;
@@ -67,14 +72,24 @@ public final class UdpPipe extends Pipe implements Outflow.Source {
             in().rewindTo(consumed());
         }
         long limit = consumed() + in().capacity();
+        long before = inflow.received();
         if (wire.restBytes() > 0) {
             inflow.accept(decoder.position(), wire.in(), wire.restOffset(), wire.restBytes(), in(), limit, atNs);
         } else {
             inflow.onSent(Math.min(decoder.position(), limit), atNs);
         }
+        if ((decoder.flags() & UNANSWERED) == 0 && (!inflow.hasGaps() || inflow.received() > before)) {
+            inTouchNs = atNs;
+        }
+        isUnanswered = false;
         replyOwed |= (decoder.flags() & PROBE) != 0;
         paceNs = TimeUnit.MICROSECONDS.toNanos(decoder.paceUs());
         return true;
+    }
+
+    /** When the other end last showed that it hears this one, and that what it sends gets through. */
+    public long inTouchNs() {
+        return inTouchNs;
     }
 
     /** Asks the other end to answer at once. */
@@ -110,10 +125,10 @@ public final class UdpPipe extends Pipe implements Outflow.Source {
         }
         boolean windowOpened = consumed() - toldConsumed >= in().capacity() / 4;
         if (replyOwed || probeOwed || windowOpened || atNs >= inflow.nakDueNs()) {
-            int flags = direction | (probeOwed ? PROBE : 0);
+            begin(outflow.sent(), direction | (probeOwed ? PROBE : 0)).gaps((byte) inflow.writeGaps(wire, atNs));
+            isUnanswered |= probeOwed;
             replyOwed = false;
             probeOwed = false;
-            begin(outflow.sent(), flags).gaps((byte) inflow.writeGaps(wire, atNs));
             session.send(wire, socket);
             return true;
         }
@@ -137,6 +152,6 @@ public final class UdpPipe extends Pipe implements Outflow.Source {
                 .received(inflow.received())
                 .window(in().capacity() - readable())
                 .paceUs((short) paceToAskUs)
-                .flags((byte) flags);
+                .flags((byte) (flags | (isUnanswered ? UNANSWERED : 0)));
     }
 }

@@ -71,6 +71,11 @@ public final class Fabric {
         }
     }
 
+    /** As a path with a wrong MTU would: longer datagrams are lost in that direction. */
+    public void narrow(Machine from, Machine to, int maxDatagramBytes) {
+        link(from.index, to.index).maxDatagramBytes = maxDatagramBytes;
+    }
+
     /** A rate of 0 lifts the limit. */
     public void throttle(Machine from, Machine to, long bytesPerSecond, long queueBytes) {
         link(from.index, to.index).bytesPerSecond = bytesPerSecond;
@@ -112,7 +117,7 @@ public final class Fabric {
         int to = Machine.indexOf(datagram.to());
         if (from == to) {
             deliver(datagram, LOOPBACK_NS);
-        } else if (link(from, to).cuts == 0 && !link(from, to).blocked.contains(datagram.to())) {
+        } else if (link(from, to).passes(datagram)) {
             // A host's link to itself stands for its interface, as what it sends to itself takes no link.
             long ownNs = link(from, from).enqueue(bytes.length + HEADER_BYTES, world.nowNs());
             long waitNs = ownNs < 0 ? ownNs : link(from, to).enqueue(bytes.length, world.nowNs() + ownNs);

@@ -8,12 +8,18 @@ final class Link {
     /** How many partitions cut it at present. */
     int cuts;
 
+    int maxDatagramBytes = Integer.MAX_VALUE;
+
     /** 0 unless it is slow. */
     long bytesPerSecond;
 
     long queueBytes;
 
     private long busyUntilNs;
+
+    boolean passes(Datagram datagram) {
+        return cuts == 0 && !blocked.contains(datagram.to()) && datagram.bytes().length <= maxDatagramBytes;
+    }
 
     /** How long the datagram waits and takes to send; negative if the queue has no room for it. */
     long enqueue(int bytes, long nowNs) {
