@@ -55,6 +55,24 @@ class CurrentSourceTest implements Subscriber.Handler {
     }
 
     @Test
+    void subscriberThatNeedsItsRelayGetsNothingFromTheNodesWhileThatIsDead() {
+        sender.publish(300);
+        Machine host = rig.fabric.addMachine();
+        Subscriber.Options only = new Subscriber.Options(Via.UDP, List.of(host.address(RELAY_PORT)), true);
+        rig.subscribe(rig.outside.start("subscriber"), From.START, only, this);
+        rig.world.runFor(3 * SECOND);
+        assertThat(delivered).isEmpty();
+
+        startRelay(host);
+        rig.await("it has what the relay has, and what is too old for that", () -> delivered.size() == 300);
+
+        relayPrograms.getFirst().kill();
+        sender.publish(10);
+        rig.world.runFor(3 * SECOND);
+        assertThat(delivered).hasSize(300);
+    }
+
+    @Test
     void liveStartAtAFollowerThatWakesIsNotInThePast() {
         rig.programs[follower].pause();
         rig.world.runFor(200 * MS);

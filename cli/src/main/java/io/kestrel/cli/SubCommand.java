@@ -58,7 +58,8 @@ final class SubCommand implements Runnable {
     @Option(
             names = "--relay",
             paramLabel = "HOST:PORT",
-            description = "Read from that relay; the nodes stand in whenever it cannot serve, as it has no archive.")
+            description =
+                    "Read from that relay only. As it has no archive, the nodes supply what is too old for it, but only while it is ready.")
     Endpoint relay;
 
     @Option(names = "--client", paramLabel = "ID", description = "Print only that client's messages. Repeatable.")
@@ -105,7 +106,7 @@ final class SubCommand implements Runnable {
         if (From.START.equals(to) || From.LIVE.equals(to)) {
             throw new UsageException("--to takes a position or a time; to stop at the end, use --to-end.");
         }
-        Subscriber.Options sources = new Subscriber.Options(via, feeds());
+        Subscriber.Options sources = new Subscriber.Options(via, feeds(), relay != null && node == null);
         Host host = Hosts.of(options.cluster(), sources.feeds());
         Stdout out = new Stdout();
         StreamPrinter printer = new StreamPrinter(out, output.json, clients, to);

@@ -24,6 +24,7 @@ final class Scout {
     final Lag lag;
 
     private final Fitness ideal;
+    private final boolean needsFirst;
     private final boolean avoidsCrowds;
 
     private Source active;
@@ -36,9 +37,10 @@ final class Scout {
     private long placeMissingSinceNs = NEVER;
     private long settledNs = Long.MIN_VALUE;
 
-    Scout(Source[] sources, boolean wantsRelay, boolean avoidsCrowds, Lag lag) {
+    Scout(Source[] sources, boolean wantsRelay, boolean needsFirst, boolean avoidsCrowds, Lag lag) {
         this.sources = sources;
         this.lag = lag;
+        this.needsFirst = needsFirst;
         this.avoidsCrowds = avoidsCrowds;
         this.ideal = wantsRelay ? Fitness.RELAY : Fitness.FOLLOWER;
         this.active = sources[0];
@@ -120,7 +122,9 @@ final class Scout {
         }
         // Otherwise all would stay with whichever relay answered first, and a restarted one would get no readers back.
         boolean firstIsIdeal = ideal == Fitness.RELAY && isRecent(sources[0]) && fitness(sources[0]) == ideal;
-        moveTo(firstIsIdeal ? sources[0] : best);
+        boolean mayLeaveFirst =
+                !needsFirst || (fitness(sources[0]) == Fitness.LACKING && sources[0].has(Feeds.CURRENT));
+        moveTo(firstIsIdeal || !mayLeaveFirst ? sources[0] : best);
         lackingSinceNs = oldestIfGone() >= 0 ? Math.min(lackingSinceNs, nowNs) : NEVER;
         missingSinceNs = nobodyHasIt() ? Math.min(missingSinceNs, nowNs) : NEVER;
     }

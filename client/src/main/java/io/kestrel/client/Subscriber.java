@@ -69,9 +69,14 @@ public final class Subscriber implements AutoCloseable {
      * @param feeds where to read, such as {@link Cluster#feedAddress}, in order of preference; if empty, anywhere in
      *     the cluster. Relays have no archive, so if only relays are named, the nodes stand in for them whenever they
      *     cannot serve.
+     * @param needsFirstFeed the others then supply only what is too old for the first, and only while it answers and is current
      */
-    public record Options(Via via, List<Long> feeds) {
+    public record Options(Via via, List<Long> feeds, boolean needsFirstFeed) {
         public static final Options DEFAULTS = new Options(Via.AUTO, List.of());
+
+        public Options(Via via, List<Long> feeds) {
+            this(via, feeds, false);
+        }
     }
 
     private final NanoClock clock;
@@ -117,6 +122,7 @@ public final class Subscriber implements AutoCloseable {
                 key,
                 feeds.asked(),
                 feeds.wantsRelay(),
+                options.needsFirstFeed(),
                 via == Via.UDP ? null : new Borrower(host.memory(), geometry));
         this.locator = new Locator(from, () -> new Survey(host, network, cluster, key));
         this.local =

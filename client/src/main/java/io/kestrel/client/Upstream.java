@@ -75,7 +75,7 @@ public final class Upstream implements AutoCloseable {
 
     /** Tries the addresses in order of preference. With {@code wantsRelay}, it keeps looking for one, and goes back to the first. */
     public Upstream(Host host, Network network, Settings settings, Key key, List<Long> addresses, boolean wantsRelay) {
-        this(host, network, settings, key, addresses, wantsRelay, null);
+        this(host, network, settings, key, addresses, wantsRelay, false, null);
     }
 
     /** With a borrower, replays are lent through shared memory whenever the source is on this host. */
@@ -86,6 +86,7 @@ public final class Upstream implements AutoCloseable {
             Key key,
             List<Long> addresses,
             boolean wantsRelay,
+            boolean needsFirst,
             Borrower borrower) {
         this.random = new SplittableRandom(host.random().nextLong());
         this.clock = host.clock();
@@ -97,7 +98,7 @@ public final class Upstream implements AutoCloseable {
         Source[] sources = addresses.stream()
                 .map(to -> new Source(to, new Handshake(host.random().nextLong(), key, key.read(), to, wire, socket)))
                 .toArray(Source[]::new);
-        this.scout = new Scout(sources, wantsRelay, key.grant().role() != Grant.Role.NODE, new Lag(random));
+        this.scout = new Scout(sources, wantsRelay, needsFirst, key.grant().role() != Grant.Role.NODE, new Lag(random));
         this.borrower = borrower;
         this.demands = new Demands(wire, socket, inflow, borrower);
     }
