@@ -1,5 +1,6 @@
 package io.kestrel.sim;
 
+import io.kestrel.sim.world.Folder;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -58,6 +59,23 @@ class OffloadScenarioTest {
         }
 
         stage.awaitSegments(30);
+        stage.finish();
+    }
+
+    /** By that record, the segments that it has recycled since would still fill its budget. */
+    @Test
+    void nodeWithAnOlderRecordOfItsStartHasRoomToCatchUpAtOnce() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        Member follower = stage.followers().getFirst();
+        Folder backup = follower.drive.folder().copy();
+        stage.awaitSegments(20);
+        stage.damage.stop(follower, true, "gets an older record of its start");
+        follower.drive.folder().restore("start", backup);
+
+        follower.start();
+
+        stage.venue.await("it is in good standing", SECOND, follower::hasStanding);
+        stage.awaitSegments(20);
         stage.finish();
     }
 
