@@ -1,4 +1,4 @@
-# hang-3 and hang-7: readers waited for ever
+# hang-3: readers waited for ever
 
 **Found by** an independent check of 9013643.
 

@@ -1,4 +1,4 @@
-# wrong-10 and wrong-19: a message's age was too low, or too high
+# wrong-10: a stale message came with no notice
 
 **Found by** an independent check of 9013643.
 

@@ -77,7 +77,7 @@ final class BenchCommand implements Callable<Integer> {
 
     @Option(
             names = "--via",
-            paramLabel = "shm|udp",
+            paramLabel = "shm|udp|auto",
             description = "How they read. Default: shm, unless a fault drops their datagrams.")
     Via via;
 

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
             "",
             "sequenced  It is on a majority's disks, at that position.",
             "refused    It is not in the stream and never will be, unless sent again.",
-            "unknown    It may be in the stream; send it again with the same --seq.",
+            "unknown    It may be in the stream; unless fenced, send the same line with the same --seq.",
             "",
             "An empty line, or one over 64 KiB, is refused and takes no number. With --seq",
             "every other line takes the next, whatever its outcome, so the same command can",

@@ -4,7 +4,7 @@ package io.kestrel.client;
 public enum Via {
     /** Shared memory when it is on this host, and UDP otherwise. */
     AUTO,
-    /** Shared memory only. A subscriber still replays the archive over UDP. */
+    /** Shared memory only. A subscriber's replay is lent to it there too if its source is on this host, and otherwise comes over UDP. */
     SHM,
     UDP
 }

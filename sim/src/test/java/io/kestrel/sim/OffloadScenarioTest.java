@@ -1,6 +1,5 @@
 package io.kestrel.sim;
 
-import io.kestrel.sim.world.Folder;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.check.Entry;
+import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Mark;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
