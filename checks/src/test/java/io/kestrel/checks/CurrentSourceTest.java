@@ -67,6 +67,8 @@ class CurrentSourceTest implements Subscriber.Handler {
         rig.await("it has what the relay has, and what is too old for that", () -> delivered.size() == 300);
 
         relayPrograms.getFirst().kill();
+        // A source that is not in use is asked twice a second.
+        rig.world.runFor(SECOND);
         sender.publish(10);
         rig.world.runFor(3 * SECOND);
         assertThat(delivered).hasSize(300);
