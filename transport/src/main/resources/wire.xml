@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Every datagram is the header, one of these blocks, any trailing bytes, and a 16-byte tag. See docs/wire.md. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.kestrel.transport.wire"
-                   id="19283" version="5" byteOrder="littleEndian">
+                   id="19283" version="6" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
