@@ -10,6 +10,7 @@ import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.check.Entry;
+import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Mark;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +59,23 @@ class OffloadScenarioTest {
         }
 
         stage.awaitSegments(30);
+        stage.finish();
+    }
+
+    /** By that record, the segments that it has recycled since would still fill its budget. */
+    @Test
+    void nodeWithAnOlderRecordOfItsStartHasRoomToCatchUpAtOnce() {
+        stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        Member follower = stage.followers().getFirst();
+        Folder backup = follower.drive.folder().copy();
+        stage.awaitSegments(20);
+        stage.damage.stop(follower, true, "gets an older record of its start");
+        follower.drive.folder().restore("start", backup);
+
+        follower.start();
+
+        stage.venue.await("it is in good standing", SECOND, follower::hasStanding);
+        stage.awaitSegments(20);
         stage.finish();
     }
 
