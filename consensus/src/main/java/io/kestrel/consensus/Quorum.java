@@ -261,17 +261,6 @@ public final class Quorum {
         return node != id && peers[node].standing && peers[node].heardNs >= heardSinceNs;
     }
 
-    /** The follower in good standing that has synced most, of those heard since then; or {@link Ballot#NOBODY}. */
-    public int bestSuccessor(long heardSinceNs) {
-        int best = Ballot.NOBODY;
-        for (int node = 0; node < peers.length; node++) {
-            if (isFit(node, heardSinceNs) && (best == Ballot.NOBODY || peers[node].durable > peers[best].durable)) {
-                best = node;
-            }
-        }
-        return best;
-    }
-
     private boolean isSavedByEveryone(long number) {
         for (Peer peer : peers) {
             if (peer.saved < number) {

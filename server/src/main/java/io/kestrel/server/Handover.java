@@ -27,6 +27,9 @@ final class Handover {
     private final Retention retention;
     private final boolean hasColdTier;
     private final long[] roomEnds;
+    /** How often each node has not taken over. One whose disk hangs still answers, so the others get their turn first. */
+    private final int[] failures;
+
     private final Peers peers;
     private final Quorum quorum;
 
@@ -50,6 +53,7 @@ final class Handover {
         this.retention = parts.retention();
         this.hasColdTier = parts.custody().heldEnd() >= 0;
         this.roomEnds = new long[node.cluster().size()];
+        this.failures = new int[roomEnds.length];
         this.peers = peers;
         this.quorum = quorum;
 
@@ -64,7 +68,7 @@ final class Handover {
 
     /** To that node, or to the best if it is negative. */
     void start(int wanted, String reason, long nowNs) {
-        int chosen = wanted >= 0 ? wanted : quorum.bestSuccessor(nowNs - timeoutNs);
+        int chosen = wanted >= 0 ? wanted : bestSuccessor(nowNs);
         if (!isUnderWay()
                 && chosen != Ballot.NOBODY
                 && chosen != node.id()
@@ -92,6 +96,7 @@ final class Handover {
         }
         if (nowNs >= deadlineNs) {
             LOG.warn("Node {} did not take over; node {} goes on leading", successor, node.id());
+            failures[successor]++;
             successor = Ballot.NOBODY;
         } else if (nowNs >= askDueNs && quorum.durable(successor) >= replica.end()) {
             askDueNs = nowNs + REPEAT_NS;
@@ -131,10 +136,26 @@ final class Handover {
         for (int peer = 0; peer < roomEnds.length; peer++) {
             if (roomEnds[peer] >= enough && quorum.isFit(peer, nowNs - timeoutNs)) {
                 withRoom++;
-                best = best == Ballot.NOBODY || roomEnds[peer] > roomEnds[best] ? peer : best;
+                best = best == Ballot.NOBODY || isBetter(peer, best, roomEnds[peer] > roomEnds[best]) ? peer : best;
             }
         }
         return withRoom > roomEnds.length / 2 ? best : Ballot.NOBODY;
+    }
+
+    /** The fit follower that has synced most. */
+    private int bestSuccessor(long nowNs) {
+        int best = Ballot.NOBODY;
+        for (int peer = 0; peer < failures.length; peer++) {
+            if (quorum.isFit(peer, nowNs - timeoutNs)
+                    && (best == Ballot.NOBODY || isBetter(peer, best, quorum.durable(peer) > quorum.durable(best)))) {
+                best = peer;
+            }
+        }
+        return best;
+    }
+
+    private boolean isBetter(int peer, int other, boolean hasMore) {
+        return failures[peer] == failures[other] ? hasMore : failures[peer] < failures[other];
     }
 
     private boolean diskIsSlow(long nowNs) {

@@ -189,6 +189,22 @@ class LeadershipScenarioTest {
     }
 
     @Test
+    void fullLeaderPassesOverAFollowerThatDoesNotTakeOver() {
+        Stage stage = new Stage(nodes);
+        Member full = stage.leader();
+        Member hung = stage.followers().getFirst();
+        stage.followers().stream().skip(1).forEach(other -> stage.faults.fillDisk(other, 64 << 20, UNTIL_HEALED));
+
+        hung.drive.delayWritesBy(4 * SECOND);
+        stage.faults.fillDisk(full, 0, UNTIL_HEALED);
+
+        stage.venue.await(
+                "another leads", 2 * SECOND, () -> stage.venue.leader().orElse(full) != full);
+        hung.drive.delayWritesBy(0);
+        stage.finish();
+    }
+
+    @Test
     void leaderWhoseDiskStaysSlowHandsOver() {
         Stage stage = new Stage(nodes);
         Member slow = stage.leader();

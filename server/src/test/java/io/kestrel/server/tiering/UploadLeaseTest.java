@@ -122,6 +122,7 @@ class UploadLeaseTest {
 
     @Test
     void holderWhoseUploadFailsLosesTheLeaseForGood() {
+        roomIsShort = false;
         members.get(1).lease.onUpload(false);
         pass(10);
         assertThat(uploaders()).containsExactly(2);
@@ -143,7 +144,30 @@ class UploadLeaseTest {
     }
 
     @Test
-    void holderKeepsTheLeaseWhileItIsSlowAndLosesItOnceItHangs() {
+    void whileRoomStaysShortTheNodesTakeEverLongerTurns() {
+        pass(320);
+        assertThat(uploaders()).containsExactly(1);
+        pass(20);
+        assertThat(uploaders()).containsExactly(2);
+
+        pass(650);
+        assertThat(uploaders()).containsExactly(2);
+        pass(30);
+        assertThat(uploaders()).containsExactly(0);
+    }
+
+    @Test
+    void nodeThatEndsTheShortageKeepsTheLease() {
+        pass(400);
+        roomIsShort = false;
+
+        pass(900);
+        assertThat(uploaders()).containsExactly(2);
+    }
+
+    @Test
+    void whileRoomIsAmpleHolderKeepsTheLeaseIfItIsSlowAndLosesItOnceItHangs() {
+        roomIsShort = false;
         pass(900);
         members.get(1).storedEnd += SEGMENT;
         pass(900);
