@@ -6,9 +6,11 @@
 
 **Cause.** A holder kept the lease while its uploads advanced at all, on the ground that a slow store gains nothing by another uploader. That assumed that all hosts see the store alike.
 
-**Fix.** While room stays short and segments wait, the next fit node takes the lease after 10 s, and each further turn lasts twice as long. A node that ends the shortage keeps it.
-The new holder takes the lease before the old one lets go, so uploads do not pause.
+**Fix.** A follower takes the lease when room is short, and the stream's pace over 10 s is under half of the best that it has seen since it last held the lease or led. So each tries once for each slowdown, and one that
+does better keeps it. The new holder takes the lease before the old one lets go, so uploads do not pause.
 
-**Test.** `UploadLeaseTest.whileRoomStaysShortTheNodesTakeEverLongerTurns`. Two older tests there required a holder to keep the lease for long with no progress while room was short, which is this bug. They now have ample room.
+Letting the lease go round for as long as room stays short was tried first. With a store that is slow for all, each change repeated the uploads under way, and `SlowStoreScenarioTest` showed stalls of over a second.
 
-**Cost.** With a store that is slow for all, each turn repeats the uploads that were under way, and starts again with one at a time.
+**Test.** `UploadLeaseTest.otherFollowerTriesOnceWhenAShortageHasHalvedThePace`.
+
+**Cost.** When the store becomes slow for all, the lease changes hands once for each other follower. A slow path that costs less than half of the pace is not noticed.

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 /**
  * Decides whether this node is the one that uploads. The holder keeps the lease for as long as it answers its peers and
  * is fit to upload, whoever leads; a vacant lease goes to the first fit follower, and to the leader only if there is none.
- * The holder's own path to the store may be what is slow, so while room stays short the others take the lease in turn.
+ * The holder's own path to the store may be what is slow, so when a shortage of room has halved the stream's pace, each other follower tries once.
  *
  * <p>The lease is renewed by the accounts that nodes exchange anyway, so it needs no room in the log. It is no lock: two
  * holders only do some work twice, until the one with the lower lease number hears of the other. For any thread.
@@ -23,10 +23,8 @@ public final class UploadLease {
     private static final int TIMEOUTS_UNFIT_AFTER_FAILURE = 300;
     /** Far longer than an upload should take. */
     private static final int TIMEOUTS_UNTIL_HUNG = 1000;
-    /** Each turn within one shortage lasts twice as long as the last, as a store that is slow for all gains nothing by them. */
-    private static final long FIRST_TURN_NS = TimeUnit.SECONDS.toNanos(10);
 
-    private static final int MAX_TURN_DOUBLINGS = 5;
+    private static final long PACE_WINDOW_NS = TimeUnit.SECONDS.toNanos(10);
 
     private static final int MAX_SEGMENTS_BEHIND = ColdTier.WINDOW_SEGMENTS / 4;
 
@@ -43,8 +41,11 @@ public final class UploadLease {
     private volatile long failedUntilNs = Long.MIN_VALUE;
     private long highestNumber;
     private long claimDueNs = Long.MAX_VALUE;
-    private long turnBeganNs;
-    private int turns;
+    private long windowBeganNs;
+    private long windowBeganAt;
+    /** The most that the stream has grown in one window since this node last led or held the lease. */
+    private long bestPaceBytes;
+
     private boolean isHung;
     private long storedNs;
     private long keptUpNs;
@@ -85,13 +86,11 @@ public final class UploadLease {
         long nowNs = node.nowNs();
         judgeFitness(agreedEnd, storedEnd, nowNs);
         long rival = peers.furthest(Account::uploadLease);
-        if (rival > highestNumber) {
-            onNewHolder(rival, nowNs);
-        }
-        if (!roomIsShort.getAsBoolean() || storedEnd >= agreedEnd) {
-            turnBeganNs = nowNs;
-            turns = 0;
-        }
+        boolean takesOver = hasPaceHalved(leads, rival, agreedEnd, nowNs)
+                && isFit
+                && storedEnd < agreedEnd
+                && roomIsShort.getAsBoolean();
+        highestNumber = Math.max(highestNumber, rival);
         boolean isFirst = true;
         boolean hasFitFollower = false;
         for (int id = 0; id < node.cluster().size(); id++) {
@@ -108,26 +107,27 @@ public final class UploadLease {
         }
         boolean isNext = number == 0 && rival <= 0 && isFirst;
         claimDueNs = isNext && isFit ? Math.min(claimDueNs, nowNs + timeoutsNs(TIMEOUTS_BEFORE_CLAIM)) : Long.MAX_VALUE;
-        if (nowNs >= claimDueNs || (isFit && number == 0 && rival > 0 && hasTurn(leads, nowNs))) {
+        if (nowNs >= claimDueNs || takesOver) {
             int nodes = node.cluster().size();
-            onNewHolder((highestNumber / nodes + 1) * nodes + node.id(), nowNs);
+            highestNumber = (highestNumber / nodes + 1) * nodes + node.id();
             hold(highestNumber);
         }
         mayUpload = number > 0 ? !passesOn : isNext && storedEnd >= 0 && (mayUpload || !isFit);
     }
 
-    private void onNewHolder(long newNumber, long nowNs) {
-        turns += highestNumber > 0 ? 1 : 0;
-        highestNumber = newNumber;
-        turnBeganNs = nowNs;
-    }
-
-    /** The nodes follow the holder in the order of their IDs, but the leader does not go first. */
-    private boolean hasTurn(boolean leads, long nowNs) {
-        int nodes = node.cluster().size();
-        int place = leads && turns == 0 ? nodes : Math.floorMod(node.id() - highestNumber, nodes);
-        long turnNs = FIRST_TURN_NS << Math.min(turns, MAX_TURN_DOUBLINGS);
-        return nowNs - turnBeganNs >= turnNs + timeoutsNs(place * TIMEOUTS_BEFORE_CLAIM);
+    /** Each holder gets a whole window. The nodes' windows differ in length, so that one claims at a time. */
+    private boolean hasPaceHalved(boolean leads, long rival, long agreedEnd, long nowNs) {
+        long paceBytes = agreedEnd - windowBeganAt;
+        boolean isOver = nowNs - windowBeganNs >= PACE_WINDOW_NS + timeoutsNs(node.id() * TIMEOUTS_BEFORE_CLAIM);
+        boolean watches = !leads && number == 0;
+        boolean restarts = !watches || !isFit || rival <= 0 || rival > highestNumber;
+        if (isOver || restarts) {
+            windowBeganNs = nowNs;
+            windowBeganAt = agreedEnd;
+            bestPaceBytes = !watches ? 0 : restarts ? bestPaceBytes : Math.max(bestPaceBytes, paceBytes);
+        }
+        // The stream is counted in whole segments.
+        return isOver && !restarts && 2 * (paceBytes + node.geometry().segmentBytes()) <= bestPaceBytes;
     }
 
     /** A node is unfit if its uploads fail, if they hang, as on a mount that has lost its server, or if it lacks the stream. */

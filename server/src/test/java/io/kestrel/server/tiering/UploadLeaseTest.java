@@ -122,7 +122,6 @@ class UploadLeaseTest {
 
     @Test
     void holderWhoseUploadFailsLosesTheLeaseForGood() {
-        roomIsShort = false;
         members.get(1).lease.onUpload(false);
         pass(10);
         assertThat(uploaders()).containsExactly(2);
@@ -144,30 +143,7 @@ class UploadLeaseTest {
     }
 
     @Test
-    void whileRoomStaysShortTheNodesTakeEverLongerTurns() {
-        pass(320);
-        assertThat(uploaders()).containsExactly(1);
-        pass(20);
-        assertThat(uploaders()).containsExactly(2);
-
-        pass(650);
-        assertThat(uploaders()).containsExactly(2);
-        pass(30);
-        assertThat(uploaders()).containsExactly(0);
-    }
-
-    @Test
-    void nodeThatEndsTheShortageKeepsTheLease() {
-        pass(400);
-        roomIsShort = false;
-
-        pass(900);
-        assertThat(uploaders()).containsExactly(2);
-    }
-
-    @Test
-    void whileRoomIsAmpleHolderKeepsTheLeaseIfItIsSlowAndLosesItOnceItHangs() {
-        roomIsShort = false;
+    void holderKeepsTheLeaseWhileItIsSlowAndLosesItOnceItHangs() {
         pass(900);
         members.get(1).storedEnd += SEGMENT;
         pass(900);
@@ -175,6 +151,27 @@ class UploadLeaseTest {
 
         pass(120);
         assertThat(uploaders()).containsExactly(2);
+    }
+
+    @Test
+    void otherFollowerTriesOnceWhenAShortageHasHalvedThePace() {
+        flow(30, 4);
+        assertThat(uploaders()).containsExactly(1);
+
+        flow(25, 1);
+        assertThat(uploaders()).containsExactly(2);
+
+        flow(100, 1);
+        assertThat(uploaders()).containsExactly(2);
+    }
+
+    @Test
+    void streamThatSlowsWhileRoomIsAmpleMovesNoLease() {
+        roomIsShort = false;
+        flow(30, 4);
+
+        flow(100, 1);
+        assertThat(uploaders()).containsExactly(1);
     }
 
     @Test
@@ -186,6 +183,16 @@ class UploadLeaseTest {
         members.get(1).storedEnd = members.get(1).agreedEnd;
         pass(20);
         assertThat(uploaders()).containsExactly(2);
+    }
+
+    private void flow(int seconds, int segmentsPerSecond) {
+        for (int i = 0; i < seconds; i++) {
+            for (Member member : members) {
+                member.agreedEnd += segmentsPerSecond * SEGMENT;
+                member.storedEnd += segmentsPerSecond * SEGMENT;
+            }
+            pass(33);
+        }
     }
 
     private void pass(int timeouts) {
