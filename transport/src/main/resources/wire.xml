@@ -14,7 +14,7 @@
   </types>
 
   <!-- The handshake, with a lane or a feed. No answer is longer than the Hello that caused it. -->
-  <sbe:message name="Hello" id="1">
+  <sbe:message name="Hello" id="1" description="To a relay, followed by a ticket">
     <field name="clusterId" id="1" type="int64"/>
     <field name="session" id="2" type="int64"/>
     <field name="cookie" id="3" type="int64"/>
@@ -25,6 +25,7 @@
     <field name="attempt" id="8" type="int32"/>
     <field name="shared" id="9" type="int8"/>
     <field name="datagramBytes" id="10" type="int32" description="The longest that the client sends or takes"/>
+    <field name="pass" id="11" type="int64" description="From a Welcome or a Ticket of any node; 0 if it has had none"/>
   </sbe:message>
   <sbe:message name="Challenge" id="2">
     <field name="session" id="1" type="int64"/>
@@ -39,6 +40,7 @@
     <field name="attempt" id="3" type="int32"/>
     <field name="shared" id="4" type="int8"/>
     <field name="datagramBytes" id="5" type="int32" description="The lesser of the two ends'"/>
+    <field name="pass" id="6" type="int64" description="From a node's feed; otherwise 0"/>
   </sbe:message>
   <sbe:message name="Reject" id="4" description="A hint for an error message; only a revocation is sealed and believed">
     <field name="session" id="1" type="int64"/>
@@ -46,6 +48,35 @@
   </sbe:message>
   <sbe:message name="Bye" id="5">
     <field name="session" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- How a reader gets in at a relay. Relays forward all but the first unchanged, and route answers by the session. -->
+  <sbe:message name="Referral" id="6" description="Not sealed: the Hello lacks a ticket for this relay, or has one though this is a node">
+    <field name="session" id="1" type="int64"/>
+    <field name="relayKeyId" id="2" type="int64"/>
+    <field name="relayFirstClient" id="3" type="int32"/>
+    <field name="relayLastClient" id="4" type="int32"/>
+    <field name="isRelay" id="5" type="int8"/>
+  </sbe:message>
+  <sbe:message name="TicketRequest" id="7" blockLength="80" description="As long as its answer">
+    <field name="session" id="1" type="int64"/>
+    <field name="timeNs" id="2" type="int64"/>
+    <field name="relayKeyId" id="3" type="int64"/>
+    <field name="relayFirstClient" id="4" type="int32"/>
+    <field name="relayLastClient" id="5" type="int32"/>
+    <field name="clusterId" id="6" type="int64"/>
+    <field name="keyId" id="7" type="int64"/>
+    <field name="role" id="8" type="int32"/>
+    <field name="firstClient" id="9" type="int32"/>
+    <field name="lastClient" id="10" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Ticket" id="8" description="Followed by the ticket">
+    <field name="session" id="1" type="int64"/>
+    <field name="echoNs" id="2" type="int64"/>
+    <field name="relayKeyId" id="3" type="int64"/>
+    <field name="relayFirstClient" id="4" type="int32"/>
+    <field name="relayLastClient" id="5" type="int32"/>
+    <field name="pass" id="6" type="int64"/>
   </sbe:message>
 
   <!-- Between a connection and a lane, both ways. -->

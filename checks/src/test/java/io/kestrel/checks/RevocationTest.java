@@ -191,8 +191,7 @@ class RevocationTest {
         loseSourceAndMajority(rig.leader(), rig.follower());
     }
 
-    /** A reader that is content with its first source never speaks to the others, so to them it is new. */
-    @KnownIssue("access-6")
+    /** A reader that is content with its first source never speaks to the others, so it shows them its pass. */
     @Test
     void readerWhoseSourceDiesWithTheMajorityTurnsToANodeThatHasNeverMetIt() {
         loseSourceAndMajority(rig.follower(), rig.leader());

@@ -96,7 +96,7 @@ final class RelayCommand implements Runnable {
     private Key key() {
         boolean hasOwn = Files.exists(options.file().resolveSibling(RELAY_KEY));
         Key key = options.key(keyFile, hasOwn ? RELAY_KEY : KeyFile.NODE);
-        if (key.root() == null) {
+        if (!key.grant().keepsCopy()) {
             throw new KestrelException("This key cannot run a relay; make one with `kestrel key add --role relay`.");
         }
         return key;

@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Handshake;
+import io.kestrel.transport.Key;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -37,6 +38,7 @@ final class Source {
 
     final long address;
     final Handshake handshake;
+    final RelayTicket ticket;
     final RemoteClock clock = new RemoteClock();
     final int[] relays = new int[Feeds.MAX_HOPS];
 
@@ -84,13 +86,23 @@ final class Source {
     private long askedNs;
     private long shunnedUntilNs = Long.MIN_VALUE;
 
-    Source(long address, Handshake handshake) {
+    Source(long address, long sessionId, Key key, Wire wire, Socket socket) {
         this.address = address;
-        this.handshake = handshake;
+        this.handshake = new Handshake(sessionId, key, key.read(), address, wire, socket);
+        this.ticket = new RelayTicket(key, handshake, address, wire, socket);
+    }
+
+    /** Ends the session with a relay for which no node has vouched lately. */
+    void checkTicket(long nowNs) {
+        if (ticket.expire(nowNs)) {
+            session = null;
+        }
     }
 
     /** Shakes hands if need be. Returns true if it can be asked and has not been for that long; the caller then must. */
     boolean beginAsking(long gapNs, long nowNs) {
+        checkTicket(nowNs);
+        ticket.renewIfDue(nowNs);
         boolean isForgotten = nowNs - askedNs > Feeds.SESSION_TIMEOUT_NS;
         if (session == null || isForgotten || isSilentFor(2 * Scout.SILENCE_NS, nowNs)) {
             handshake.start(nowNs);

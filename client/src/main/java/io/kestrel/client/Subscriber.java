@@ -45,6 +45,9 @@ public final class Subscriber implements AutoCloseable {
     private static final long RETURN_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long NOT_RETURNING = Long.MIN_VALUE;
 
+    /** How long a reader that starts in shared memory goes on asking for a pass. */
+    private static final long PASS_PATIENCE_NS = TimeUnit.SECONDS.toNanos(5);
+
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -94,6 +97,10 @@ public final class Subscriber implements AutoCloseable {
     /** It has read a batch, so its place is fixed. */
     private boolean hasBegun;
 
+    /** As {@link Upstream#pass}, of the upstreams that have been closed. */
+    private long pass;
+
+    private long passWantedUntilNs;
     private long polledNs;
     private long returnedNs = NOT_RETURNING;
     private boolean polling;
@@ -312,7 +319,8 @@ public final class Subscriber implements AutoCloseable {
             long commit = local.terms().commit();
             if (local.terms().isCurrent(nowNs) && local.isOfOwnHistory()) {
                 start(Place.at(commit));
-                stopUpstream();
+                upstream().seek(From.LIVE, nowNs);
+                passWantedUntilNs = nowNs + PASS_PATIENCE_NS;
             } else {
                 local.close();
             }
@@ -338,6 +346,9 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private int pollMemory(Handler handler, long nowNs) {
+        if (upstream != null) {
+            awaitPass(nowNs);
+        }
         TermBuffers terms = local.terms();
         long start = chain.position();
         long commit = terms.commit();
@@ -373,6 +384,14 @@ public final class Subscriber implements AutoCloseable {
         }
         cursor.noteProgress(handler, commit, endAskedNs);
         return 1;
+    }
+
+    /** A reader that has only ever used shared memory would be new to every node, should its own die with the majority. */
+    private void awaitPass(long nowNs) {
+        upstream.poll(0, nowNs);
+        if (upstream.pass() != 0 || nowNs >= passWantedUntilNs) {
+            stopUpstream();
+        }
     }
 
     /** Returns false if the next batch could not be copied whole and sound. */
@@ -452,6 +471,7 @@ public final class Subscriber implements AutoCloseable {
         if (upstream == null) {
             upstream = upstreams.get();
             upstream.keepTo(cursor.history().id());
+            upstream.showPass(pass);
         }
         return upstream;
     }
@@ -459,6 +479,7 @@ public final class Subscriber implements AutoCloseable {
     /** Closed rather than stopped: a socket that nobody reads would keep its thread awake. */
     private void stopUpstream() {
         if (upstream != null) {
+            pass = upstream.pass();
             upstream.close();
             upstream = null;
         }

@@ -19,7 +19,9 @@ import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.FoundDecoder;
 import io.kestrel.transport.wire.LoanDecoder;
 import io.kestrel.transport.wire.OfferDecoder;
+import io.kestrel.transport.wire.ReferralDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
+import io.kestrel.transport.wire.TicketDecoder;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -72,6 +74,7 @@ public final class Upstream implements AutoCloseable {
     private long limit;
     private long archiveEnd;
     private long suppliedNs;
+    private long pass;
 
     /** Tries the addresses in order of preference. With {@code wantsRelay}, it keeps looking for one, and goes back to the first. */
     public Upstream(Host host, Network network, Settings settings, Key key, List<Long> addresses, boolean wantsRelay) {
@@ -95,7 +98,7 @@ public final class Upstream implements AutoCloseable {
         this.socket = network.open(0);
         this.wire = new Wire(settings.datagramBytes());
         Source[] sources = addresses.stream()
-                .map(to -> new Source(to, new Handshake(host.random().nextLong(), key, key.read(), to, wire, socket)))
+                .map(to -> new Source(to, host.random().nextLong(), key, wire, socket))
                 .toArray(Source[]::new);
         this.scout = new Scout(sources, wantsRelay, key.grant().role() != Grant.Role.NODE, new Lag(random));
         this.borrower = borrower;
@@ -126,6 +129,26 @@ public final class Upstream implements AutoCloseable {
     /** The ID of a relay that the stream comes through, counted from the source; 0 if there is none. */
     public int relayAt(int hop) {
         return scout.active().isDownstream ? 0 : scout.active().relays[hop];
+    }
+
+    /** The address of the present source. */
+    public long sourceAddress() {
+        return scout.active().address;
+    }
+
+    /** A node's word that this reader has been let in, with which a node that is out of touch lets it in too; 0 until it has one. */
+    long pass() {
+        return pass;
+    }
+
+    /** Does nothing if that is 0. */
+    void showPass(long given) {
+        if (given != 0) {
+            pass = given;
+            for (Source source : scout.sources) {
+                source.handshake.showPass(given);
+            }
+        }
     }
 
     /** Stops any flow and looks for a place, which {@link #place} then returns. */
@@ -350,9 +373,18 @@ public final class Upstream implements AutoCloseable {
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
         Source source = type == Wire.MALFORMED ? null : scout.find(wire.session());
-        if (source != null && Handshake.handles(type)) {
+        if (source == null) {
+            return;
+        }
+        source.checkTicket(nowNs);
+        if (Handshake.handles(type)) {
             onHandshake(source, type);
-        } else if (source != null && source.session != null && wire.bears(source.session.seal())) {
+        } else if (type == ReferralDecoder.TEMPLATE_ID) {
+            source.ticket.onReferral(nowNs);
+            socket.flush();
+        } else if (type == TicketDecoder.TEMPLATE_ID) {
+            onTicket(source);
+        } else if (source.session != null && wire.bears(source.session.seal())) {
             switch (type) {
                 case SupplyDecoder.TEMPLATE_ID -> onSupply(source);
                 case LoanDecoder.TEMPLATE_ID -> onLoan(source);
@@ -366,6 +398,7 @@ public final class Upstream implements AutoCloseable {
     private void onHandshake(Source source, int type) {
         Session opened = source.handshake.onDatagram(type, nowNs);
         if (opened != null) {
+            showPass(source.handshake.givenPass());
             source.onSession(opened, nowNs);
             if (source == scout.active()) {
                 newFlow();
@@ -374,6 +407,15 @@ public final class Upstream implements AutoCloseable {
         }
         source.handshake.poll(false, nowNs);
         socket.flush();
+    }
+
+    private void onTicket(Source source) {
+        if (source.ticket.onTicket(nowNs)) {
+            showPass(source.ticket.givenPass());
+            source.session = null;
+            ask(source, 0);
+            socket.flush();
+        }
     }
 
     private void onSupply(Source source) {

@@ -18,6 +18,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
+import io.kestrel.transport.Seal;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.TokenBucket;
@@ -30,6 +31,7 @@ import io.kestrel.transport.wire.LoanEncoder;
 import io.kestrel.transport.wire.OfferEncoder;
 import io.kestrel.transport.wire.SeekDecoder;
 import io.kestrel.transport.wire.SupplyEncoder;
+import io.kestrel.transport.wire.TicketRequestDecoder;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
@@ -80,6 +82,10 @@ final class Feed implements Worker {
     final Switchboard switchboard;
     final Outlets outlets;
     final Absence absence;
+    final ReaderAuth auth;
+    /** For hints, whose tags mean nothing. */
+    final Seal hintSeal;
+
     final SupplyEncoder supply = new SupplyEncoder();
     final LoanEncoder loan = new LoanEncoder();
 
@@ -138,8 +144,9 @@ final class Feed implements Worker {
         this.searches = new Searches(this, archive);
         this.outlets = new Outlets(this, station.ledger);
         Key key = station.key;
-        this.gate =
-                new Gate(key.clusterId(), key::readProof, switchboard.cookies, host.random(), wire, socket, outlets);
+        this.hintSeal = new Seal(switchboard.cookies.derive("reject"));
+        this.auth = isRelay() ? new RelayAuth(this, key, network.open(0), nowNs) : new NodeAuth(this, key);
+        this.gate = new Gate(key.clusterId(), auth::proofOf, switchboard.cookies, host.random(), wire, socket, outlets);
     }
 
     /** For any thread: whether it has so many readers that it gathers, and gains nothing by hearing of bytes at once. */
@@ -157,6 +164,11 @@ final class Feed implements Worker {
     /** For the mirror's thread, which must not change the array afterwards. */
     void setRelays(int[] path) {
         relays = path;
+    }
+
+    /** For the mirror's thread: the feed from which the relay takes the stream. */
+    void setSource(long address) {
+        ((RelayAuth) auth).setSource(address);
     }
 
     /** After its thread and the readers' have stopped. */
@@ -185,6 +197,7 @@ final class Feed implements Worker {
         searches.poll(nowNs);
         int bytes = outlets.takeTurns(terms.commit(), nowNs);
         strides.serve(nowNs);
+        auth.poll(bytes == 0, nowNs);
         socket.flush();
         if (bytes > 0) {
             counters.add(Counter.FEED_BYTES_SENT, bytes);
@@ -214,9 +227,12 @@ final class Feed implements Worker {
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
-        boolean understood = type == HelloDecoder.TEMPLATE_ID
-                ? gate.onHello(from, nowNs)
-                : type != Wire.MALFORMED && onSessionDatagram(type, outlets.get(wire.session()));
+        boolean understood = switch (type) {
+            case Wire.MALFORMED -> false;
+            case HelloDecoder.TEMPLATE_ID -> gate.onHello(from, nowNs);
+            case TicketRequestDecoder.TEMPLATE_ID -> auth.onRequest(type, from, nowNs);
+            default -> onSessionDatagram(type, outlets.get(wire.session()));
+        };
         if (!understood) {
             counters.increment(Counter.MALFORMED_DATAGRAMS);
         }

@@ -91,6 +91,7 @@ final class Mirror implements Worker {
         }
         int work = located ? copy() : locate();
         passOnPath();
+        feed.setSource(upstream.sourceAddress());
         return work;
     }
 

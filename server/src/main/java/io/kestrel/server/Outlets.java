@@ -8,6 +8,8 @@ import io.kestrel.transport.Gate;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Session;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.ReferralEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -196,13 +198,27 @@ final class Outlets implements Gate.Sessions {
         return isRevoked(grant) ? Rejection.ofRevokedKey(ledger.isRevokedForGood(grant.keyId())) : null;
     }
 
-    /** A node's key cannot be revoked, and an operator must be able to read what is committed when there is no majority. A reader lets its sessions with the sources that it is not using lapse, and is no new reader when it turns to one. */
     @Override
-    public boolean canVouchFor(long id, Grant grant) {
-        return feed.absence.isInTouch()
-                || feed.switchboard.hasKnown(id, grant)
-                || grant.role() == Grant.Role.NODE
-                || grant.role() == Grant.Role.ADMIN;
+    public boolean canVouchFor(Grant grant, long pass) {
+        return feed.absence.isInTouch() || feed.auth.admitsOutOfTouch(grant, pass);
+    }
+
+    @Override
+    public long passFor(Grant grant) {
+        return feed.auth.passFor(grant);
+    }
+
+    @Override
+    public void refer(long id, long from) {
+        Grant relay = feed.auth.relay();
+        feed.wire
+                .begin(new ReferralEncoder())
+                .session(id)
+                .relayKeyId(relay == null ? 0 : relay.keyId())
+                .relayFirstClient(relay == null ? 0 : relay.firstClient())
+                .relayLastClient(relay == null ? 0 : relay.lastClient())
+                .isRelay(Wire.flag(relay != null));
+        feed.wire.send(feed.socket, from, feed.hintSeal);
     }
 
     @Override
@@ -224,7 +240,7 @@ final class Outlets implements Gate.Sessions {
         if (!feed.switchboard.takePlace(session.grant())) {
             return false;
         }
-        feed.switchboard.remember(session.id(), session.grant());
+        feed.auth.onAdmitted(session);
         Outlet outlet = new Outlet(session, feed, nowNs);
         byId.put(session.id(), outlet);
         inTurn.add(outlet);

@@ -34,7 +34,7 @@ public final class Relay implements AutoCloseable {
 
     /** {@code upstreams} are feeds in order of preference. The nodes' own are tried after them. */
     public Relay(Host host, Cluster cluster, Key givenKey, long listenAddress, List<Long> upstreams) {
-        if (givenKey.root() == null || givenKey.clusterId() != cluster.id()) {
+        if (!givenKey.grant().keepsCopy() || givenKey.clusterId() != cluster.id()) {
             throw new KestrelException("A relay needs a relay key of this cluster; make one with `kestrel key add`.");
         }
         boolean ofNodes = givenKey.grant().role() == Grant.Role.NODE;

@@ -5,10 +5,8 @@ import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Secret;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.SequencedSet;
 
 /**
  * What the feeds of one node or relay share. The first has the well-known port and deals new readers out, as one
@@ -20,17 +18,11 @@ final class Switchboard {
     /** A session can be closed only by its own feed, so one that displaces it is let in first. */
     private static final int MAX_DISPLACING = 16;
 
-    private static final int MIN_KNOWN = 8192;
-
-    private record Reader(long sessionId, long keyId) {}
-
     final Secret cookies;
 
     private final List<Long> addresses;
     private final int maxSessions;
     private final SessionCounts clients = new SessionCounts();
-    /** The readers that have been let in, the latest last. */
-    private final SequencedSet<Reader> known = new LinkedHashSet<>();
 
     private int peers;
     private int busyFeeds;
@@ -81,17 +73,6 @@ final class Switchboard {
         } else {
             clients.remove(grant.keyId());
         }
-    }
-
-    synchronized void remember(long sessionId, Grant grant) {
-        known.addLast(new Reader(sessionId, grant.keyId()));
-        if (known.size() > Math.max(MIN_KNOWN, 2 * maxSessions)) {
-            known.removeFirst();
-        }
-    }
-
-    synchronized boolean hasKnown(long sessionId, Grant grant) {
-        return known.contains(new Reader(sessionId, grant.keyId()));
     }
 
     /** The key that must give up a place, if more are taken than there are. */

@@ -23,7 +23,7 @@ public record Users(Path folder) {
         return digits.substring(digits.length() - PASSWORD_CHARACTERS);
     }
 
-    /** A key from which others descend is never put behind a mere password. */
+    /** A node's or a relay's key is never put behind a mere password. */
     Optional<Key> authenticate(Login login) {
         if (!login.user().matches("[a-z0-9_-]+")) {
             return Optional.empty();
@@ -31,8 +31,8 @@ public record Users(Path folder) {
         return Optional.of(folder.resolve(login.user() + ".key"))
                 .filter(Files::isRegularFile)
                 .map(KeyFile::read)
-                .filter(key ->
-                        key.root() == null && MessageDigest.isEqual(ascii(password(key)), ascii(login.password())));
+                .filter(key -> !key.grant().keepsCopy()
+                        && MessageDigest.isEqual(ascii(password(key)), ascii(login.password())));
     }
 
     private static byte[] ascii(String text) {

@@ -35,10 +35,18 @@ public final class Gate {
             return 0;
         }
 
-        /** Whether it knows enough of revocations to open that session, which it does not have at present. */
-        default boolean canVouchFor(long id, Grant grant) {
+        /** Whether it knows enough of revocations to open a session that it does not have, for a client that shows that pass. */
+        default boolean canVouchFor(Grant grant, long pass) {
             return true;
         }
+
+        /** What a client that is let in may later show to another node; 0 if nothing. */
+        default long passFor(Grant grant) {
+            return 0;
+        }
+
+        /** The Hello of that session gave no means of checking its tag. The server may say what it needs. */
+        default void refer(long id, long from) {}
     }
 
     private final long clusterId;
@@ -50,7 +58,7 @@ public final class Gate {
     private final Sessions sessions;
     private final HelloDecoder hello = new HelloDecoder();
 
-    /** {@code cookies} is a secret of this process, shared by the gates that hand clients to each other. */
+    /** {@code proofs} is asked while the Hello's trailing bytes are next in the wire, and may return null. {@code cookies} is a secret of this process, shared by the gates that hand clients to each other. */
     public Gate(
             long clusterId,
             Function<Grant, Secret> proofs,
@@ -73,9 +81,13 @@ public final class Gate {
         Grant grant = wire.read(hello)
                 ? Grant.decode(hello.keyId(), hello.role(), hello.firstClient(), hello.lastClient())
                 : null;
-        Secret proof = grant == null ? null : proofs.apply(grant);
-        if (proof == null) {
+        if (grant == null) {
             return false;
+        }
+        Secret proof = proofs.apply(grant);
+        if (proof == null) {
+            sessions.refer(hello.session(), from);
+            return true;
         }
         Seal seal = new Seal(proof);
         if (hello.clusterId() != clusterId || !wire.bears(seal)) {
@@ -105,7 +117,7 @@ public final class Gate {
         if (session != null && (!session.grant().equals(grant) || session.attempt() > hello.attempt())) {
             return;
         }
-        if (session == null && !sessions.canVouchFor(hello.session(), grant)) {
+        if (session == null && !sessions.canVouchFor(grant, hello.pass())) {
             reject(from, Rejection.OUT_OF_TOUCH);
             return;
         }
@@ -128,7 +140,8 @@ public final class Gate {
                 .nonce(session.nonce())
                 .attempt(session.attempt())
                 .shared(Wire.flag(sessions.sharesMemory(session.id())))
-                .datagramBytes(session.datagramBytes());
+                .datagramBytes(session.datagramBytes())
+                .pass(sessions.passFor(grant));
         wire.send(socket, from, seal);
     }
 

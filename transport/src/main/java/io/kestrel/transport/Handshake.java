@@ -15,8 +15,6 @@ public final class Handshake {
 
     private final long id;
     private final Key key;
-    private final Secret proof;
-    private final Seal seal;
     private final long server;
     private final Wire wire;
     private final Socket socket;
@@ -25,6 +23,10 @@ public final class Handshake {
     private final WelcomeDecoder welcome = new WelcomeDecoder();
     private final RejectDecoder reject = new RejectDecoder();
 
+    private Secret proof;
+    private Seal seal;
+    private byte[] ticket = {};
+    private long pass;
     private boolean running;
     private int attempt;
     private long cookie;
@@ -74,6 +76,19 @@ public final class Handshake {
         }
     }
 
+    /** From now on it proves its key with that secret, and shows that ticket, which may be empty. It must be started again. */
+    public void use(Secret newProof, byte[] newTicket) {
+        proof = newProof;
+        seal = new Seal(newProof);
+        ticket = newTicket;
+        running = false;
+    }
+
+    /** For a reader: what a node has given it, to show to one that is out of touch. */
+    public void showPass(long given) {
+        pass = given;
+    }
+
     /** The old session has spoken after all. Once a cookie has gone back it is too late: the server replaces it. */
     public void abandon() {
         running &= cookie != 0;
@@ -112,7 +127,9 @@ public final class Handshake {
                 .lastClient(grant.lastClient())
                 .attempt(attempt)
                 .shared(Wire.flag(offersSharedMemory))
-                .datagramBytes(wire.datagramBytes());
+                .datagramBytes(wire.datagramBytes())
+                .pass(pass);
+        wire.out().putBytes(wire.extend(ticket.length), ticket);
         wire.send(socket, target, seal);
         dueNs = nowNs + Math.min(MAX_RETRY_NS, FIRST_RETRY_NS << Math.min(tries++, TRIES_PER_COOKIE));
     }
@@ -154,6 +171,11 @@ public final class Handshake {
     /** Just after {@link #onDatagram} has returned a session: whether the server took up the shared memory. */
     public boolean sharesMemory() {
         return welcome.shared() != 0;
+    }
+
+    /** Just after {@link #onDatagram} has returned a session: the pass that a node gave, or 0. */
+    public long givenPass() {
+        return ticket.length == 0 ? welcome.pass() : 0;
     }
 
     public static boolean handles(int type) {

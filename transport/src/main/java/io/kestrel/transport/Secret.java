@@ -5,12 +5,14 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
+import javax.crypto.Cipher;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /** 256 secret bits, from which further secrets are derived one way. */
 public final class Secret {
     public static final int BYTES = 32;
+    public static final int WRAPPED_BYTES = BYTES + Long.BYTES;
 
     private final byte[] bytes;
 
@@ -52,11 +54,40 @@ public final class Secret {
         }
     }
 
+    /** Encrypts another secret under this one, with AES Key Wrap (RFC 3394). */
+    byte[] wrap(Secret other) {
+        try {
+            return keyWrap(Cipher.ENCRYPT_MODE).doFinal(other.bytes);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Null unless those bytes came from {@link #wrap} under this secret. */
+    Secret unwrap(byte[] wrapped) {
+        try {
+            return new Secret(keyWrap(Cipher.DECRYPT_MODE).doFinal(wrapped));
+        } catch (GeneralSecurityException _) {
+            return null;
+        }
+    }
+
+    private Cipher keyWrap(int mode) {
+        try {
+            Cipher cipher = Cipher.getInstance("AES/KW/NoPadding");
+            cipher.init(mode, new SecretKeySpec(bytes, "AES"));
+            return cipher;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("this JDK lacks AES Key Wrap", e);
+        }
+    }
+
     byte[] bytes() {
         return bytes;
     }
 
-    long firstWord() {
+    /** For a tag or a name of 64 bits. */
+    public long firstWord() {
         return ByteBuffer.wrap(bytes).getLong();
     }
 }

@@ -126,6 +126,16 @@ public final class Wire {
         return in.getLong(inOffset + HEADER_BYTES);
     }
 
+    /** How much of the open datagram lies between its header and its tag. */
+    public int bodyBytes() {
+        return inBytes - HEADER_BYTES;
+    }
+
+    /** Sends the open datagram on, unchanged. */
+    public void forward(Socket socket, long to) {
+        socket.send(to, in, inOffset, inBytes + Seal.TAG_BYTES);
+    }
+
     /** Points the decoder at the block; false if the datagram is too short for it. */
     public boolean read(MessageDecoderFlyweight decoder) {
         int blockBytes = decoder.sbeBlockLength();

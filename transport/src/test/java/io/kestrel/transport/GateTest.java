@@ -62,7 +62,7 @@ class GateTest {
 
     @Test
     void keyCannotWidenItsOwnGrant() {
-        handshake = start(new Key(42, new Grant(7, Grant.Role.PUBLISH, 0, 19), key.write(), key.read(), null));
+        handshake = start(new Key(42, new Grant(7, Grant.Role.PUBLISH, 0, 19), key.write(), null));
 
         toClient(toGate(hello(), ADDRESS, 0));
 
@@ -71,14 +71,21 @@ class GateTest {
     }
 
     @Test
-    void relayCanAdmitASubscriberButCannotPoseToANode() {
+    void ticketGivesARelayASecretThatIsWorthlessElsewhere() {
         Key relay = nodeKey.issue(new Grant(8, Grant.Role.RELAY, 0, 0));
+        Key otherRelay = nodeKey.issue(new Grant(10, Grant.Role.RELAY, 0, 0));
         Key subscriber = nodeKey.issue(new Grant(9, Grant.Role.SUBSCRIBE, 0, 0));
+        byte[] ticket = subscriber.ticketFor(relay);
 
-        assertThat(relay.readProof(subscriber.grant()).toHex())
-                .isEqualTo(subscriber.read().toHex());
-        assertThat(Key.proof(relay.root(), nodeKey.grant()).toHex())
-                .isNotEqualTo(nodeKey.read().toHex());
+        assertThat(relay.root()).isNull();
+        assertThat(relay.openTicket(subscriber.grant(), ticket).toHex())
+                .isEqualTo(subscriber.readAt(relay.grant()).toHex())
+                .isNotIn(
+                        subscriber.readAt(otherRelay.grant()).toHex(),
+                        subscriber.read().toHex(),
+                        nodeKey.read().toHex());
+        assertThat(otherRelay.openTicket(subscriber.grant(), ticket)).isNull();
+        assertThat(relay.openTicket(nodeKey.grant(), ticket)).isNull();
     }
 
     @Test

@@ -27,13 +27,12 @@ public final class KeyFile {
                     role(table),
                     client(table, "first_client"),
                     client(table, "last_client"));
-            boolean hasRoot = grant.role() == Grant.Role.NODE || grant.role() == Grant.Role.RELAY;
+            // Older files have a secret named read, and a relay's the root of all those. Neither opens anything now.
             return new Key(
                     Toml.identifier(table, "cluster"),
                     grant,
                     secret(table, "write"),
-                    secret(table, "read"),
-                    hasRoot ? secret(table, "root") : null);
+                    grant.role() == Grant.Role.NODE ? secret(table, "root") : null);
         });
     }
 
@@ -47,15 +46,13 @@ public final class KeyFile {
                 first_client = %s
                 last_client = %s
                 write = "%s"
-                read = "%s"
                 """.formatted(
                         Toml.quote(key.clusterId()),
                         Toml.quote(grant.keyId()),
                         grant.role().name().toLowerCase(Locale.ROOT),
                         grant.firstClient(),
                         grant.lastClient(),
-                        key.write().toHex(),
-                        key.read().toHex());
+                        key.write().toHex());
         String root =
                 key.root() == null ? "" : "root = " + Toml.quote(key.root().toHex()) + "\n";
         Toml.write(file, text + root, "rw-------");

@@ -1,0 +1,131 @@
+package io.kestrel.server;
+
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Rejection;
+import io.kestrel.transport.Seal;
+import io.kestrel.transport.Secret;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.RejectEncoder;
+import io.kestrel.transport.wire.TicketEncoder;
+import io.kestrel.transport.wire.TicketRequestDecoder;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * Checks readers' keys on a node, and issues their passes and their tickets for relays.
+ *
+ * <p>A node that is out of touch cannot tell a cluster without a majority from one that has revoked a key behind its back. So
+ * it issues no ticket, and lets in only a reader with a <em>pass</em>: a tag that any node gives to a reader that it lets in, and
+ * that the key does not reveal. Such a reader is carrying on, as it could in a session that it had kept open.
+ */
+final class NodeAuth implements ReaderAuth {
+    /** Every reader of a relay renews its ticket every few seconds, and making one leaves kilobytes of garbage. */
+    private static final int MAX_CACHED = 2048;
+
+    private record Pair(Grant reader, Grant relay) {}
+
+    private record Issued(Seal seal, byte[] ticket, long pass) {}
+
+    private final Feed feed;
+    private final Wire wire;
+    private final Key nodeKey;
+    private final SequencedMap<Pair, Issued> cache = new LinkedHashMap<>();
+    private final TicketRequestDecoder request = new TicketRequestDecoder();
+    private final TicketEncoder answer = new TicketEncoder();
+
+    NodeAuth(Feed feed, Key nodeKey) {
+        this.feed = feed;
+        this.wire = feed.wire;
+        this.nodeKey = nodeKey;
+    }
+
+    @Override
+    public Secret proofOf(Grant reader) {
+        return wire.restBytes() == 0 ? nodeKey.issue(reader).read() : null;
+    }
+
+    @Override
+    public Grant relay() {
+        return null;
+    }
+
+    /** A node's key cannot be revoked, and an operator must be able to read what is committed when there is no majority. */
+    @Override
+    public boolean admitsOutOfTouch(Grant reader, long pass) {
+        return reader.role() == Grant.Role.NODE || reader.role() == Grant.Role.ADMIN || pass == passFor(reader);
+    }
+
+    @Override
+    public long passFor(Grant reader) {
+        return nodeKey.root().derive("pass", reader.keyId()).firstWord() | 1;
+    }
+
+    @Override
+    public boolean onRequest(int type, long from, long nowNs) {
+        Grant reader = wire.read(request)
+                ? Grant.decode(request.keyId(), request.role(), request.firstClient(), request.lastClient())
+                : null;
+        if (reader == null || reader.role() == Grant.Role.NODE) {
+            return false;
+        }
+        Grant relay = new Grant(
+                request.relayKeyId(), Grant.Role.RELAY, request.relayFirstClient(), request.relayLastClient());
+        Pair pair = new Pair(reader, relay);
+        Issued issued = cache.get(pair);
+        Seal seal =
+                issued != null ? issued.seal : new Seal(nodeKey.issue(reader).read());
+        if (request.clusterId() != nodeKey.clusterId() || !wire.bears(seal)) {
+            reject(
+                    from,
+                    request.clusterId() != nodeKey.clusterId() ? Rejection.OTHER_CLUSTER : Rejection.BAD_KEY,
+                    feed.hintSeal);
+            return false;
+        }
+        Rejection rejection = screen(reader, relay);
+        if (rejection != null) {
+            reject(from, rejection, seal);
+        } else {
+            send(from, relay, issued != null ? issued : issue(pair, seal));
+        }
+        return true;
+    }
+
+    private Rejection screen(Grant reader, Grant relay) {
+        Rejection ofReader = feed.outlets.screen(reader);
+        if (ofReader != null) {
+            return ofReader;
+        }
+        if (feed.outlets.isRevoked(relay)) {
+            return Rejection.RELAY_REVOKED;
+        }
+        return feed.absence.isInTouch() ? null : Rejection.OUT_OF_TOUCH;
+    }
+
+    private Issued issue(Pair pair, Seal seal) {
+        byte[] ticket = nodeKey.issue(pair.reader).ticketFor(nodeKey.issue(pair.relay));
+        Issued issued = new Issued(seal, ticket, passFor(pair.reader));
+        cache.put(pair, issued);
+        if (cache.size() > MAX_CACHED) {
+            cache.pollFirstEntry();
+        }
+        return issued;
+    }
+
+    private void send(long to, Grant relay, Issued issued) {
+        wire.begin(answer)
+                .session(request.session())
+                .echoNs(request.timeNs())
+                .relayKeyId(relay.keyId())
+                .relayFirstClient(relay.firstClient())
+                .relayLastClient(relay.lastClient())
+                .pass(issued.pass);
+        wire.out().putBytes(wire.extend(issued.ticket.length), issued.ticket);
+        wire.send(feed.socket, to, issued.seal);
+    }
+
+    private void reject(long to, Rejection rejection, Seal seal) {
+        wire.begin(new RejectEncoder()).session(request.session()).reason(rejection.ordinal());
+        wire.send(feed.socket, to, seal);
+    }
+}
