@@ -78,6 +78,14 @@
     <field name="relayLastClient" id="5" type="int32"/>
     <field name="pass" id="6" type="int64"/>
   </sbe:message>
+  <sbe:message name="Receipt" id="9" blockLength="80" description="From a relay to a node, and back with the proof; as long as a TicketRequest">
+    <field name="session" id="1" type="int64"/>
+    <field name="revokedKeyId" id="2" type="int64"/>
+    <field name="proof" id="3" type="int64"/>
+    <field name="relayKeyId" id="4" type="int64"/>
+    <field name="relayFirstClient" id="5" type="int32"/>
+    <field name="relayLastClient" id="6" type="int32"/>
+  </sbe:message>
 
   <!-- Between a connection and a lane, both ways. -->
   <sbe:message name="Piece" id="10" description="Followed by the gaps, then by bytes of the pipe">
@@ -265,6 +273,10 @@
     <field name="cutAt" id="18" type="int64" description="Where the sender's log breaks off, if it has a statedCommit"/>
     <field name="statedCommit" id="19" type="int64" description="How far sound batches beyond that break say the stream was committed; or 0"/>
     <field name="beforeImport" id="20" type="int8" description="If it has just copied from the cold tier: 1 if its disk was intact until then, 2 if it also had standing"/>
+  </sbe:message>
+  <sbe:message name="Revocations" id="42" description="Under the same key as an Announcement. Followed by IDs of revoked keys">
+    <field name="sender" id="1" type="int32"/>
+    <field name="epoch" id="2" type="int32"/>
   </sbe:message>
 
   <!-- With a node's first port, without a session. The Inquiry is padded to the size of its answer. -->

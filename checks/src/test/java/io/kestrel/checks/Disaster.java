@@ -54,6 +54,7 @@ final class Disaster {
     final List<Site> sites;
     final Machine outside;
     final Cluster cluster;
+    final Program relay;
 
     private final Key nodeKey;
     private final Machine relayHost;
@@ -89,7 +90,7 @@ final class Disaster {
                 42, addresses, List.of(relayHost.address(8000)), settings(hasColdTier, retentionNs, SEGMENT_BYTES));
         sites.forEach(Site::format);
         sites.forEach(Site::start);
-        Program relay = relayHost.start("relay");
+        relay = relayHost.start("relay");
         new Relay(
                         relay.host(),
                         cluster,

@@ -197,6 +197,29 @@ class RevocationTest {
         loseSourceAndMajority(rig.follower(), rig.leader());
     }
 
+    @Test
+    void readerThatHasOnlyUsedSharedMemoryTurnsToANodeThatHasSinceRestarted() {
+        Sender sender = new Sender(rig, rig.outside, LEAKED).awaitOpen();
+        rig.world.runFor(World.SECOND);
+        int leader = rig.leader();
+        Program program = rig.hosts.get(rig.follower()).start("subscriber");
+        List<Long> read = new ArrayList<>();
+        Subscriber reader = rig.subscribe(program, From.LIVE, Subscriber.Options.DEFAULTS, it -> read.add(it.seq()));
+        rig.world.runFor(15 * World.SECOND);
+        assertThat(reader.via()).isEqualTo(Via.SHM);
+        program.pause();
+        rig.programs[rig.follower()].kill();
+        sender.publish(100);
+        rig.world.runFor(World.SECOND);
+        IntStream.range(0, Rig.NODES).forEach(id -> rig.programs[id].kill());
+        rig.start(leader);
+        rig.world.runFor(4 * World.SECOND);
+
+        program.resume();
+
+        rig.await("it has read everything", () -> read.size() == 100);
+    }
+
     private void loseSourceAndMajority(int firstChoice, int secondChoice) {
         Sender sender = publishOnce(false);
         Receiver reader =

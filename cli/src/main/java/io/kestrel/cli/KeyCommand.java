@@ -146,6 +146,7 @@ final class KeyCommand {
                         "A key cannot revoke itself; make another admin key, and pass it with --key.");
             }
             new Operator(client.cluster(), revoker()).command(connection -> connection.revoke(keyId), timeout);
+            RevokedKeysFile.beside(client.file()).add(keyId);
             String id = HexFormat.of().toHexDigits(keyId);
             output.print("Revoked key " + id + ".", Output.object().put("revoked", id));
         }

@@ -14,11 +14,13 @@ import io.kestrel.server.Node;
 import io.kestrel.server.StartMode;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.Worker;
 import io.kestrel.transport.os.IsolationSwitch;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -88,6 +90,8 @@ final class NodeCommand implements Runnable {
         Cluster cluster = ClusterFile.forNode(options.cluster(), options.node("--id", id));
         long address = cluster.peerAddress(id);
         Key key = options.nodeKey(keyFile);
+        long[] revoked =
+                mode.acceptsLoss() ? RevokedKeysFile.beside(options.file()).read() : new long[0];
         CompletableFuture<Void> stop = Termination.intercept();
         boolean wantsRehearsal = cluster.settings().spinNs() > 0;
         // A node that returns is missed, and falls further behind with each moment, so it rehearses once it is level.
@@ -103,7 +107,7 @@ final class NodeCommand implements Runnable {
                 Node node = new Node(Hosts.of(cluster), cluster, key, id, impaired(disk, cluster), store, mode);
                 MetricsServer metrics = new MetricsServer(
                         address, Metrics.of(node), () -> node.state().isReady(cluster.settings()));
-                Crew _ = new Crew(node.workers(), cluster.settings());
+                Crew _ = new Crew(workers(node, revoked), cluster.settings());
                 store) {
             output.print(
                     "Node " + id + " runs at " + Address.toString(address) + "; metrics are at " + metrics.url() + ".",
@@ -118,6 +122,11 @@ final class NodeCommand implements Runnable {
             stop.join();
             handOver(node);
         }
+    }
+
+    private static List<Worker> workers(Node node, long[] revoked) {
+        node.rememberRevoked(revoked);
+        return node.workers();
     }
 
     private StartMode mode() {

@@ -112,7 +112,7 @@ final class RelayTicket {
 
     private void ask(long relayKeyId, int relayFirstClient, int relayLastClient, long nowNs) {
         Grant grant = key.grant();
-        wire.begin(request)
+        wire.beginPadded(request)
                 .session(handshake.id())
                 .timeNs(nowNs)
                 .relayKeyId(relayKeyId)

@@ -6,14 +6,13 @@ import io.kestrel.log.Checkpoint;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
-import org.agrona.collections.LongHashSet;
 
 /**
  * All that is derived from the log: the client table, the epochs and the revoked keys. Every node applies every batch,
@@ -49,8 +48,11 @@ public final class Ledger implements Appender.Checkpoints {
     /** By key, the positions of the revocations that a new leader might yet cut from the log. */
     private final Long2LongHashMap uncommittedRevocations = new Long2LongHashMap(-1);
 
-    private volatile LongHashSet revokedKeys = new LongHashSet();
-    private volatile LongHashSet keysRevokedForGood = new LongHashSet();
+    private final RevokedKeys revokedKeys = new RevokedKeys();
+
+    /** No position in {@link #uncommittedRevocations} is lower. */
+    private long firstUncommittedRevocation = Long.MAX_VALUE;
+
     private Client lastFound;
     private long recentInAll;
     private long commit;
@@ -87,6 +89,10 @@ public final class Ledger implements Appender.Checkpoints {
         return revoked.size() < maxRevoked + (mayUseReserve ? maxRevoked / 2 : 0);
     }
 
+    public RevokedKeys revokedKeys() {
+        return revokedKeys;
+    }
+
     /** For any thread. */
     public boolean isRevoked(long keyId) {
         return revokedKeys.contains(keyId);
@@ -94,7 +100,7 @@ public final class Ledger implements Appender.Checkpoints {
 
     /** For any thread: whether the key's revocation is known to be committed, so that its holder may be told. */
     public boolean isRevokedForGood(long keyId) {
-        return keysRevokedForGood.contains(keyId);
+        return revokedKeys.containsForGood(keyId);
     }
 
     /** How far this log is known to be committed. */
@@ -104,19 +110,19 @@ public final class Ledger implements Appender.Checkpoints {
 
     public void onCommit(long position) {
         commit = Math.max(commit, position);
-        if (!uncommittedRevocations.isEmpty() && uncommittedRevocations.values().removeIfLong(at -> at < commit)) {
-            publishRevoked();
+        if (commit > firstUncommittedRevocation) {
+            commitRevocations();
         }
     }
 
-    /** Forgets everything. The next batch must start a segment, and its checkpoint is then believed. */
+    /** Forgets everything but the keys that are revoked for good. The next batch must start a segment, and its checkpoint is then believed. */
     public void clear(long start) {
         byId.clear();
         clients.clear();
+        revokedKeys.onDropped(revoked.toLongArray());
         revoked.clear();
         uncommittedRevocations.clear();
         epochs.clear();
-        publishRevoked();
         lastFound = null;
         recentInAll = 0;
         commit = start;
@@ -201,11 +207,14 @@ public final class Ledger implements Appender.Checkpoints {
     }
 
     public void onRevocation(long keyId, long position) {
+        revoked.addLong(keyId);
+        revokedKeys.onLogged(keyId);
         if (position >= commit) {
             uncommittedRevocations.put(keyId, position);
+            firstUncommittedRevocation = Math.min(firstUncommittedRevocation, position);
+        } else {
+            revokedKeys.onCommitted(keyId);
         }
-        revoked.addLong(keyId);
-        publishRevoked();
     }
 
     /** Takes the batches of a truncated tail, oldest first. The first mention of a client says what it was before. */
@@ -221,7 +230,7 @@ public final class Ledger implements Appender.Checkpoints {
             } else if (batch.type() == Frame.REVOCATION) {
                 revoked.removeLong(batch.seq());
                 uncommittedRevocations.remove(batch.seq());
-                publishRevoked();
+                revokedKeys.onDropped(batch.seq());
             }
         }
     }
@@ -293,21 +302,19 @@ public final class Ledger implements Appender.Checkpoints {
         for (int left = buffer.getInt(counts + 8); left > 0; left--, at += Long.BYTES) {
             revoked.addLong(buffer.getLong(at));
         }
-        publishRevoked();
+        revokedKeys.onLogged(revoked.toLongArray());
+        revokedKeys.onCommitted(revoked.toLongArray());
     }
 
-    /** Other threads read the sets, so they are replaced and never changed. */
-    private void publishRevoked() {
-        LongHashSet keys = new LongHashSet(revoked.size(), Hashing.DEFAULT_LOAD_FACTOR, false);
-        LongHashSet forGood = new LongHashSet(revoked.size(), Hashing.DEFAULT_LOAD_FACTOR, false);
-        revoked.forEachOrderedLong(key -> {
-            keys.add(key);
-            if (!uncommittedRevocations.containsKey(key)) {
-                forGood.add(key);
-            }
-        });
-        revokedKeys = keys;
-        keysRevokedForGood = forGood;
+    private void commitRevocations() {
+        long[] keys = uncommittedRevocations.keySet().stream()
+                .mapToLong(Long::longValue)
+                .filter(key -> uncommittedRevocations.get(key) < commit)
+                .toArray();
+        Arrays.stream(keys).forEach(uncommittedRevocations::remove);
+        revokedKeys.onCommitted(keys);
+        firstUncommittedRevocation =
+                uncommittedRevocations.isEmpty() ? Long.MAX_VALUE : uncommittedRevocations.minValue();
     }
 
     private Client add(int id) {

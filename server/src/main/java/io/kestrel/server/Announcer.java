@@ -8,6 +8,8 @@ import io.kestrel.log.History;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.AnnouncementDecoder;
 import io.kestrel.transport.wire.AnnouncementEncoder;
+import io.kestrel.transport.wire.RevocationsDecoder;
+import io.kestrel.transport.wire.RevocationsEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -74,11 +76,40 @@ final class Announcer {
             out.founders(peer, own.founding().founder(peer));
         }
         own.history().write(wire.out(), wire.extend(own.history().bytes()));
+        sendToPeers();
+    }
+
+    private void sendToPeers() {
         for (int peer = 0; peer < heard.length; peer++) {
             if (peer != node.id()) {
                 peers.send(node.cluster().peerAddress(peer), peers.announcementSeal, peers.challenges.of(peer));
             }
         }
+    }
+
+    /** Tells the peers of keys that are revoked, and that their logs may lack. */
+    void announceRevoked(long[] keyIds) {
+        Wire wire = peers.wire;
+        for (int next = 0; next < keyIds.length; ) {
+            wire.begin(new RevocationsEncoder()).sender(node.id()).epoch(0);
+            int end = Math.min(
+                    keyIds.length,
+                    next
+                            + (wire.roomWithin(wire.agreeOn(Wire.USUAL_DATAGRAM_BYTES)) - Wire.TRAILER_BYTES)
+                                    / Long.BYTES);
+            for (; next < end; next++) {
+                wire.out().putLong(wire.extend(Long.BYTES), keyIds[next]);
+            }
+            sendToPeers();
+        }
+    }
+
+    /** The keys in the open datagram, which is a peer's and fresh. */
+    long[] readRevoked() {
+        Wire wire = peers.wire;
+        long[] keyIds = new long[wire.read(new RevocationsDecoder()) ? wire.restBytes() / Long.BYTES : 0];
+        Arrays.setAll(keyIds, i -> wire.in().getLong(wire.restOffset() + i * Long.BYTES));
+        return keyIds;
     }
 
     /** Takes the open datagram, which is a peer's and fresh. Returns false if it is malformed. */

@@ -26,6 +26,7 @@ import io.kestrel.transport.wire.MatchDecoder;
 import io.kestrel.transport.wire.ProbeDecoder;
 import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
+import io.kestrel.transport.wire.RevocationsDecoder;
 import io.kestrel.transport.wire.TakeOverDecoder;
 import io.kestrel.transport.wire.VoteDecoder;
 import io.kestrel.transport.wire.WantDecoder;
@@ -319,7 +320,7 @@ final class Core implements Worker, Election.Member {
     private boolean onPeer(int type) {
         int sender = (int) wire.session();
         int epoch = (int) (wire.session() >>> Integer.SIZE);
-        boolean isAnnouncement = type == AnnouncementDecoder.TEMPLATE_ID;
+        boolean isAnnouncement = type == AnnouncementDecoder.TEMPLATE_ID || type == RevocationsDecoder.TEMPLATE_ID;
         if (!peers.isPeer(sender)
                 || !wire.bears(isAnnouncement ? peers.announcementSeal : peers.seal)
                 || !wire.readTrailer()) {
@@ -330,7 +331,7 @@ final class Core implements Worker, Election.Member {
             return true;
         }
         if (isAnnouncement) {
-            return lossAcceptance.onAnnouncement(nowNs);
+            return lossAcceptance.onAnnouncement(type, nowNs);
         }
         if (type == CanvassDecoder.TEMPLATE_ID || type == VoteDecoder.TEMPLATE_ID) {
             return type == CanvassDecoder.TEMPLATE_ID ? onCanvass() : onVote();

@@ -29,9 +29,11 @@ import io.kestrel.transport.wire.DemandDecoder;
 import io.kestrel.transport.wire.HelloDecoder;
 import io.kestrel.transport.wire.LoanEncoder;
 import io.kestrel.transport.wire.OfferEncoder;
+import io.kestrel.transport.wire.ReceiptDecoder;
 import io.kestrel.transport.wire.SeekDecoder;
 import io.kestrel.transport.wire.SupplyEncoder;
 import io.kestrel.transport.wire.TicketRequestDecoder;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
@@ -57,9 +59,10 @@ final class Feed implements Worker {
     /** The link's bucket holds little, so a feed that waits for it must look often. */
     private static final long LINK_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
-    /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. */
+    /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. Only a relay needs {@code nodeFeeds}. */
     record Station(
             Key key,
+            List<Long> nodeFeeds,
             Switchboard switchboard,
             TermBuffers terms,
             Shelf shelf,
@@ -145,7 +148,9 @@ final class Feed implements Worker {
         this.outlets = new Outlets(this, station.ledger);
         Key key = station.key;
         this.hintSeal = new Seal(switchboard.cookies.derive("reject"));
-        this.auth = isRelay() ? new RelayAuth(this, key, network.open(0), nowNs) : new NodeAuth(this, key);
+        this.auth = isRelay()
+                ? new RelayAuth(this, station, network.open(0), host.random().nextLong(), nowNs)
+                : new NodeAuth(this, key, station.ledger.revokedKeys());
         this.gate = new Gate(key.clusterId(), auth::proofOf, switchboard.cookies, host.random(), wire, socket, outlets);
     }
 
@@ -230,7 +235,7 @@ final class Feed implements Worker {
         boolean understood = switch (type) {
             case Wire.MALFORMED -> false;
             case HelloDecoder.TEMPLATE_ID -> gate.onHello(from, nowNs);
-            case TicketRequestDecoder.TEMPLATE_ID -> auth.onRequest(type, from, nowNs);
+            case TicketRequestDecoder.TEMPLATE_ID, ReceiptDecoder.TEMPLATE_ID -> auth.onRequest(type, from, nowNs);
             default -> onSessionDatagram(type, outlets.get(wire.session()));
         };
         if (!understood) {

@@ -15,6 +15,7 @@ import io.kestrel.server.replay.ColdReaderPool;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.tiering.ColdTierJanitor;
 import io.kestrel.server.tiering.PeerArchives;
+import io.kestrel.server.tiering.StoredRevocations;
 import io.kestrel.server.tiering.Tiering;
 import io.kestrel.server.tiering.UploadLease;
 import io.kestrel.server.tiering.UploadWindow;
@@ -76,6 +77,12 @@ final class Keeping implements Retention.Custody {
                         ::advance));
         if (store != null) {
             workers.add(chore("disk-cold-check", _ -> coldTierCheck::advance));
+            StoredRevocations revocations =
+                    new StoredRevocations(node, store, storage.guard::identity, storage.ledger.revokedKeys());
+            if (storage.mode.acceptsLoss()) {
+                revocations.read();
+            }
+            workers.add(chore("disk-cold-keys", _ -> revocations::advance));
             Tiering tiering = new Tiering(
                     storage::reclaimReader,
                     storage.terms,

@@ -208,6 +208,7 @@ final class Leader {
         }
         if (!handover.isUnderWay() && replica.ledger.epochs().last() == reign.epoch) {
             if (coldTierCheck.letsClientsIn(replica.end())) {
+                work += sequencer.restoreRevocation();
                 work += sequencer.sequence(nowNs);
             } else {
                 sequencer.restate(nowNs);

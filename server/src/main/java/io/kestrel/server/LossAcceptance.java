@@ -5,10 +5,12 @@ import io.kestrel.archive.Segments;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.server.Announcement.BeforeImport;
 import io.kestrel.server.Announcement.Founding;
+import io.kestrel.transport.wire.RevocationsDecoder;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -110,7 +112,11 @@ final class LossAcceptance {
     }
 
     /** Takes the open datagram. Returns false if it is malformed. */
-    boolean onAnnouncement(long nowNs) {
+    boolean onAnnouncement(int type, long nowNs) {
+        if (type == RevocationsDecoder.TEMPLATE_ID) {
+            replica.ledger.revokedKeys().remember(announcer.readRevoked());
+            return true;
+        }
         return announcer.onDatagram(nowNs);
     }
 
@@ -139,6 +145,7 @@ final class LossAcceptance {
             Announcement own = announcement(nowNs);
             hasKeptLeader = announcedLeader && own.hasLeader();
             announcedLeader = own.hasLeader();
+            announceRevoked(own, nowNs);
             announcer.announce(own, nowNs);
             requireUsableCopy(nowNs);
             Survivors survivors =
@@ -147,6 +154,13 @@ final class LossAcceptance {
                 review(survivors, nowNs);
             }
         }
+    }
+
+    /** A log of another history may lack any of them, even one that this node does not know to be committed. */
+    private void announceRevoked(Announcement own, long nowNs) {
+        RevokedKeys revoked = replica.ledger.revokedKeys();
+        boolean isOfOne = announcer.ofOtherHistories(own.history(), nowNs).isEmpty();
+        announcer.announceRevoked(isOfOne ? revoked.unlogged() : revoked.all());
     }
 
     private Announcement announcement(long nowNs) {
@@ -389,7 +403,7 @@ final class LossAcceptance {
         List<Integer> absent = absent(how.founders().subList(0, node.cluster().size()));
         LOG.warn(
                 "The loss is accepted. The longest copy within reach{} has {} messages that are known to be committed, up to position {}.{} Whatever else was"
-                        + " sequenced after that is lost, revocations of keys included: {}.{} A new history goes on from"
+                        + " sequenced after that is lost, as is any revocation of which no other record is left: {}.{} A new history goes on from"
                         + " position {}",
                 how.fromStore() ? ", the cold tier's," : "",
                 next.jumps().getLast().messages(),

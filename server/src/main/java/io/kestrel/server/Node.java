@@ -18,6 +18,7 @@ import io.kestrel.client.Settings;
 import io.kestrel.client.Upstream;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
+import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.log.Counters;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
@@ -58,6 +59,7 @@ public final class Node implements AutoCloseable {
 
     private Core core;
     private Vitals vitals;
+    private RevokedKeys revoked;
 
     /**
      * Binds the node's ports and recovers its log. It stays recovering unless the disk can be shown to be current.
@@ -136,6 +138,11 @@ public final class Node implements AutoCloseable {
         return vitals.state(false);
     }
 
+    /** For any thread: the operator's word that those keys were revoked, whatever the log says. */
+    public void rememberRevoked(long[] keyIds) {
+        revoked.remember(keyIds);
+    }
+
     /** For any thread: hands over if this node leads, and keeps it from standing again. */
     public void retire() {
         core.retire();
@@ -175,6 +182,7 @@ public final class Node implements AutoCloseable {
         }
         Storage storage = new Storage(node, disk, store, mode);
         peers.enter(storage.history());
+        revoked = storage.ledger.revokedKeys();
         resources.add(storage::close);
         Segments segments = storage.segments;
         TermBuffers terms = storage.terms;
@@ -188,6 +196,7 @@ public final class Node implements AutoCloseable {
         }
         Feed.Station station = new Feed.Station(
                 node.key(),
+                List.of(),
                 new Switchboard(host, settings, feedAddresses),
                 terms,
                 segments,

@@ -1,11 +1,14 @@
 package io.kestrel.server;
 
+import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Seal;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.ReceiptDecoder;
+import io.kestrel.transport.wire.ReceiptEncoder;
 import io.kestrel.transport.wire.RejectEncoder;
 import io.kestrel.transport.wire.TicketEncoder;
 import io.kestrel.transport.wire.TicketRequestDecoder;
@@ -30,11 +33,13 @@ final class NodeAuth implements ReaderAuth {
     private final Feed feed;
     private final Wire wire;
     private final Key nodeKey;
+    private final RevokedKeys revoked;
     private final SequencedMap<Pair, Issued> cache = new LinkedHashMap<>();
     private final TicketRequestDecoder request = new TicketRequestDecoder();
     private final TicketEncoder answer = new TicketEncoder();
 
-    NodeAuth(Feed feed, Key nodeKey) {
+    NodeAuth(Feed feed, Key nodeKey, RevokedKeys revoked) {
+        this.revoked = revoked;
         this.feed = feed;
         this.wire = feed.wire;
         this.nodeKey = nodeKey;
@@ -63,6 +68,36 @@ final class NodeAuth implements ReaderAuth {
 
     @Override
     public boolean onRequest(int type, long from, long nowNs) {
+        return type == ReceiptDecoder.TEMPLATE_ID ? onReceipt(from) : onTicketRequest(from);
+    }
+
+    /** See {@link Receipts}. A proof is good whoever brings it, even a relay that has been revoked itself. */
+    private boolean onReceipt(long from) {
+        ReceiptDecoder in = new ReceiptDecoder();
+        if (!wire.read(in)) {
+            return false;
+        }
+        Grant relay = new Grant(in.relayKeyId(), Grant.Role.RELAY, in.relayFirstClient(), in.relayLastClient());
+        Seal seal = new Seal(nodeKey.issue(relay).read());
+        if (!wire.bears(seal)) {
+            return false;
+        }
+        long keyId = in.revokedKeyId();
+        long proof = nodeKey.root().derive("revoked", keyId).firstWord() | 1;
+        if (in.proof() == proof) {
+            revoked.remember(keyId);
+        }
+        if (revoked.containsForGood(keyId)) {
+            wire.beginPadded(new ReceiptEncoder())
+                    .session(in.session())
+                    .revokedKeyId(keyId)
+                    .proof(proof);
+            wire.send(feed.socket, from, seal);
+        }
+        return true;
+    }
+
+    private boolean onTicketRequest(long from) {
         Grant reader = wire.read(request)
                 ? Grant.decode(request.keyId(), request.role(), request.firstClient(), request.lastClient())
                 : null;

@@ -261,7 +261,7 @@ final class Registrar {
             if (argument == epoch) {
                 stepDown.to(client);
             }
-        } else if (!ledger.isRevoked(argument)) {
+        } else if (!ledger.isRevoked(argument) || ledger.revokedKeys().isUnlogged(argument)) {
             if (!ledger.hasRoomForRevocation(client == Request.FROM_RESERVE)) {
                 return Answer.FULL;
             }

@@ -52,8 +52,10 @@ public final class Relay implements AutoCloseable {
             DiskScheduler scheduler = new DiskScheduler(clock, settings, terms::commit, counters);
             ArchiveReader archive =
                     new ArchiveReader(host, terms, Shelf.NONE, settings.geometry(), scheduler, null, _ -> -1);
+            List<Long> ofTheNodes = cluster.feeds(0, host.random());
             Feed.Station station = new Feed.Station(
                     key,
+                    ofTheNodes,
                     new Switchboard(host, settings, List.of(listenAddress)),
                     terms,
                     Shelf.NONE,
@@ -62,7 +64,6 @@ public final class Relay implements AutoCloseable {
                     null);
             Feed feed = new Feed(host, settings, feedNetwork, socket, station, archive, counters);
             List<Long> feeds = new ArrayList<>(upstreams);
-            List<Long> ofTheNodes = cluster.feeds(0, host.random());
             ofTheNodes.stream().filter(node -> !upstreams.contains(node)).forEach(feeds::add);
             Network network = resources.network();
             // Or a relay that started before its parent would stay on a node, and the tree would flatten.

@@ -9,6 +9,7 @@ import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.ReceiptDecoder;
 import io.kestrel.transport.wire.RejectEncoder;
 import io.kestrel.transport.wire.TicketRequestDecoder;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,7 @@ import org.agrona.collections.IntHashSet;
 /**
  * Checks readers' keys on a relay, whose own key reveals none of theirs. A reader shows a ticket from a node. It may reach no
  * node itself, so the relay forwards its request towards one, and the answer back, without being able to check or alter either.
+ * It does the same for other relays' {@link Receipts}.
  */
 final class RelayAuth implements ReaderAuth {
     /** A request whose route is overwritten before its answer comes is sent again by its reader. */
@@ -36,6 +38,7 @@ final class RelayAuth implements ReaderAuth {
     /** The feed's own socket may be on an interface that leads to no node. */
     private final Socket uplink;
 
+    private final Receipts receipts;
     private final TokenBucket strangers;
     /** Those of the relays that have been let in, which limit their own strangers. */
     private final IntHashSet relayHosts = new IntHashSet();
@@ -49,10 +52,11 @@ final class RelayAuth implements ReaderAuth {
     private volatile long source;
     private long pollDueNs = Long.MIN_VALUE;
 
-    RelayAuth(Feed feed, Key key, Socket uplink, long nowNs) {
+    RelayAuth(Feed feed, Feed.Station station, Socket uplink, long nonce, long nowNs) {
         this.feed = feed;
         this.wire = feed.wire;
-        this.key = key;
+        this.key = station.key();
+        this.receipts = new Receipts(key, station.ledger().revokedKeys(), station.nodeFeeds(), wire, uplink, nonce);
         this.uplink = uplink;
         this.strangers = new TokenBucket(STRANGERS_PER_SECOND, STRANGERS_PER_SECOND, nowNs);
     }
@@ -128,6 +132,7 @@ final class RelayAuth implements ReaderAuth {
         if (isIdle || nowNs >= pollDueNs) {
             pollDueNs = nowNs + BUSY_POLL_NS;
             uplink.receive(answers);
+            receipts.poll(source, feed.absence.isInTouch(), nowNs);
         }
     }
 
@@ -143,8 +148,10 @@ final class RelayAuth implements ReaderAuth {
 
     /** One answer to a request, and no longer than it. */
     private void onAnswer(long from, DirectBuffer buffer, int offset, int length) {
-        if (wire.open(buffer, offset, length) == Wire.MALFORMED
-                || wire.bodyBytes() > TicketRequestDecoder.BLOCK_LENGTH) {
+        int type = wire.open(buffer, offset, length);
+        if (type == Wire.MALFORMED
+                || wire.bodyBytes() > TicketRequestDecoder.BLOCK_LENGTH
+                || (type == ReceiptDecoder.TEMPLATE_ID && receipts.onReceipt())) {
             return;
         }
         int route = Hashing.hash(wire.session(), ROUTES - 1);

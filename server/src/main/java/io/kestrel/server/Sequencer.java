@@ -136,6 +136,22 @@ final class Sequencer {
         return true;
     }
 
+    /** Appends a revocation that the log has lost, if there is one and it fits. Its key is kept out meanwhile. */
+    int restoreRevocation() {
+        long[] unlogged = ledger.revokedKeys().unlogged();
+        if (unlogged.length == 0
+                || !ledger.hasRoomForRevocation(true)
+                || appender.position() >= Math.min(bufferLimit(), replica.commit() + maxUncommittedBytes)) {
+            return 0;
+        }
+        long keyId = unlogged[0];
+        ledger.onRevocation(keyId, appender.claim(Frame.REVOCATION, 0, keyId, 0));
+        appender.flush();
+        unstatedEnd = replica.end();
+        replica.onAppended();
+        return 1;
+    }
+
     /** Takes what the lanes have, as one batch. Returns 0 if there is no reason to call again at once. */
     int sequence(long nowNs) {
         if (nowNs < restUntilNs) {

@@ -17,7 +17,7 @@ public final class Wire {
     /** At the least MTU of IPv4. */
     private static final int MIN_DATAGRAM_BYTES = 548;
     /** At Ethernet's MTU. So much is taken whatever the setting, as an inquiry has no handshake in which to agree on less. */
-    private static final int USUAL_DATAGRAM_BYTES = 1472;
+    public static final int USUAL_DATAGRAM_BYTES = 1472;
 
     private final int datagramBytes;
     private final int maxReceivedBytes;
@@ -63,6 +63,12 @@ public final class Wire {
         encoder.wrap(out, HEADER_BYTES);
         outBytes = HEADER_BYTES + encoder.sbeBlockLength();
         return encoder;
+    }
+
+    /** As {@link #begin}, for a block that its fields do not fill, and that would otherwise carry bytes of the last datagram. */
+    public <E extends MessageEncoderFlyweight> E beginPadded(E encoder) {
+        out.setMemory(HEADER_BYTES, encoder.sbeBlockLength(), (byte) 0);
+        return begin(encoder);
     }
 
     /** How many trailing bytes still fit. */

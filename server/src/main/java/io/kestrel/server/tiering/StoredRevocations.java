@@ -1,0 +1,113 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.consensus.Admissions;
+import io.kestrel.consensus.RevokedKeys;
+import io.kestrel.server.Context;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the revoked keys in the cold tier, which would otherwise learn of one only when its segment is full, perhaps days later.
+ * Each node writes an object of its own, and only after it has read them all, so no write loses what another has stored.
+ */
+public final class StoredRevocations {
+    private static final Logger LOG = LoggerFactory.getLogger(StoredRevocations.class);
+    private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Context node;
+    private final Store store;
+    private final Supplier<StoreIdentity> identity;
+    private final RevokedKeys revoked;
+    private final UnsafeBuffer buffer;
+
+    /** That of the store that has been read; null until one has. */
+    private StoreIdentity readFrom;
+
+    private long[] stored = {};
+    private long dueNs = Long.MIN_VALUE;
+
+    public StoredRevocations(Context node, Store store, Supplier<StoreIdentity> identity, RevokedKeys revoked) {
+        this.node = node;
+        this.store = store;
+        this.identity = identity;
+        this.revoked = revoked;
+        // Over twice what a checkpoint can hold.
+        this.buffer = node.host().memory().allocate(node.geometry().strideBytes() / 4);
+    }
+
+    /** Takes a step, and returns whether there was one. Failures are left to the cold tier's upkeep to report. */
+    public boolean advance() {
+        long[] keyIds = revoked.forGood();
+        boolean isRead = Objects.equals(readFrom, identity.get());
+        if (node.nowNs() < dueNs || identity.get() == null || (isRead && Arrays.equals(keyIds, stored))) {
+            return false;
+        }
+        try {
+            if (isRead) {
+                write(keyIds);
+            } else {
+                read();
+            }
+            return true;
+        } catch (UncheckedIOException _) {
+            dueNs = node.nowNs() + RETRY_NS;
+            return false;
+        }
+    }
+
+    /** Waits for the store, and throws if it fails. */
+    public void read() {
+        StoreIdentity before = identity.get();
+        for (int writer = 0; writer < Admissions.MAX_NODES; writer++) {
+            long[] keyIds = read(name(writer));
+            revoked.remember(keyIds);
+            stored = writer == node.id() ? keyIds : stored;
+        }
+        readFrom = before;
+    }
+
+    private long[] read(String name) {
+        int length = store.get(name, 0, buffer, buffer.capacity());
+        int listBytes = length - Integer.BYTES;
+        if (listBytes <= 0 || listBytes % Long.BYTES != 0 || buffer.getInt(listBytes) != checksum(listBytes)) {
+            if (length != Store.MISSING) {
+                LOG.warn("The cold tier's object named {} is damaged, and is ignored until its node restarts", name);
+            }
+            return new long[0];
+        }
+        long[] keyIds = new long[listBytes / Long.BYTES];
+        Arrays.setAll(keyIds, i -> buffer.getLong(i * Long.BYTES));
+        return keyIds;
+    }
+
+    private void write(long[] keyIds) {
+        int listBytes = Math.min(keyIds.length, buffer.capacity() / Long.BYTES - 1) * Long.BYTES;
+        for (int at = 0; at < listBytes; at += Long.BYTES) {
+            buffer.putLong(at, keyIds[at / Long.BYTES]);
+        }
+        buffer.putInt(listBytes, checksum(listBytes));
+        store.put(name(node.id()), buffer, listBytes + Integer.BYTES);
+        stored = keyIds;
+    }
+
+    private int checksum(int length) {
+        byte[] bytes = new byte[length];
+        buffer.getBytes(0, bytes);
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue();
+    }
+
+    private static String name(int writer) {
+        return "revoked-" + writer;
+    }
+}
