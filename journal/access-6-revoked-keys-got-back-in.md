@@ -17,5 +17,24 @@ while it had any source, and now needs a chain of sources that ends at a current
 
 **Cost.** Without a majority, a new reader over UDP or SoupBinTCP needs an admin key. Sessions that are open go on.
 
-**Open.** A running reader is still new to a node that it has never spoken to, so if its source dies with the majority, it waits for the majority.
-An accepted loss still makes a key valid again if the revocation was in the part that is lost.
+## A running reader was new to the node that was left
+
+A node remembered whom it had let in, but a reader that is content with its source speaks to no other. Now each node gives a reader a *pass*, a tag over its key's ID that any node can check, and the
+table of known readers is gone. A pass survives a node's restart, and a reader that starts in shared memory fetches one. It admits no more than keeping a session open did.
+`sub` says why it waits if it is turned away all the same. **Test:** `RevocationTest.readerWhoseSourceDiesWithTheMajorityTurnsToANodeThatHasNeverMetIt` and
+`readerThatHasOnlyUsedSharedMemoryTurnsToANodeThatHasSinceRestarted`. **Cost:** 8 bytes in `Hello` and `Welcome`, and one handshake for a live reader of shared memory.
+
+## An accepted loss made a key valid again
+
+**Cause.** Revocations were kept only in the log, and a process forgot them when its log started again.
+
+**Fix.** One rule, in `RevokedKeys`: no process forgets a committed revocation, nodes pass on those that a log lacks, and the leader appends them again. They come from a peer's log, from the cold tier,
+from a relay, and from the file that `key revoke` now keeps. A relay brings a node's proof, or any relay's key could revoke all others.
+
+**Test.** `RevocationAfterLossTest`, with one record left each time, and `KeysIT.operatorsOwnNoteKeepsAKeyRevokedThoughEveryDiskThatKnewIsLost`.
+
+**Cost.** Two messages, an object in the store for each node, five reads of the store at a start, and a thread.
+
+**Open, and no fix is possible.** Take two runs that differ only in whether a key was revoked while one node was down, and then destroy everything that heard of it. What is left is the same in both, bit for bit,
+so the key gets the same answer in both. To refuse it means refusing every key after every loss, when the gateways are needed most. To wait for every node before `key revoke` returns would leave a leaked key valid whenever a node is down,
+and would still not help if all disks go back to old copies.

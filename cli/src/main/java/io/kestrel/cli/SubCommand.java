@@ -80,6 +80,7 @@ final class SubCommand implements Runnable {
     @Mixin
     Output output;
 
+    private boolean wasTurnedAway;
     private Deadline nextEarlyAsk = new Deadline(EARLY_ASK_GAP);
 
     static From parsePlace(String text) {
@@ -174,6 +175,11 @@ final class SubCommand implements Runnable {
         if (rejection == Rejection.REVOKED || rejection == Rejection.BAD_KEY || (hopeless && rejection != null)) {
             throw new KestrelException("A node turned this subscriber away, as " + rejection.advice() + ".");
         }
+        boolean isTurnedAway = stalled && rejection != null && !subscriber.hasSource();
+        if (isTurnedAway && !wasTurnedAway) {
+            Errors.say("Waiting for a source: one turned this subscriber away, as " + rejection.advice() + ".");
+        }
+        wasTurnedAway = isTurnedAway;
         if (hopeless) {
             throw new KestrelException("No node or relay supplied the stream in time; check `kestrel status`.");
         }

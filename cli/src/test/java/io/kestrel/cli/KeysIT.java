@@ -3,9 +3,15 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Secret;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -83,6 +89,54 @@ class KeysIT {
         pub.type("after\n").endInput().failsWith(1, "revoked");
         cluster.pub("anew\n", "--client=6", "--timeout=2s", "--key", key).failsWith(1, "revoked");
         assertThat(cluster.replay("--client=6")).map(Entry::payload).containsExactly("before");
+    }
+
+    @Test
+    void olderKeysStillWorkButTheRootInAnOlderRelaysKeyOpensNothing() throws IOException {
+        Key nodeKey = KeyFile.read(cluster.folder.resolve(KeyFile.NODE));
+        Secret oldRoot = nodeKey.root().derive("read", nodeKey.clusterId());
+        Path relayKey = add("old-relay.key", "--role=relay");
+        Path readerKey = add("old-reader.key", "--role=subscribe");
+        Path madeUp = cluster.folder.resolve("made-up.key");
+        KeyFile.write(
+                madeUp, new Key(nodeKey.clusterId(), new Grant(0x1234, Grant.Role.SUBSCRIBE, 0, 0), oldRoot, null));
+        for (Path file : List.of(relayKey, readerKey, madeUp)) {
+            append(file, "read", Key.proof(oldRoot, KeyFile.read(file).grant()));
+        }
+        append(relayKey, "root", oldRoot);
+        String relay = "127.0.0.1:" + ProcessCluster.freePorts(1);
+        cluster.run("relay", "--json", "--key", relayKey, "--listen", relay).awaitJson(1);
+        cluster.publish(7, "secret\n");
+
+        assertThat(cluster.replay("--client=7", "--via=udp", "--relay", relay, "--key", readerKey))
+                .map(Entry::payload)
+                .containsExactly("secret");
+        cluster.run("sub", "--from=start", "--via=udp", "--key", madeUp).failsWith(1, "does not accept this key");
+    }
+
+    @Test
+    void operatorsOwnNoteKeepsAKeyRevokedThoughEveryDiskThatKnewIsLost() {
+        try (ProcessCluster lost = ProcessCluster.started(3)) {
+            Path key = lost.folder.resolve("leaked.key");
+            lost.run("key", "add", "--role=publish", "--out", key).succeeds();
+            lost.publish(1, "kept\n");
+            lost.kill(List.of(2));
+            lost.run("key", "revoke", "--timeout=30s", key).succeeds();
+            lost.kill(List.of(0, 1));
+            for (int id : List.of(0, 1)) {
+                IoUtil.delete(lost.data(id).toFile(), false);
+                lost.start(id);
+            }
+
+            lost.start(2, "--accept-loss");
+            lost.awaitHealthy();
+
+            lost.pub("order\n", "--client=7", "--timeout=3s", "--key", key).failsWith(1, "revoked");
+        }
+    }
+
+    private static void append(Path file, String name, Secret secret) throws IOException {
+        Files.writeString(file, name + " = \"" + secret.toHex() + "\"\n", StandardOpenOption.APPEND);
     }
 
     private static Path add(String name, String... flags) {

@@ -258,6 +258,11 @@ public final class Subscriber implements AutoCloseable {
         return upstream == null ? Optional.empty() : upstream.rejection();
     }
 
+    /** Whether a node or relay is serving it, however quiet the stream. If none is, {@link #rejection} may say why. */
+    public boolean hasSource() {
+        return local.terms() != null || (upstream != null && upstream.isServed());
+    }
+
     /** How long the owner may sleep in {@link Network#await}. Nothing wakes a reader of shared memory, so it naps. */
     public long patienceNs() {
         long nowNs = clock.nanoTime();

@@ -1,0 +1,22 @@
+# access-7: a revoked relay key read on, and could feed a false stream
+
+**Found by** an independent check of 9013643.
+
+**How it showed.** One HMAC of a revoked relay key's `root` gave a subscriber's key with any ID, which read later messages. With the same root, a relay of a false cluster gave an honest subscriber `SELL 99` where `BUY 100` had been acknowledged.
+
+**Cause.** Every relay held the one root from which all read secrets came, and a reader could not tell which relay it spoke to.
+
+**Fix.** That root opens nothing now. A key's read secrets come from its `write` secret, which every existing file has and no relay knows, so all keys go on working. Each pair of reader and relay has a secret of its own,
+which the relay gets in a ticket from a node, as in Kerberos. The node's answer is sealed for the reader and echoes its clock, so it also shows that the relay was not revoked just now. A reader drops a relay that has had no such word for 15 seconds.
+
+| option | why not |
+|---|---|
+| A generation of the root, raised at each revocation | Every reader needs a new secret, and a reader that is told nothing cannot know that the generation has moved on |
+| Signed grants | Existing files have no public key, and a reader would still need fresh word that the relay is not revoked |
+| Readers ask the nodes directly | A reader behind relays may reach none |
+
+**Test.** `RelayKeyTest`, `GateTest.ticketGivesARelayASecretThatIsWorthlessElsewhere` and `KeysIT.olderKeysStillWorkButTheRootInAnOlderRelaysKeyOpensNothing`.
+
+**Cost.** Three messages. Getting in at a relay takes a round trip more to it, and one through it to a node. Each reader then costs a node two datagrams of 104 bytes every 5 seconds.
+After 15 seconds without a majority, readers over UDP leave their relays, and read from a node or wait: a relay that says "the cluster is down" cannot be told from one that is revoked.
+For the same reason a revoked relay can mislead the readers that it has for up to 15 seconds. New key files lack `read`, so earlier builds refuse them.
