@@ -8,6 +8,9 @@
 | A relay died when 100 readers logged in at number 0. | To count the last stride's messages, each kept them all. | They are counted and dropped. |
 | With `mtu = 65000` a node died at 2,600 sessions. | Each session's `Seal` kept masks for the longest datagram. | It keeps them for 1,536 bytes, and longer ones are made in its thread's scratch. |
 
-**Test.** `SoupBinTcpIT.countingTheMessagesKeepsNone` and `SealTest.aSealsMemoryDoesNotGrowWithTheMtu`. The first row has been shown only with 100 real sessions, outside the build.
+**Test.** `SoupBinTcpIT.countingTheMessagesKeepsNone` and `SealTest.aSealsMemoryDoesNotGrowWithTheMtu`. For the first row, `SoupBinTcpIT.aPublisherWhoseMessagesGoUnansweredCostsTheRelayLittleHeap`.
 
 **Cost.** A SoupBinTCP publisher has fewer messages in flight. With jumbo frames, a thread that turns from one session to another makes the masks again.
+
+**`max_sessions` itself** could be set to a million, whatever the heap. With 1,000 of each, a publisher's session measured 8.5 KB and a reader's 3.8 KB. A node or relay now refuses to start if they would not fit, and names the
+heap that it needs (`HeapNeed`; `OperatorToolsIT.moreSessionsThanTheHeapHoldsStartNoNodeOrRelayUntilItIsRaised`). The launcher's heap holds about 12,000 on a node, and 40,000 on a relay.

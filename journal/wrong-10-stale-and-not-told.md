@@ -20,3 +20,7 @@ Another found that a reader which left a stopped node was told that it had caugh
 **Tests.** `CurrentSourceTest`, `aSubscriptionThatHasReadEveryMessageHasNoLag`, `aReaderThatStallsIsToldThatItFellBehind`.
 
 **Cost.** A heartbeat to a follower that trails is up to 672 bytes longer. A SoupBinTCP client that takes every Debug packet for an error must learn these two. `lag` may throw as `next` does.
+
+**Open: a SoupBinTCP reader that stalls.** An independent check found that the kernel took some 4 MB before the relay's write waited, so a reader got 7,850 messages of 2 to 10 s with no notice. The relay's share is now 128 KiB
+([hang-22](hang-22-soup-dropped-a-slow-publisher.md)). The rest cannot be fixed within that protocol. The reader's kernel acknowledges bytes whether or not the program reads them, and its heartbeats name no number, so the relay sees the same in both cases; and
+a notice could not overtake what has been delivered.

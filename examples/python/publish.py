@@ -49,6 +49,7 @@ def exchange(packet):
 
 
 def publish(line):
+    """Returns the message's number and position."""
     global link, incoming, seq, unsettled
     for attempt in range(30):
         try:
@@ -57,18 +58,22 @@ def publish(line):
                 incoming = link.makefile("rb")
                 seq = int(exchange(f"L{user:<6}{password:<10}{client:>10}{seq:>20}".encode())[10:])
             unsettled = True
-            print(*struct.unpack(">qq", exchange(b"U" + struct.pack(">q", seq) + line)), flush=True)
+            answer = exchange(b"U" + struct.pack(">q", seq) + line)
             seq, unsettled = seq + 1, False
-            break
+            return struct.unpack(">qq", answer)
         except OSError as error:  # The message may have got in. Under the same number, it cannot get in twice.
             print(f"Retrying after: {error}", file=sys.stderr)
             link = None
             time.sleep(1)
-    else:
-        give_up("Gave up.")
+    give_up("Gave up.")
 
 
 threading.Thread(target=keep_alive, daemon=True).start()
 for line in filter(None, (line.rstrip(b"\n") for line in sys.stdin.buffer)):
     with sending:
-        publish(line)
+        number, position = publish(line)
+    try:
+        print(number, position, flush=True)
+    except OSError as error:
+        print(f"Cannot write the output: {error}. Message {number} is at position {position}.", file=sys.stderr)
+        os._exit(1)  # An ordinary exit would try to write it again.

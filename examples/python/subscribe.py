@@ -15,6 +15,9 @@ def show(number, message):
         print(number, message.decode(errors="backslashreplace"), flush=True)
     except BrokenPipeError:
         os._exit(0)
+    except OSError as error:  # This is no lost connection, and Python would write the line again with the next.
+        print(f"Cannot write the output: {error}. Resume at message {number}.", file=sys.stderr)
+        os._exit(1)
 
 
 def send(link, packet):
@@ -48,6 +51,9 @@ while True:
                 elif kind == b"J":
                     sys.exit(why)
                 why = body.decode() if kind == b"+" else None
+                if kind == b"+" and body.startswith((b"Fell behind", b"Caught up")):  # These end no session.
+                    print(why, file=sys.stderr, flush=True)
+                    why = None
                 if time.monotonic() - sent_at >= 1:
                     send(link, b"R")
                     sent_at = time.monotonic()

@@ -88,6 +88,7 @@ final class NodeCommand implements Runnable {
     public void run() {
         StartMode mode = skipColdCheck ? mode().skippingColdCheck() : mode();
         Cluster cluster = ClusterFile.forNode(options.cluster(), options.node("--id", id));
+        HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         long address = cluster.peerAddress(id);
         Key key = options.nodeKey(keyFile);
         long[] revoked =

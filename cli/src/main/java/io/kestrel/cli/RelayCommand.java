@@ -69,6 +69,7 @@ final class RelayCommand implements Runnable {
     @Override
     public void run() {
         Cluster cluster = options.cluster();
+        HeapNeed.RELAY.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         long address = listen.resolve();
         List<Long> feeds = options.feeds(upstreams);
         CompletableFuture<Void> stop = Termination.intercept();

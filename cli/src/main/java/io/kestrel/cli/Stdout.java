@@ -64,8 +64,10 @@ final class Stdout {
                 throw new KestrelException(
                         "Cannot write the output (" + e.getMessage() + "); redirect it elsewhere.", e);
             }
+        } finally {
+            // A part may have been written, which a later flush must not repeat.
+            length = 0;
         }
-        length = 0;
     }
 
     /** Whether the pipe's reader is known to have gone. What is printed after that is dropped. */

@@ -69,6 +69,24 @@ class OperatorToolsIT {
     }
 
     @Test
+    void moreSessionsThanTheHeapHoldsStartNoNodeOrRelayUntilItIsRaised() {
+        try (ProcessCluster cluster = ProcessCluster.planned(3, "max_sessions=100000")) {
+            cluster.run("relay", "--listen=127.0.0.1:" + ProcessCluster.freePorts(1))
+                    .failsWith(1, "max_sessions");
+            String advice = cluster.run("node", "--id=0", "--data", cluster.data(0))
+                    .failsWith(1, "max_sessions")
+                    .stderr();
+
+            ProcessBuilder raised =
+                    Run.launcher("node", "--json", "--id=0", "--data", cluster.data(0), "--cluster", cluster.file);
+            raised.environment().put("KESTREL_JAVA_OPTS", advice.replaceAll("(?s).*(-Xmx\\d+m).*", "$1"));
+            try (Run node = new Run(cluster.folder, raised)) {
+                node.awaitJson(1);
+            }
+        }
+    }
+
+    @Test
     void hostThatCannotLoadTheColdTiersLibraryFailsDoctorAndStartsNoNode() {
         try (ProcessCluster cluster = ProcessCluster.planned(3, "cold_store=/no/such/store")) {
             for (List<Object> verb : List.of(List.<Object>of("doctor"), List.<Object>of("node", "--id=0"))) {

@@ -13,6 +13,7 @@ import io.kestrel.log.From;
 import io.kestrel.soupbintcp.Users;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -167,6 +168,72 @@ class SoupBinTcpIT {
             assertThat(reader.awaitEnd().received).isEmpty();
         }
         assertThat(cluster.replay("--client=9", "--client=10")).isEmpty();
+    }
+
+    @Test
+    void guessesAtAPasswordAreLimited() throws IOException {
+        addUser("target", "--role=subscribe");
+        StringBuilder codes = new StringBuilder();
+        for (int guess = 0; guess < 1000 && codes.indexOf("S") < 0; guess++) {
+            codes.append(rejection("target", "guess" + guess, "", 1));
+        }
+
+        assertThat(codes).startsWith("A".repeat(10)).endsWith("S");
+        try (SoupClient other = logIn("feed", "", 0)) {
+            assertThat(other.session).isNotNull();
+        }
+    }
+
+    @Test
+    void aPublisherWhoseMessagesGoUnansweredCostsTheRelayLittleHeap() throws IOException, InterruptedException {
+        int messages = 400;
+        int packetBytes = 50_000;
+        try (Socket socket = new Socket()) {
+            socket.setSendBufferSize(64 << 10);
+            socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1));
+            DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+            DataInputStream in = new DataInputStream(socket.getInputStream());
+            out.write(loginRequest("gw", "6"));
+            assertThat(nextPacket(in)).startsWith("A");
+            long idleBytes = liveHeapOfRelay();
+            signalNodes("STOP");
+            try {
+                Thread.ofPlatform().daemon().start(() -> {
+                    try {
+                        for (long seq = 1; seq <= messages; seq++) {
+                            out.write(ByteBuffer.allocate(2 + packetBytes)
+                                    .putShort((short) packetBytes)
+                                    .put((byte) 'U')
+                                    .putLong(seq)
+                                    .array());
+                        }
+                    } catch (IOException _) {
+                        // The test is over.
+                    }
+                });
+                // Nothing shows that the relay has taken all that it will.
+                Thread.sleep(1000);
+
+                assertThat(liveHeapOfRelay() - idleBytes).isLessThan(1200 << 10);
+            } finally {
+                signalNodes("CONT");
+            }
+        }
+        cluster.awaitHealthy();
+    }
+
+    @Test
+    void aPythonExampleWhoseOutputFailsStopsInsteadOfLoggingInAgain() throws IOException {
+        File full = new File("/dev/full");
+        try (Run writer = pythonInto(full, "publish.py", "gw", 7);
+                Run reader = pythonInto(full, "subscribe.py", "feed", 1)) {
+            writer.type("one\n").endInput();
+
+            for (Run script : List.of(writer, reader)) {
+                assertThat(script.exitCode()).isOne();
+                assertThat(script.stderr()).contains("Cannot write the output").doesNotContain("Retrying", "resuming");
+            }
+        }
     }
 
     @Test
@@ -405,8 +472,43 @@ class SoupBinTcpIT {
         }
     }
 
+    private static void signalNodes(String signal) throws IOException, InterruptedException {
+        for (int id : cluster.ids()) {
+            cluster.node(id).signal(signal);
+        }
+    }
+
+    /** In arrays of bytes, which is what messages are kept in. */
+    private static long liveHeapOfRelay() throws IOException {
+        Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+        try (Run histogram = new Run(
+                cluster.folder, new ProcessBuilder(jcmd.toString(), "" + relay.process.pid(), "GC.class_histogram"))) {
+            return histogram
+                    .succeeds()
+                    .stdout()
+                    .lines()
+                    .map(line -> line.strip().split("\\s+", -1))
+                    .filter(words -> words.length > 3 && words[3].equals("[B"))
+                    .mapToLong(words -> Long.parseLong(words[2]))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    private static Run pythonInto(File output, String script, String user, long argument) {
+        return python(
+                user,
+                "sh",
+                "-c",
+                "exec python3 %s 127.0.0.1:%d %s %d >%s".formatted(script, port + 1, user, argument, output));
+    }
+
     private static Run python(String script, String user, long argument) {
-        ProcessBuilder builder = new ProcessBuilder("python3", script, "127.0.0.1:" + (port + 1), user, "" + argument)
+        return python(user, "python3", script, "127.0.0.1:" + (port + 1), user, "" + argument);
+    }
+
+    private static Run python(String user, String... command) {
+        ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(Path.of("../examples/python").toFile());
         builder.environment().put("KESTREL_PASSWORD", PASSWORDS.get(user));
         return new Run(cluster.folder, builder);

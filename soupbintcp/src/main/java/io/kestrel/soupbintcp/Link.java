@@ -9,6 +9,7 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
@@ -32,6 +33,12 @@ final class Link implements AutoCloseable {
 
     private static final int SILENCE_MS = 15_000;
     private static final int BUFFER_BYTES = 16 << 10;
+    /**
+     * Left to itself, the kernel takes megabytes, and then wakes a writer only when a third of them have gone. Until then a slow
+     * client looks hung, and a reader that has stalled looks live.
+     */
+    private static final int KERNEL_BUFFER_BYTES = 64 << 10;
+
     private static final int HEARTBEAT_BYTES = 3;
     private static final long HEARTBEAT_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -51,6 +58,11 @@ final class Link implements AutoCloseable {
         this.out = new DataOutputStream(new TimedOutput(socket.getOutputStream()));
         socket.setSoTimeout(SILENCE_MS);
         socket.setTcpNoDelay(true);
+        socket.setSendBufferSize(KERNEL_BUFFER_BYTES);
+    }
+
+    InetAddress address() {
+        return socket.getInetAddress();
     }
 
     void admit() {

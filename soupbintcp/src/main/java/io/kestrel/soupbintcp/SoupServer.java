@@ -51,6 +51,7 @@ public final class SoupServer implements AutoCloseable {
     private final String streamName;
     private final ServerSocket listener;
     private final Lobby lobby = new Lobby();
+    private final LoginLimit limit = new LoginLimit();
     private final Semaphore places = new Semaphore(MAX_SESSIONS);
     private final AtomicLong ended = new AtomicLong();
     private final Set<Link> links = ConcurrentHashMap.newKeySet();
@@ -144,8 +145,11 @@ public final class SoupServer implements AutoCloseable {
             link.send(Link.DEBUG, e.getMessage());
             return;
         }
-        Optional<Key> key = users.authenticate(login);
-        if (key.isEmpty()) {
+        Optional<Key> key = users.find(login.user());
+        boolean isRight = key.isPresent() && Users.isPassword(key.get(), login.password());
+        if (key.isPresent() && !limit.allows(link.address(), login.user(), isRight, System.nanoTime())) {
+            reject(link, SESSION_NOT_AVAILABLE, "Too many wrong passwords have come from this address; wait a second.");
+        } else if (!isRight) {
             reject(link, NOT_AUTHORIZED, "Wrong user or password.");
         } else if (isRevoked.test(key.get().grant().keyId())) {
             reject(link, NOT_AUTHORIZED, "This key has been revoked; ask the operator for a new one.");

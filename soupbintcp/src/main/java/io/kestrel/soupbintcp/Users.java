@@ -24,15 +24,18 @@ public record Users(Path folder) {
     }
 
     /** A node's or a relay's key is never put behind a mere password. */
-    Optional<Key> authenticate(Login login) {
-        if (!login.user().matches("[a-z0-9_-]+")) {
+    Optional<Key> find(String user) {
+        if (!user.matches("[a-z0-9_-]+")) {
             return Optional.empty();
         }
-        return Optional.of(folder.resolve(login.user() + ".key"))
+        return Optional.of(folder.resolve(user + ".key"))
                 .filter(Files::isRegularFile)
                 .map(KeyFile::read)
-                .filter(key -> !key.grant().keepsCopy()
-                        && MessageDigest.isEqual(ascii(password(key)), ascii(login.password())));
+                .filter(key -> !key.grant().keepsCopy());
+    }
+
+    static boolean isPassword(Key key, String given) {
+        return MessageDigest.isEqual(ascii(password(key)), ascii(given));
     }
 
     private static byte[] ascii(String text) {

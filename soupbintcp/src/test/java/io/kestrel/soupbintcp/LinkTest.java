@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -24,7 +25,7 @@ class LinkTest {
             link.flush();
             assertThat(link.isHung(System.nanoTime() + LATER_NS)).isFalse();
 
-            Thread.ofPlatform().daemon().start(() -> sendForEver(link));
+            Thread.ofPlatform().daemon().start(() -> sendForEver(link, new AtomicLong()));
             while (!link.isHung(System.nanoTime() + LATER_NS)) {
                 Thread.onSpinWait();
             }
@@ -54,10 +55,35 @@ class LinkTest {
         }
     }
 
-    private static void sendForEver(Link link) {
+    @Test
+    @Timeout(60)
+    void kernelHidesLittleOfWhatAClientHasNotTaken() throws IOException, InterruptedException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket client = new Socket()) {
+            client.setReceiveBufferSize(16 << 10);
+            client.connect(listener.getLocalSocketAddress());
+            try (Link link = new Link(listener.accept())) {
+                link.admit();
+                AtomicLong sentBytes = new AtomicLong();
+                Thread.ofPlatform().daemon().start(() -> sendForEver(link, sentBytes));
+                long takenBytes = 0;
+
+                // At 100 KB a second, which used to look like nothing at all.
+                for (int i = 0; i < 20; i++) {
+                    Thread.sleep(100);
+                    takenBytes += client.getInputStream().readNBytes(10_000).length;
+                }
+
+                assertThat(sentBytes.get() - takenBytes).isLessThan(300 << 10);
+            }
+        }
+    }
+
+    private static void sendForEver(Link link, AtomicLong sentBytes) {
         try {
             while (true) {
                 link.send(Link.SEQUENCED_DATA, new byte[Link.MAX_PAYLOAD_BYTES]);
+                sentBytes.addAndGet(Link.MAX_PAYLOAD_BYTES);
             }
         } catch (IOException closed) {
             // The test is over.
