@@ -1,5 +1,6 @@
 package io.kestrel.examples.venue;
 
+import io.kestrel.transport.Rejection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.KestrelException;
@@ -19,16 +20,22 @@ record Pending(Gateway gateway, long seq, byte[] bytes, CompletableFuture<Outcom
 
     /**
      * For a twin: waits until the number is in the stream, however long the cluster is away. An unknown message may never
-     * have been sent, and then none after it gets in until it is sent again.
+     * have been sent, and then none after it gets in until it is sent again. Some reasons never pass without an operator,
+     * so each new one is printed.
      */
     void settle() {
         Outcome latest = outcome.join();
+        String printed = null;
         while (latest instanceof Outcome.Unknown(long _, String reason) && !reason.equals(Failure.EXPIRED.reason())) {
-            if (reason.equals(Failure.FENCED.reason()) || reason.equals(Failure.LOST.reason())) {
+            if (reason.equals(Failure.FENCED.reason()) || reason.equals(Failure.LOST.reason()) || reason.endsWith(Rejection.REVOKED.advice())) {
                 throw cannotGoOn(latest);
             }
             LockSupport.parkNanos(PAUSE_NS);
             latest = gateway.publish(seq, bytes);
+            if (latest instanceof Outcome.Unknown(long _, String again) && !again.equals(printed)) {
+                System.err.println("Message " + seq + " is not settled yet: " + again + ".");
+                printed = again;
+            }
         }
         if (latest instanceof Outcome.Refused) {
             throw cannotGoOn(latest);
