@@ -7,20 +7,25 @@ a third of the acknowledged messages.
 
 **Cause.** `Recovery` took every break for a torn write, unless a witness said otherwise, and deleted the evidence.
 
-**Fix.** `Recovery` deletes nothing: it bounds its search instead, and the writer overwrites what follows the break. It then reads on beyond the break. A seal of the broken
-segment, or a commit position that a later segment states, cannot come from a torn write or a truncation, so the disk is marked as lost, before any other file
-is written. Within one segment a torn write can leave a later batch, so there is no mark. But the position that such a batch states is true either way: the node
-votes for no shorter log, which costs a sound cluster nothing. No loss is accepted short of that position; the node with the flag stops and names the file.
-The simulator then found a node that took a leader's seal ahead of its own log, after a failed sync, and marked its sound disk. None is taken so early now (`AgreementTest`).
+**Fix.** `Recovery` deletes nothing, and the writer overwrites what follows the break. Each node records, in the file `committed`, a committed position that its disk has synced. A thread of its own
+does that every 10 ms, so no message waits for it. No truncation goes below a commit, so a log that is behind its record has been damaged, whatever is left beyond the break. The disk is then marked as lost
+before any other file is written, and the node votes for no shorter log. If the files go on beyond the break, no loss is accepted short of that position: the node with the flag stops and names the file.
+A seal of the broken segment and a later segment's checkpoint count in the same way, for a folder that has no record yet. The simulator found a node that took a leader's seal ahead of its own log, after a
+failed sync, and marked its sound disk. None is taken so early now (`AgreementTest`).
 
-**A second way.** An independent check of that fix zeroed 16 KiB across a stride's start, where the search gave up, and lost 700 messages in silence. The whole rest of the
-segment is now searched, for any header that names its own position, and past blocks that cannot be read. Batches of an earlier epoch than the log's last are
-passed over: left beyond a log that had gone on, they kept a sound cluster from electing anybody.
+**What was tried first.** A search beyond the break for sound batches that state a commit. Independent checks beat it three times: damage across a stride's start ended the search; a message that was made
+to look like a batch kept a sound cluster from electing anybody; and a file that was cut short left nothing to find. The search is gone, and with it the guess whether a file had ever been full.
 
-**A fault of that fix.** Another check made messages look like batches of a later position. Recycled files kept them, and after a reboot nobody was elected. A header now counts only at a
-stride's start or if it holds its predecessor's checksum. The search by position is kept for files that were never full, so in a recycled file a lost header in the last stride goes unnoticed.
+**What no record can show.** Node C is behind, A's disk is lost, and B has rebooted. In one world the power failed while B wrote a batch, which nobody acknowledged. In the other B synced it, A acknowledged it,
+and B's disk then lost that one write. Whatever B writes with the batch can land in the first world too, and whatever it writes afterwards comes after the acknowledgment, unless every message waits for a second sync.
+So all three disks are the same in both. Nor can the cluster refuse to go on from a rebooted disk beside a lost one: the first world is one bad disk and a power cut, which promises 1 and 6 say needs no operator. B and C
+agreeing proves nothing either, as they agree in both. The second world has two faulty disks of three, and is now confined to the messages whose commit B had not recorded: those of its last 10 ms. A device that
+tears a sector is found out within the same bound.
 
-**Test.** The first three of `DiskEvidenceTest`, and five in `RecoveryTest`, one of which replaces a test that required the deletion. In the model: `cuts`, and `unmarked-cut` without the rule.
+**Nearby.** A start that could not read the boot's ID deleted the witness, and one that could not examine the shared folder took the witness for absent. The first now keeps it as evidence, and the second stops.
+`cp` over the newest segment keeps the inode, so the writer sees nothing; the record shows it at the next start, and the scrub before that.
 
-**Cost.** A start without a witness reads the rest of its last segment. `Announcement` has two more fields. A publisher who guesses where a log will end could plant a false batch
-in a message; if that write is torn, its node would then vote for nobody until the file is cut. Damage to the last 20 ms of a log, or to everything from some point to its end, still looks like a torn write after a reboot.
+**Test.** The first eight of `DiskEvidenceTest`, `RecoveryTest`, `WitnessTest` and `HostMemoryTest`. In the model: `cuts`, and `unmarked-cut` without the rule.
+
+**Cost.** One more thread and file, and up to 100 small synced writes a second while the stream moves, but at most a tenth of a slow disk's time. Damage in the last segment now marks the disk, as damage in earlier ones did:
+if a majority has some at a total power loss, an operator must accept the loss. `Announcement` has three more fields.

@@ -232,7 +232,8 @@
     <field name="commit" id="16" type="int64"/>
     <field name="commitEpoch" id="17" type="int32"/>
     <field name="cutAt" id="18" type="int64" description="Where the sender's log breaks off, if it has a statedCommit"/>
-    <field name="statedCommit" id="19" type="int64" description="How far sound batches beyond that break say the stream was committed; or 0"/>
+    <field name="statedCommit" id="19" type="int64" description="How far its disk says the stream was committed, if that is beyond the break; or 0"/>
+    <field name="hasRemains" id="21" type="int8" description="Whether its files go on beyond the break"/>
     <field name="beforeImport" id="20" type="int8" description="If it has just copied from the cold tier: 1 if its disk was intact until then, 2 if it also had standing"/>
   </sbe:message>
 

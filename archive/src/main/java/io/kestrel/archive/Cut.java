@@ -1,13 +1,14 @@
 package io.kestrel.archive;
 
 /**
- * What a disk holds beyond the place at which its log breaks off.
+ * What a disk shows beyond the place at which its log breaks off.
  *
  * @param position the first that could not be read
- * @param statedCommit how far the sound batches beyond that say the stream was committed; 0 if no further than the log goes
+ * @param statedCommit how far its {@link CommitRecord} or a later checkpoint says the stream was committed; 0 if no further than the log goes
  * @param isDamage no torn write explains the break: this disk once held more, and had synced it
+ * @param hasRemains the files go on beyond the break, so mending it may bring back more
  */
-public record Cut(long position, long statedCommit, boolean isDamage) {
+public record Cut(long position, long statedCommit, boolean isDamage, boolean hasRemains) {
     /** The log ends where the disk's committed bytes do. */
-    public static final Cut NONE = new Cut(0, 0, false);
+    public static final Cut NONE = new Cut(0, 0, false, false);
 }

@@ -37,6 +37,7 @@ public final class Segments implements Shelf {
     private final Counters counters;
     private final Slots startFile;
     private final Expiry expiry;
+    private final CommitRecord commitRecord;
     private final SetAside aside;
     private final NavigableSet<Long> files = new TreeSet<>();
     private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
@@ -58,6 +59,7 @@ public final class Segments implements Shelf {
         this.startFile = startFile(disk, memory);
         disk.syncFolder();
         this.expiry = new Expiry(disk, memory);
+        this.commitRecord = new CommitRecord(disk, memory);
         this.aside = new SetAside(disk, geometry);
         List<String> names = disk.list();
         for (String name : names) {
@@ -128,6 +130,11 @@ public final class Segments implements Shelf {
 
     public Expiry expiry() {
         return expiry;
+    }
+
+    /** Whoever advances it must close it. */
+    public CommitRecord commitRecord() {
+        return commitRecord;
     }
 
     public SetAside aside() {
@@ -267,6 +274,7 @@ public final class Segments implements Shelf {
 
     /** Sets the log aside, so that it can be copied afresh from that segment on. */
     public synchronized void reset(long segment) {
+        commitRecord.clear();
         resets++;
         while (!files.isEmpty() && files.first() < oldest) {
             disk.delete(name(files.pollFirst()));

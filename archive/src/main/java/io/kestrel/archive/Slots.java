@@ -19,12 +19,17 @@ public final class Slots {
     private final int count;
     private final UnsafeBuffer block;
 
+    private final CRC32C crc = new CRC32C();
+    private final byte[] checked;
+
     private long serial;
+    private Disk.File kept;
 
     public Slots(Disk disk, Memory memory, String name, int count) {
         this.disk = disk;
         this.name = name;
         this.count = count;
+        this.checked = new byte[VALUES + count * Long.BYTES];
         this.block = memory.allocate(disk.blockBytes());
     }
 
@@ -94,15 +99,7 @@ public final class Slots {
      * half of the next value.
      */
     public void writeAlsoIntactAs(int fewer, long... values) {
-        serial++;
-        block.setMemory(0, block.capacity(), (byte) 0);
-        block.putLong(0, MAGIC_AND_VERSION);
-        block.putLong(SERIAL, serial);
-        for (int i = 0; i < count; i++) {
-            block.putLong(VALUES + i * Long.BYTES, values[i]);
-        }
-        block.putInt(VALUES + fewer * Long.BYTES, checksum(fewer));
-        block.putInt(VALUES + count * Long.BYTES, checksum(count));
+        fillNext(fewer, values);
         Disk.File existing = serial == 1 ? null : disk.open(name);
         try (Disk.File file = existing != null ? existing : disk.create(name, 2L * block.capacity())) {
             file.write(serial % 2 * block.capacity(), block, 0, block.capacity());
@@ -116,6 +113,38 @@ public final class Slots {
         }
     }
 
+    /** As {@link #write}, for a file that is written so often that opening it would make too much garbage. {@link #close} must follow. */
+    void writeAndKeepOpen(long[] values) {
+        if (kept == null || !kept.hasItsName()) {
+            close();
+            write(values);
+            kept = disk.open(name);
+            return;
+        }
+        fillNext(count, values);
+        kept.write(serial % 2 * block.capacity(), block, 0, block.capacity());
+        kept.sync();
+    }
+
+    void close() {
+        if (kept != null) {
+            kept.close();
+            kept = null;
+        }
+    }
+
+    private void fillNext(int fewer, long[] values) {
+        serial++;
+        block.setMemory(0, block.capacity(), (byte) 0);
+        block.putLong(0, MAGIC_AND_VERSION);
+        block.putLong(SERIAL, serial);
+        for (int i = 0; i < count; i++) {
+            block.putLong(VALUES + i * Long.BYTES, values[i]);
+        }
+        block.putInt(VALUES + fewer * Long.BYTES, checksum(fewer));
+        block.putInt(VALUES + count * Long.BYTES, checksum(count));
+    }
+
     private int readSlot(Disk.File file, int slot) {
         return BadSectors.readBlock(file, (long) slot * block.capacity(), block, 0, block.capacity());
     }
@@ -125,10 +154,10 @@ public final class Slots {
     }
 
     private int checksum(int valueCount) {
-        byte[] bytes = new byte[VALUES + valueCount * Long.BYTES];
-        block.getBytes(0, bytes);
-        CRC32C crc = new CRC32C();
-        crc.update(bytes);
+        int bytes = VALUES + valueCount * Long.BYTES;
+        block.getBytes(0, checked, 0, bytes);
+        crc.reset();
+        crc.update(checked, 0, bytes);
         return (int) crc.getValue();
     }
 }

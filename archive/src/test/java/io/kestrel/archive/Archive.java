@@ -69,7 +69,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
         try {
             Recovery recovery = new Recovery(segments, memory, clusterId);
             recovery.run(terms, chain, this);
-            this.cut = recovery.findCut();
+            this.cut = recovery.findCut(0);
             recovery.finish(cut);
         } catch (RuntimeException e) {
             disk.close();
@@ -102,13 +102,8 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
         return start;
     }
 
-    /** Adds a marker that states what is committed. */
-    void appendMarker() {
-        Appender appender = new Appender(geometry, terms, chain, this, () -> timeNs, epoch);
-        appender.claim(Frame.MARKER, 0, commit, 0);
-        appender.flush();
-        writer.extendTo(end(), terms.commit());
-        sync();
+    void recordCommit() {
+        segments.commitRecord().advance(0, epoch, commit);
     }
 
     void sync() {
@@ -156,6 +151,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
     @Override
     public void close() {
         writer.close();
+        segments.commitRecord().close();
         disk.close();
     }
 }

@@ -125,13 +125,14 @@ class RecoveryTest {
 
     /** Strides are 16 KiB, and the log ends in the fourth. */
     @ParameterizedTest
-    @CsvSource({"12288,20480", "8192,53248", "49152,53248"})
-    void commitThatIsStatedBeyondLostBlocksIsFoundWhereverTheyLie(int from, int to) throws IOException {
+    @CsvSource({"12288,20480", "8192,53248", "49152,53248", "20480,65536", "0,65536"})
+    void lostBlocksBeforeTheRecordedCommitAreDamageWhereverTheyLie(int from, int to) throws IOException {
         long commit = commitAndLose(from, to);
 
         try (Archive archive = new Archive(folder)) {
             assertThat(archive.end()).isLessThanOrEqualTo(from);
             assertThat(archive.cut.statedCommit()).isEqualTo(commit);
+            assertThat(archive.cut.isDamage()).isTrue();
         }
     }
 
@@ -141,6 +142,43 @@ class RecoveryTest {
         try (Archive archive = new Archive(folder)) {
             archive.epoch++;
             archive.commitUntil(24576);
+            archive.recordCommit();
+        }
+
+        try (Archive archive = new Archive(folder)) {
+            assertThat(archive.cut).isEqualTo(Cut.NONE);
+        }
+    }
+
+    @Test
+    void olderCopyOfASegmentIsDamageThoughItsGivenUpTailIsLonger() throws IOException {
+        byte[] older;
+        try (Archive archive = new Archive(folder)) {
+            archive.append();
+            long cut = archive.append();
+            while (archive.end() < SEGMENT / 2) {
+                archive.append();
+            }
+            archive.sync();
+            older = Files.readAllBytes(file(0));
+            archive.truncateTo(cut);
+            archive.sync();
+            archive.commitUntil(cut + 100);
+            archive.recordCommit();
+        }
+        Files.write(file(0), older);
+
+        try (Archive archive = new Archive(folder)) {
+            assertThat(archive.cut.isDamage()).isTrue();
+        }
+    }
+
+    @Test
+    void logThatWasSetAsideIsNotMissed() {
+        try (Archive archive = new Archive(folder)) {
+            archive.commitUntil(100);
+            archive.recordCommit();
+            archive.segments.reset(4L * SEGMENT);
         }
 
         try (Archive archive = new Archive(folder)) {
@@ -247,7 +285,7 @@ class RecoveryTest {
         try (Archive archive = new Archive(folder)) {
             archive.commitUntil(57_000);
             commit = archive.end();
-            archive.appendMarker();
+            archive.recordCommit();
         }
         byte[] bytes = Files.readAllBytes(file(0));
         Arrays.fill(bytes, from, to, (byte) 0);

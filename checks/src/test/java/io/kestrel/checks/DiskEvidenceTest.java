@@ -4,20 +4,32 @@ import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.CommitRecord;
+import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.NodeState;
+import io.kestrel.log.Batch;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
+import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
 import java.util.List;
+import java.util.zip.CRC32C;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** What a start holds against a disk, and for how long. All times are virtual. */
 class DiskEvidenceTest extends LossScenario {
+    private static final int BLOCK_BYTES = 4096;
+
+    /** Node 0's folder from before node 2 fell behind. */
+    private Folder early;
+
     @Test
     void logThatBreaksOffBeforeALaterSegmentIsMarkedAndCannotBeVouchedFor() {
         loseLeaderAndDamageTheOtherCopy(SEGMENT_BYTES);
@@ -36,18 +48,112 @@ class DiskEvidenceTest extends LossScenario {
         assertThat(site(1).lastWords).contains("cannot be trusted");
     }
 
-    /** A torn write could explain this one, so the disk is not marked. But what follows the break says what is committed. */
     @Test
-    void nobodyIsElectedWithLessThanTheLastSegmentSaysIsCommitted() {
+    void nobodyIsElectedWithLessThanADamagedDiskRecordsAsCommitted() {
         loseLeaderAndDamageTheOtherCopy(0);
 
         site(1).start(cluster.cluster, StartMode.TRUST_DISK);
+        assertThat(site(1).lastWords).contains("cannot be trusted");
+        site(1).start();
         site(2).start(cluster.cluster, StartMode.TRUST_DISK);
         cluster.requireNoLeaderForAWhile();
         assertThat(count(site(1), Counter.CUT_OFF_BYTES)).isPositive();
 
         site(0).start();
         requireEverythingAcknowledged();
+    }
+
+    /** Two disks of three look intact, so only the damaged one's vote stands in the way. */
+    @Test
+    void damagedDiskVotesForNoOldCopy() {
+        loseLeaderAndDamageTheOtherCopy(0);
+        site(0).comeBackWith(early);
+
+        cluster.sites.forEach(Site::start);
+
+        cluster.requireNoLeaderForAWhile();
+    }
+
+    @Test
+    void logThatLostAllOfItsLastSegmentFromSomePointOnIsNotTakenForTorn() {
+        beginNearTheStartOfASegment();
+        site(2).kill();
+        long first = writer.publish(1).acknowledged.lastKey();
+        writer.publish(10);
+        cluster.world.runFor(SECOND / 10);
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        site(0).wipe();
+        site(1).drive.folder().truncate(segmentOf(first), (int) (first % SEGMENT_BYTES));
+
+        cluster.sites.forEach(site -> site.start());
+
+        cluster.requireNoLeaderForAWhile();
+        assertThat(site(1).state().disk()).isEqualTo(DiskState.LOST);
+
+        flag(2);
+        cluster.await("the node with the flag stops", () -> site(2).lastWords != null);
+        int batch = (int) (first % SEGMENT_BYTES) - Batch.HEADER_BYTES;
+        assertThat(site(2).lastWords).contains("cut the file to " + batch + " bytes");
+        site(1).kill();
+        site(1).drive.folder().truncate(segmentOf(first), batch);
+        site(1).start();
+        flag(2);
+        cluster.awaitHealthy();
+        assertThat(cluster.trace).anyMatch(line -> line.contains("the stream is known to have reached"));
+    }
+
+    /** The block is what a torn write into a new file leaves of a message whose bytes were made to look like a batch. */
+    @Test
+    void falseBatchBeyondTheLogsEndBlocksNoElection() {
+        beginNearTheStartOfASegment();
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        long position = (writer.acknowledged.lastKey() / SEGMENT_BYTES + 1) * SEGMENT_BYTES - BLOCK_BYTES;
+        Program planter = site(0).host.start("planter");
+        try (Disk.File file = site(0).drive.mount(planter).open(segmentOf(position))) {
+            file.write(position % SEGMENT_BYTES, markerThatStatesItsOwnPosition(position), 0, BLOCK_BYTES);
+            file.sync();
+        }
+        planter.kill();
+
+        cluster.sites.forEach(site -> site.start());
+
+        cluster.awaitHealthy();
+    }
+
+    /** As by {@code cp}, which keeps the inode, so the writer sees nothing. */
+    @Test
+    void olderCopyThatIsWrittenOverTheNewestSegmentOfEveryRunningNodeIsFoundOut() {
+        beginNearTheStartOfASegment();
+        String newest = segmentOf(lastPosition());
+        List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();
+        writer.publish(5);
+        cluster.world.runFor(SECOND / 10);
+
+        cluster.sites.forEach(site ->
+                site.drive.folder().overwrite(newest, 0, backups.get(site.id).syncedBytes(newest)));
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        cluster.sites.forEach(Site::start);
+
+        cluster.requireNoLeaderForAWhile();
+    }
+
+    @Test
+    void underLoadTheRecordTrailsTheAcknowledgmentsByAFewMilliseconds() {
+        begin(1, false);
+        site(2).kill();
+        long due = writer.publish(200).acknowledged.lastKey();
+        for (long endNs = cluster.world.nowNs() + SECOND / 70; cluster.world.nowNs() < endNs; ) {
+            writer.publish(1);
+        }
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+
+        for (int id = 0; id < 2; id++) {
+            Program reader = site(id).host.start("reader");
+            assertThat(new CommitRecord(
+                                    site(id).drive.mount(reader), reader.host().memory())
+                            .position(0))
+                    .isGreaterThan(due);
+        }
     }
 
     @Test
@@ -207,6 +313,7 @@ class DiskEvidenceTest extends LossScenario {
      */
     private Folder loseLeaderAndDamageTheOtherCopy(int bytesBack) {
         begin(1, false);
+        early = site(0).backUp();
         site(2).kill();
         writer.publish(100);
         while (lastPosition() % SEGMENT_BYTES < SEGMENT_BYTES / 2
@@ -220,6 +327,28 @@ class DiskEvidenceTest extends LossScenario {
         Folder sound = site(1).backUp();
         site(1).drive.folder().flipBit(segmentOf(flipped), (int) (flipped % SEGMENT_BYTES), 3);
         return sound;
+    }
+
+    private void beginNearTheStartOfASegment() {
+        begin(1, false);
+        while (writer.acknowledged.lastKey() % SEGMENT_BYTES > BLOCK_BYTES) {
+            writer.publish(1);
+        }
+        cluster.world.runFor(SECOND / 10);
+    }
+
+    private static UnsafeBuffer markerThatStatesItsOwnPosition(long position) {
+        int length = Batch.HEADER_BYTES + Frame.HEADER_BYTES;
+        UnsafeBuffer block = new UnsafeBuffer(new byte[BLOCK_BYTES]);
+        block.putInt(4, length);
+        block.putLong(8, position);
+        block.putInt(20, Integer.MAX_VALUE);
+        block.putInt(Batch.HEADER_BYTES, Frame.MARKER << 24);
+        block.putLong(Batch.HEADER_BYTES + 8, position);
+        CRC32C crc = new CRC32C();
+        crc.update(block.byteArray(), 4, length - 4);
+        block.putInt(0, (int) crc.getValue());
+        return block;
     }
 
     /** No host reboots. */

@@ -63,6 +63,7 @@ final class Announcer {
                 .beforeImport((byte) own.beforeImport().ordinal())
                 .cutAt(own.cut().position())
                 .statedCommit(own.cut().statedCommit())
+                .hasRemains(Wire.flag(own.cut().hasRemains()))
                 .wallTimeNs(own.wallTimeNs())
                 .disk((byte) own.disk().ordinal())
                 .standing(Wire.flag(own.standing()))
@@ -142,7 +143,7 @@ final class Announcer {
                 new LogEnd(in.lastEpoch(), in.logEnd()),
                 new LogEnd(in.commitEpoch(), in.commit()),
                 in.knownEnd(),
-                new Cut(in.cutAt(), in.statedCommit(), false),
+                new Cut(in.cutAt(), in.statedCommit(), false, in.hasRemains() != 0),
                 in.wallTimeNs(),
                 DiskState.of(in.disk()),
                 in.standing() != 0,

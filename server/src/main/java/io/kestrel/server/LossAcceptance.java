@@ -1,6 +1,5 @@
 package io.kestrel.server;
 
-import io.kestrel.archive.Cut;
 import io.kestrel.archive.Segments;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
@@ -371,13 +370,14 @@ final class LossAcceptance {
     private KestrelException refusalOf(Announcement damaged) {
         long segment = node.geometry().segmentStart(damaged.cut().position());
         return new KestrelException("The only copy of the stream is damaged in " + Segments.name(segment) + " of node "
-                + damaged.node() + ", and is sound after that; put back a sound copy of that file, or, to give up what"
+                + damaged.node()
+                + ", and may be sound after that; put back a sound copy of that file, or, to give up what"
                 + " follows, cut the file to " + (damaged.cut().position() - segment) + " bytes and move all later"
                 + " segments aside. Then start that node again, and accept the loss again.");
     }
 
     private boolean holdsNothing() {
-        return replica.logEnd().equals(LogEnd.EMPTY) && replica.cut().equals(Cut.NONE);
+        return replica.logEnd().equals(LogEnd.EMPTY) && !replica.cut().hasRemains();
     }
 
     private boolean hasForgottenItsHistory() {

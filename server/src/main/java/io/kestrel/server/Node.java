@@ -229,6 +229,7 @@ public final class Node implements AutoCloseable {
                 vitals);
         core = new Core(node, coreNetwork, peers, parts, storage, archives, mode);
         workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), core));
+        workers.add(new CommitRecorder(host.clock(), resources.network(), storage, writer));
         Collections.addAll(workers, feeds);
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.CommitRecord;
 import io.kestrel.archive.Cut;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.ReadGate;
@@ -189,6 +190,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
 
     @Override
     public void close() {
+        segments.commitRecord().close();
         witness.close();
         stream.close();
     }
@@ -211,6 +213,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             }
         }
         recovery.finish(cut);
+        takeRecordedCommit();
         if (state.lacksHistoryOf(logEnd())) {
             state = state.with(DiskState.RESTORED);
         }
@@ -228,9 +231,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         }
     }
 
-    /** Marks the disk as lost if the witness, or what the disk holds beyond its log, shows that it once held more. */
+    /** Marks the disk as lost if the witness, or the disk itself, shows that it once held more. */
     private void weighEvidence(Witness.Testimony testimony, Recovery recovery) {
-        cut = recovery.findCut();
+        cut = recovery.findCut(history.id());
         knownEnd = cut.statedCommit();
         if (!cut.equals(Cut.NONE)) {
             LOG.warn(
@@ -247,6 +250,15 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                     testimony.history() == history.id() ? testimony.durable().position() : 0);
         }
         state = isContradicted || cut.isDamage() ? state.with(DiskState.LOST) : state;
+    }
+
+    /** The log's own markers may say less, and a log is sometimes cut back to what it knows to be committed. */
+    private void takeRecordedCommit() {
+        CommitRecord record = segments.commitRecord();
+        long position = record.position(history.id());
+        if (position <= chain.position() && ledger.epochs().before(position) == record.epoch(history.id())) {
+            ledger.onCommit(position);
+        }
     }
 
     private LogEnd logEnd() {
@@ -377,7 +389,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             identity.save(state);
             cold.copy();
             Recovery recovery = recover();
-            cut = recovery.findCut();
+            cut = recovery.findCut(history.id());
             recovery.finish(cut);
         }
         holes = state.disk() == DiskState.RESTORED ? cold.holesBeforeTheLog() : holes;

@@ -47,14 +47,13 @@ record Survivors(List<Announcement> present, int clusterSize) {
                 && count(this::showsALoss) == 0;
         return count(Announcement::hasLeader) > 0
                 || ((byMajority || unanimously)
-                        && damagedCopy().isEmpty()
+                        && cutBeyondEveryLog().findAny().isEmpty()
                         && count(it -> !it.log().isBehind(start)) > 0);
     }
 
-    /** A node whose disk holds, beyond a break in its log, committed bytes that no log reaches. */
+    /** A node whose disk may hold, beyond a break in its log, committed bytes that no log reaches. */
     Optional<Announcement> damagedCopy() {
-        long end = longest().log().position();
-        return present.stream().filter(it -> it.cut().statedCommit() > end).findFirst();
+        return cutBeyondEveryLog().filter(it -> it.cut().hasRemains()).findFirst();
     }
 
     /**
@@ -110,6 +109,11 @@ record Survivors(List<Announcement> present, int clusterSize) {
     /** Whether the node was at least that before it copied from the cold tier, and has copied nothing that its peers lack. */
     boolean was(Announcement one, BeforeImport what) {
         return one.beforeImport().compareTo(what) >= 0 && !showsALoss(one);
+    }
+
+    private Stream<Announcement> cutBeyondEveryLog() {
+        long end = longest().log().position();
+        return present.stream().filter(it -> it.cut().statedCommit() > end);
     }
 
     private long count(Predicate<Announcement> condition) {

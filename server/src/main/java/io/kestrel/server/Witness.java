@@ -26,6 +26,8 @@ final class Witness implements AutoCloseable {
 
     private static final int WITHDRAWN = 3;
 
+    private static final long UNKNOWN_BOOT = 0;
+
     private static final int SELECTOR = 0;
     private static final int FORMAT = 4;
     private static final int CLUSTER = 8;
@@ -88,7 +90,10 @@ final class Witness implements AutoCloseable {
             return null;
         }
         UnsafeBuffer buffer = region.buffer();
-        buffer.putLong(BOOT, bootId);
+        boolean isOfThisBoot = bootId != UNKNOWN_BOOT || buffer.getLong(BOOT) == UNKNOWN_BOOT;
+        if (bootId != UNKNOWN_BOOT) {
+            buffer.putLong(BOOT, bootId);
+        }
         owesComparison = buffer.getInt(OWES_COMPARISON) != 0;
         int slot = buffer.getInt(SELECTOR);
         int at = offsetOf(slot);
@@ -101,7 +106,7 @@ final class Witness implements AutoCloseable {
                 buffer.getLong(at + HISTORY),
                 new LogEnd(buffer.getInt(at + DURABLE_EPOCH), buffer.getLong(at + DURABLE)),
                 buffer.getInt(at + UNCONFIRMED) != 0 ? Vouching.UNCONFIRMED : Vouching.NONE,
-                isVolatile && buffer.getInt(FORMAT) == GIVES_STANDING);
+                isVolatile && isOfThisBoot && buffer.getInt(FORMAT) == GIVES_STANDING);
     }
 
     /** See {@link ColdTierCheck}. */
@@ -198,13 +203,18 @@ final class Witness implements AutoCloseable {
         setOwesComparison(owesComparison);
     }
 
-    /** A witness that names no boot is an earlier release's, and can be of this boot only if it is in memory. */
+    /**
+     * A witness that names no boot is an earlier release's, and can be of this boot only if it is in memory. If this boot's
+     * own ID could not be read, the witness is kept as evidence.
+     */
     private boolean isOurs(UnsafeBuffer buffer) {
         return buffer.capacity() == BYTES
                 && (buffer.getInt(SELECTOR) == 1 || buffer.getInt(SELECTOR) == 2)
                 && (buffer.getInt(FORMAT) == GIVES_STANDING || buffer.getInt(FORMAT) == WITHDRAWN)
                 && buffer.getLong(CLUSTER) == clusterId
-                && (buffer.getLong(BOOT) == 0 ? isVolatile : buffer.getLong(BOOT) == bootId);
+                && (buffer.getLong(BOOT) == UNKNOWN_BOOT
+                        ? isVolatile
+                        : bootId == UNKNOWN_BOOT || buffer.getLong(BOOT) == bootId);
     }
 
     private static int offsetOf(int slot) {

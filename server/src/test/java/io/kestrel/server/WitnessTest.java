@@ -48,6 +48,17 @@ class WitnessTest {
     }
 
     @Test
+    void startThatCannotReadTheBootsIdKeepsTheWitnessAsEvidence() {
+        leaveWitness(host(true, 7));
+
+        Witness.Testimony testimony = testimonyOn(host(true, 0));
+
+        assertThat(testimony.givesStanding()).isFalse();
+        assertThat(testimony.durable().position()).isEqualTo(800);
+        assertThat(testimonyOn(host(true, 8))).isNull();
+    }
+
+    @Test
     void failedDiskWithdrawsTheWitnessForGoodAndKeepsWhatItSays() {
         try (Witness witness = new Witness(host(true, 7), 1, 0)) {
             witness.record(HardState.blank(DiskState.INTACT), Vouching.NONE, 1, 800);

@@ -66,7 +66,7 @@ public final class HostMemory implements Memory {
 
     @Override
     public Region open(String name, boolean writable) {
-        if (!isTrusted() || !folder.hasOwnersFile(path(name))) {
+        if (!(writable ? isTrustedForCertain() : isTrusted()) || !folder.hasOwnersFile(path(name))) {
             return null;
         }
         int descriptor = Descriptors.open(path(name), writable ? Descriptors.O_RDWR : Descriptors.O_RDONLY);
@@ -88,10 +88,10 @@ public final class HostMemory implements Memory {
         }
     }
 
-    /** Unmapping would interrupt every thread of the process. */
+    /** Unmapping would interrupt every thread of the process. A look that fails does not say that the file has gone. */
     @Override
     public boolean exists(String name) {
-        return Files.exists(path(name));
+        return !Files.notExists(path(name));
     }
 
     /** Whether that file system keeps its files only in memory. */
@@ -211,6 +211,15 @@ public final class HostMemory implements Memory {
             return folder.isTrusted();
         } catch (IOException e) {
             return false;
+        }
+    }
+
+    /** A reader can do without a region, but its owner must not take an error for absence. */
+    private boolean isTrustedForCertain() {
+        try {
+            return folder.isTrusted();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot examine " + folder.path() + ": " + e, e);
         }
     }
 

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
@@ -50,7 +51,7 @@ record SharedFolder(Path path) {
     }
 
     boolean isTrusted() throws IOException {
-        if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) || (attribute("mode") & OTHERS_WRITE) != 0) {
+        if (!isFolder() || (attribute("mode") & OTHERS_WRITE) != 0) {
             return false;
         }
         return attribute("uid") == GETEUID.call(0)
@@ -85,6 +86,15 @@ record SharedFolder(Path path) {
             Files.setPosixFilePermissions(file, filePermissions());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot set the permissions of " + file + ": " + e, e);
+        }
+    }
+
+    private boolean isFolder() throws IOException {
+        try {
+            return Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+                    .isDirectory();
+        } catch (NoSuchFileException | AccessDeniedException e) {
+            return false;
         }
     }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.log.Memory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -26,6 +27,17 @@ class HostMemoryTest {
 
     private HostMemory memory() {
         return new HostMemory(folder());
+    }
+
+    /** A loop of links makes every stat below it fail. */
+    @Test
+    void ownerDoesNotTakeAFailedLookForAMissingRegion() throws IOException {
+        Path loop = Files.createSymbolicLink(parent.resolve("loop"), parent.resolve("loop"));
+        HostMemory failing = new HostMemory(loop.resolve("memory"));
+
+        assertThatThrownBy(() -> failing.open("witness", true)).isInstanceOf(UncheckedIOException.class);
+        assertThat(failing.exists("witness")).isTrue();
+        assertThat(failing.open("stream", false)).isNull();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.kestrel.server.audit;
 
 import io.kestrel.archive.Catalog;
+import io.kestrel.archive.CommitRecord;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Expiry;
 import io.kestrel.archive.Imprint;
@@ -25,8 +26,10 @@ public final class FolderCopy implements Copy {
     private final Catalog catalog;
     private final UnsafeBuffer later;
     private final long start;
+    private final long recordedCommit;
 
-    private FolderCopy(Disk disk, Memory memory, Geometry geometry, long start) {
+    private FolderCopy(Disk disk, Memory memory, Geometry geometry, long start, long recordedCommit) {
+        this.recordedCommit = recordedCommit;
         this.disk = disk;
         this.geometry = geometry;
         this.catalog = new Catalog(disk, memory, geometry);
@@ -56,7 +59,9 @@ public final class FolderCopy implements Copy {
             throw new Finding(start, "the file named expired is damaged");
         }
         Geometry geometry = Geometry.of(layout.segmentBytes());
-        FolderCopy copy = new FolderCopy(disk, memory, geometry, start);
+        long recordedCommit =
+                new CommitRecord(disk, memory).position(layout.history().id());
+        FolderCopy copy = new FolderCopy(disk, memory, geometry, start, recordedCommit);
         Audit.Result result = new Audit(geometry, memory, List.of(copy), kept).run(from, layout.history(), progress);
         copy.catalog.firstDamaged().ifPresent(segment -> {
             throw new Finding(segment, "the record of the segment's seal is damaged");
@@ -95,7 +100,7 @@ public final class FolderCopy implements Copy {
 
     /**
      * Past its end a log has zeros, an expired segment's batches, or those of a tail that was cut off. It does not end
-     * in a sealed segment, at a header that names this place or the batch before but fails, or ahead of newer batches.
+     * before its recorded commit, in a sealed segment, at a header that names this place or the batch before but fails, or ahead of newer batches.
      */
     @Override
     public boolean endsAt(Chain chain, int lastCrc, int lastEpoch, UnsafeBuffer stride) {
@@ -105,7 +110,8 @@ public final class FolderCopy implements Copy {
         boolean claimsPlace = next.length() != 0 && next.position() == end;
         boolean claimsChain = lastCrc != 0 && next.previousCrc() == lastCrc;
         boolean cutOff = claimsPlace && batchAt(end, stride, offset) != null && next.epoch() < lastEpoch;
-        return catalog.get(geometry.segmentStart(end)) == null
+        return end >= recordedCommit
+                && catalog.get(geometry.segmentStart(end)) == null
                 && (cutOff || !(claimsPlace || claimsChain))
                 && !goesOnInStride(end, lastEpoch, stride)
                 && !goesOnAfter(end, lastEpoch);

@@ -1,0 +1,106 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.CommitRecord;
+import io.kestrel.archive.DiskWriter;
+import io.kestrel.consensus.EpochTable;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The thread that keeps the {@link CommitRecord} close behind the log. It has no other work, so that none can delay this. */
+final class CommitRecorder implements Worker {
+    private static final Logger LOG = LoggerFactory.getLogger(CommitRecorder.class);
+    private static final long GAP_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
+    /** On a slow disk the gap grows with the time that a write takes, so that the log keeps nine tenths of the disk. */
+    private static final int GAP_PER_WRITE_TIME = 9;
+
+    private static final long NOT_WRITING = Long.MIN_VALUE;
+
+    private final NanoClock clock;
+    private final Network network;
+    private final Storage storage;
+    private final DiskWriter writer;
+
+    private long startedNs = NOT_WRITING;
+    private long dueNs = Long.MIN_VALUE;
+    private boolean isFailing;
+
+    CommitRecorder(NanoClock clock, Network network, Storage storage, DiskWriter writer) {
+        this.clock = clock;
+        this.network = network;
+        this.storage = storage;
+        this.writer = writer;
+    }
+
+    @Override
+    public String name() {
+        return "disk-commit-record";
+    }
+
+    @Override
+    public int doWork() {
+        long nowNs = clock.nanoTime();
+        if (startedNs != NOT_WRITING) {
+            dueNs = nowNs + Math.clamp(GAP_PER_WRITE_TIME * (nowNs - startedNs), GAP_NS, RETRY_NS);
+            startedNs = NOT_WRITING;
+        }
+        if (nowNs < dueNs) {
+            return 0;
+        }
+        dueNs = nowNs + GAP_NS;
+        try {
+            if (advance()) {
+                isFailing = false;
+                startedNs = nowNs;
+                return 1;
+            }
+        } catch (UncheckedIOException e) {
+            if (!isFailing) {
+                LOG.warn(
+                        "Cannot bring the file {} up to date, and will go on trying: {}",
+                        CommitRecord.FILE,
+                        e.getMessage());
+            }
+            isFailing = true;
+            dueNs = nowNs + RETRY_NS;
+        }
+        return 0;
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public long patienceNs() {
+        long nowNs = clock.nanoTime();
+        return dueNs <= nowNs ? 0 : dueNs - nowNs;
+    }
+
+    @Override
+    public boolean latencyMatters() {
+        return false;
+    }
+
+    /**
+     * The order of the reads matters. The known commit is cleared before a history changes or the log is set aside, and it
+     * passes a truncation's point only after the writer has carried that out.
+     */
+    private boolean advance() {
+        CommitRecord record = storage.segments.commitRecord();
+        synchronized (record) {
+            long history = storage.history().id();
+            long commit = storage.knownCommit();
+            long position = Math.min(commit, writer.durable());
+            EpochTable epochs = storage.ledger.epochs().table();
+            return position > Math.max(epochs.start(), storage.segments.oldest())
+                    && record.advance(history, epochs.at(position - 1), position);
+        }
+    }
+}
