@@ -6,11 +6,12 @@
 
 **Cause.** An empty folder is in the first history, which the bare flag names. And the copy from the store, made before any peer is heard, cost the node its standing.
 
-**Fix.** If every folder within reach is empty, every node must be present. A node that copies from the store remembers, and announces, what it was before. If a peer turns out to have all that it copied,
-it is that again: it has only gained committed bytes, and has promised nothing meanwhile.
+**Fix.** If every folder within reach is empty, every node must be present. And a start with the flag only looks in the store. It announces where that ends, and nobody founds a history on less. Only when a majority is
+present, cannot go on, has waited for the absent, and has no log that reaches the store's end, does the node copy. Only a start can do that, so it starts again within its process (`ImportNeeded`).
 
-**A second way.** With a cold tier, an empty folder that had copied from the store passed for one that knew its history, as an independent check found. It no longer does.
+**What was tried first.** The node copied at once, and remembered in memory what it had been before, to be that again if a peer had all that it copied. A restart forgot it, and with a cold tier an empty folder that had
+copied passed for one that knew its history. Independent checks found both. That memory is gone.
 
-**Test.** The first three of `AcceptLossKeepsTest`. Two tests of a disk with a higher history ID relied on the first fault for their set-up; they now empty all three nodes, and bring the disk back afterwards.
+**Test.** The first six of `AcceptLossKeepsTest`. Two tests of a disk with a higher history ID relied on the first fault for their set-up; they now empty all three nodes, and bring the disk back afterwards.
 
-**Cost.** One byte in `Announcement`. With every disk lost and no cold tier, all nodes must be started. The copy is still made before the peers are heard, so a node that is killed just then stays marked.
+**Cost.** Twelve bytes in `Announcement`. With every disk lost and no cold tier, all nodes must be started. The copy no longer overlaps the wait for the other nodes.

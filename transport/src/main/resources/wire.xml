@@ -234,7 +234,8 @@
     <field name="cutAt" id="18" type="int64" description="Where the sender's log breaks off, if it has a statedCommit"/>
     <field name="statedCommit" id="19" type="int64" description="How far its disk says the stream was committed, if that is beyond the break; or 0"/>
     <field name="hasRemains" id="21" type="int8" description="Whether its files go on beyond the break"/>
-    <field name="beforeImport" id="20" type="int8" description="If it has just copied from the cold tier: 1 if its disk was intact until then, 2 if it also had standing"/>
+    <field name="storedEnd" id="22" type="int64" description="Where the cold tier ends, if the sender may accept a loss and its log lacks some of that; or 0"/>
+    <field name="storedEpoch" id="23" type="int32"/>
   </sbe:message>
 
   <!-- With a node's first port, without a session. The Inquiry is padded to the size of its answer. -->

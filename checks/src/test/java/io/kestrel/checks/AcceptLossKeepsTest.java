@@ -76,6 +76,56 @@ class AcceptLossKeepsTest extends LossScenario {
     }
 
     @Test
+    void flagMakesNoLossOnANodeThatIsRestartedBeforeItHasHeardItsPeers() {
+        begin(1, true);
+        site(1).kill();
+        writer.publish(400);
+        cluster.world.runFor(SECOND);
+        site(2).kill();
+
+        flag(1);
+        flag(1);
+
+        cluster.awaitHealthy();
+        assertThat(site(1).state().history()).isZero();
+    }
+
+    @Test
+    void flagChangesNothingOnTheDiskUntilThePeersHaveBeenHeard() {
+        begin(1, true);
+        site(1).kill();
+        long end = site(1).state().durable();
+        writer.publish(400);
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(Site::kill);
+
+        flag(1);
+        cluster.world.runFor(15 * SECOND);
+
+        assertThat(site(1).state().durable()).isEqualTo(end);
+        site(1).start();
+        site(0).start();
+        cluster.awaitHealthy();
+        assertThat(site(1).state().history()).isZero();
+    }
+
+    /** Nothing need be copied from the store. */
+    @Test
+    void peerThatHasAllOfTheColdTierFoundsTheHistoryAndKeepsThePositions() {
+        begin(1, true);
+        writer.publish(400);
+        cluster.world.runFor(SECOND);
+        site(0).wipe();
+        site(1).wipe();
+        site(1).start();
+
+        flag(0);
+
+        requireKept(writer.acknowledged);
+        assertThat(cluster.trace).noneMatch(line -> line.contains("; copying"));
+    }
+
+    @Test
     void whatFollowsAWideHoleInTheColdTierIsKept() {
         begin(1, true);
         writer.publish(3000);

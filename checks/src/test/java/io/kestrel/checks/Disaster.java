@@ -13,6 +13,7 @@ import io.kestrel.client.Settings;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.server.ImportNeeded;
 import io.kestrel.server.Node;
 import io.kestrel.server.Relay;
 import io.kestrel.server.StartMode;
@@ -133,7 +134,11 @@ final class Disaster {
             lastWords = null;
             program = host.start("node " + id);
             program.mayDieOf(failure -> {
-                lastWords = failure.getMessage();
+                if (failure instanceof ImportNeeded) {
+                    world.after(0, () -> start(file, mode.importing()));
+                } else {
+                    lastWords = failure.getMessage();
+                }
                 return failure instanceof KestrelException;
             });
             program.execute(() -> {

@@ -1,10 +1,12 @@
 package io.kestrel.cli;
 
 import io.kestrel.client.Settings;
+import io.kestrel.server.ImportNeeded;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.os.WorkerThread;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The threads of a node or relay. If one fails, nothing that the others would do can be trusted, so all halt. */
 final class Crew implements AutoCloseable {
@@ -19,10 +21,24 @@ final class Crew implements AutoCloseable {
 
     /** @param onStuck is run if a thread has not ended soon after {@link #close}, which otherwise goes on waiting */
     Crew(List<Worker> workers, Settings settings, Runnable onStuck) {
+        this(workers, settings, onStuck, Crew::halt);
+    }
+
+    private Crew(List<Worker> workers, Settings settings, Runnable onStuck, Consumer<Throwable> onFailure) {
         this.onStuck = onStuck;
         threads = workers.stream()
-                .map(worker -> WorkerThread.start(worker, settings.spinNs(), Crew::halt))
+                .map(worker -> WorkerThread.start(worker, settings.spinNs(), onFailure))
                 .toList();
+    }
+
+    static Crew ofNode(List<Worker> workers, Settings settings, Consumer<ImportNeeded> onImportNeeded) {
+        return new Crew(workers, settings, Crew::leave, failure -> {
+            if (failure instanceof ImportNeeded needed) {
+                onImportNeeded.accept(needed);
+            } else {
+                halt(failure);
+            }
+        });
     }
 
     /** All stop together, so that no thread goes on offering what another, which has stopped, would have to supply. */

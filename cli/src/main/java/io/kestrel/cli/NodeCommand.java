@@ -10,6 +10,7 @@ import io.kestrel.client.NodeState;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.server.Identity;
+import io.kestrel.server.ImportNeeded;
 import io.kestrel.server.Node;
 import io.kestrel.server.StartMode;
 import io.kestrel.transport.Address;
@@ -86,7 +87,6 @@ final class NodeCommand implements Runnable {
     public void run() {
         StartMode mode = skipColdCheck ? mode().skippingColdCheck() : mode();
         Cluster cluster = ClusterFile.forNode(options.cluster(), options.node("--id", id));
-        long address = cluster.peerAddress(id);
         Key key = options.nodeKey(keyFile);
         CompletableFuture<Void> stop = Termination.intercept();
         boolean wantsRehearsal = cluster.settings().spinNs() > 0;
@@ -95,6 +95,16 @@ final class NodeCommand implements Runnable {
         if (wantsRehearsal && !returns) {
             Rehearsal.run(cluster, id, stop::isDone);
         }
+        while (serve(cluster, key, mode, wantsRehearsal && returns, stop)) {
+            mode = mode.importing();
+        }
+    }
+
+    /** Returns whether the node must start again, to copy from the cold tier. */
+    private boolean serve(Cluster cluster, Key key, StartMode mode, boolean rehearses, CompletableFuture<Void> stop) {
+        long address = cluster.peerAddress(id);
+        CompletableFuture<ImportNeeded> again = new CompletableFuture<>();
+        CompletableFuture<?> end = CompletableFuture.anyOf(stop, again);
         // What starting has left alive would otherwise be copied by the first collection, while messages wait.
         System.gc();
         Store store = ColdStores.open(cluster, id);
@@ -103,7 +113,7 @@ final class NodeCommand implements Runnable {
                 Node node = new Node(Hosts.of(cluster), cluster, key, id, impaired(disk, cluster), store, mode);
                 MetricsServer metrics = new MetricsServer(
                         address, Metrics.of(node), () -> node.state().isReady(cluster.settings()));
-                Crew _ = new Crew(node.workers(), cluster.settings());
+                Crew _ = Crew.ofNode(node.workers(), cluster.settings(), again::complete);
                 store) {
             output.print(
                     "Node " + id + " runs at " + Address.toString(address) + "; metrics are at " + metrics.url() + ".",
@@ -111,13 +121,14 @@ final class NodeCommand implements Runnable {
                             .put("id", id)
                             .put("pid", ProcessHandle.current().pid())
                             .put("metrics", metrics.url()));
-            if (wantsRehearsal && returns) {
-                awaitCatchUp(node, cluster, stop);
-                Rehearsal.run(cluster, id, stop::isDone);
+            if (rehearses) {
+                awaitCatchUp(node, cluster, end);
+                Rehearsal.run(cluster, id, end::isDone);
             }
-            stop.join();
+            end.join();
             handOver(node);
         }
+        return !stop.isDone();
     }
 
     private StartMode mode() {
@@ -138,7 +149,7 @@ final class NodeCommand implements Runnable {
     }
 
     /** Until then it cannot win an election, and the copy needs the compiler and the cores. */
-    private static void awaitCatchUp(Node node, Cluster cluster, CompletableFuture<Void> stop) {
+    private static void awaitCatchUp(Node node, Cluster cluster, CompletableFuture<?> stop) {
         NodeState state;
         do {
             LockSupport.parkNanos(CATCH_UP_POLL_NS);

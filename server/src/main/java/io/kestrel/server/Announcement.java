@@ -16,6 +16,7 @@ import java.util.List;
  * @param cut where its log breaks off, if its disk says that more was committed
  * @param acceptsLoss it was started with {@code --accept-loss}, and that is not settled yet
  * @param founding how its history began, if it was there
+ * @param stored where the cold tier ends, if it has the flag and its own log lacks some of that; otherwise empty
  */
 record Announcement(
         int node,
@@ -31,22 +32,7 @@ record Announcement(
         boolean acceptsLoss,
         History history,
         Founding founding,
-        BeforeImport beforeImport) {
-
-    /**
-     * A node with {@code --accept-loss} copies from the cold tier before it can hear its peers. If it turns out only to have
-     * been behind them, it is again what it was before. The order is part of the wire format.
-     */
-    enum BeforeImport {
-        /** It has copied nothing, or its disk was marked already. */
-        NOTHING,
-        INTACT,
-        STANDING;
-
-        static BeforeImport of(int ordinal) {
-            return ordinal > 0 && ordinal < values().length ? values()[ordinal] : NOTHING;
-        }
-    }
+        LogEnd stored) {
 
     /**
      * @param founders by node, the nonce of each that was present when the loss was accepted, or 0

@@ -44,6 +44,11 @@ final class Announcer {
         return sentNs <= nowNs - (hasLeader ? TIMEOUTS_APART_WITH_LEADER : 1) * timeoutNs;
     }
 
+    /** How long a peer may be silent and still count as present. */
+    long absentAfterNs() {
+        return TIMEOUTS_UNTIL_ABSENT * timeoutNs;
+    }
+
     void announceSoon() {
         sentNs = Long.MIN_VALUE;
     }
@@ -60,7 +65,8 @@ final class Announcer {
                 .commit(own.commit().position())
                 .commitEpoch(own.commit().epoch())
                 .knownEnd(own.knownEnd())
-                .beforeImport((byte) own.beforeImport().ordinal())
+                .storedEnd(own.stored().position())
+                .storedEpoch(own.stored().epoch())
                 .cutAt(own.cut().position())
                 .statedCommit(own.cut().statedCommit())
                 .hasRemains(Wire.flag(own.cut().hasRemains()))
@@ -131,7 +137,7 @@ final class Announcer {
     }
 
     private boolean isRecent(Heard peer, long nowNs) {
-        return peer != null && nowNs - peer.atNs < TIMEOUTS_UNTIL_ABSENT * timeoutNs;
+        return peer != null && nowNs - peer.atNs < absentAfterNs();
     }
 
     private Announcement decode(History history) {
@@ -151,6 +157,6 @@ final class Announcer {
                 in.acceptsLoss() != 0,
                 history,
                 new Announcement.Founding(founders, in.fromStore() != 0),
-                Announcement.BeforeImport.of(in.beforeImport()));
+                new LogEnd(in.storedEpoch(), in.storedEnd()));
     }
 }

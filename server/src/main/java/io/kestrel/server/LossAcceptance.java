@@ -6,7 +6,6 @@ import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
-import io.kestrel.server.Announcement.BeforeImport;
 import io.kestrel.server.Announcement.Founding;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * <p>The node with the longest log founds it, and names those that are present as its fellow founders. They are in good
  * standing at once, as none has promised anything in that history yet, and only a log that reaches its start may stand
  * for election. Later, only an empty disk may join: any other could hold messages that were given up for lost.
+ *
+ * <p>Until it is clear that the cluster cannot go on, the flag changes nothing on the disk. Only then, and only if no
+ * node has as much, is the cold tier's end copied.
  *
  * <p>A founder may die before anyone has joined it, so a history binds others only once it has a leader. A node that has a
  * leader of its own gives way to nobody.
@@ -47,6 +49,8 @@ final class LossAcceptance {
     private final StartMode mode;
     private final Set<Long> holes;
     private final Consumer<String> stop;
+    /** The part of the wait for absent nodes that follows a copy from the cold tier, as the node must then hear its peers anew. */
+    private final long waitAfterImportNs;
 
     private boolean accepts;
     /** Whether it tells its peers so, which with nodes absent takes more than a flag that may have been forgotten. */
@@ -63,10 +67,7 @@ final class LossAcceptance {
     /** With the flag, it has joined a history that had not begun, so the flag is not one that was forgotten. */
     private boolean isCompletingFounding;
 
-    private BeforeImport beforeImport;
-    /** The admission under which it is to have standing once its state is saved, if it {@link #awaitsStanding}. */
-    private long admission;
-
+    private LogEnd stored;
     private long splitSinceNs = NOT_YET;
     private long knownEnd;
     private long stuckSinceNs = NOT_YET;
@@ -97,8 +98,8 @@ final class LossAcceptance {
         this.stop = stop;
         this.hasLostBallot = storage.identity.found() == null;
         this.knownEnd = storage.knownEnd();
-        this.beforeImport = storage.beforeImport();
-        this.admission = storage.state().admissions().of(node.id());
+        this.stored = storage.stored();
+        this.waitAfterImportNs = Math.min(WAIT_FOR_ABSENT_NS / 2, announcer.absentAfterNs());
         this.founding = Founding.fromWords(storage.founders.read(), storage.history());
         if (mode.acceptsLoss()) {
             LOG.warn(
@@ -117,7 +118,6 @@ final class LossAcceptance {
     void onLeader(long commit) {
         hasLostBallot = false;
         hasHadLeader = true;
-        beforeImport = beforeImport == BeforeImport.STANDING ? BeforeImport.INTACT : beforeImport;
         knownEnd = Math.max(knownEnd, commit);
     }
 
@@ -126,9 +126,7 @@ final class LossAcceptance {
         if (!replica.isSettled()) {
             return;
         }
-        if (awaitsStanding
-                && election.state().admissions().of(node.id()) == admission
-                && election.gainStandingOnceSaved()) {
+        if (awaitsStanding && election.state().admissions().of(node.id()) == 0 && election.gainStandingOnceSaved()) {
             replica.gainStanding();
         }
         awaitsStanding = false;
@@ -163,7 +161,7 @@ final class LossAcceptance {
                 offersToAccept,
                 election.state().history(),
                 founding,
-                beforeImport);
+                accepts ? stored : LogEnd.EMPTY);
     }
 
     /** For a node without a leader. Returns whether it has joined another history, or must stop because of one. */
@@ -245,12 +243,8 @@ final class LossAcceptance {
                     "The cluster can go on as it is, so --accept-loss changes nothing; leave it out of the next start");
             setAccepts(false);
             if (election.state().disk() == DiskState.RESTORED) {
-                Announcement own = announcement(nowNs);
-                boolean isIntact = survivors.was(own, BeforeImport.INTACT);
-                awaitsStanding = survivors.was(own, BeforeImport.STANDING);
-                election.startOver(election.state().with(isIntact ? DiskState.INTACT : DiskState.LOST), nowNs);
+                election.startOver(election.state().with(DiskState.LOST), nowNs);
             }
-            beforeImport = BeforeImport.NOTHING;
         }
         offersToAccept = accepts && mayGiveUpAbsent(survivors);
         if (canGoOn || !survivors.anyAcceptsLoss() || !survivors.areAMajority()) {
@@ -266,7 +260,19 @@ final class LossAcceptance {
             LOG.warn("Waiting a moment for nodes {}, which may have a longer copy", absent(survivors.nonces()));
         }
         stuckSinceNs = Math.min(stuckSinceNs, nowNs);
-        boolean isTime = survivors.areEveryone() || nowNs - stuckSinceNs >= WAIT_FOR_ABSENT_NS;
+        long waitNs = mode.imports()
+                ? waitAfterImportNs
+                : WAIT_FOR_ABSENT_NS - (survivors.areBehindTheStore() ? waitAfterImportNs : 0);
+        boolean isTime = survivors.areEveryone() || nowNs - stuckSinceNs >= waitNs;
+        if (survivors.areBehindTheStore()) {
+            if (isTime && survivors.seesMoreInStore(announcement(nowNs))) {
+                LOG.warn(
+                        "No node within reach has all that the cold tier has, so node {} starts again to copy it",
+                        node.id());
+                throw new ImportNeeded();
+            }
+            return;
+        }
         Announcement longest = survivors.longest();
         Announcement damaged = survivors.damagedCopy().orElse(null);
         if (isTime && damaged != null && accepts) {
@@ -322,8 +328,7 @@ final class LossAcceptance {
         peers.enter(next);
         founding = how;
         awaitsStanding = isFounder;
-        admission = 0;
-        beforeImport = BeforeImport.NOTHING;
+        stored = LogEnd.EMPTY;
         offersToAccept = false;
         hasLostBallot = false;
         knownEnd = 0;

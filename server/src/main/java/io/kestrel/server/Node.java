@@ -49,7 +49,7 @@ import java.util.stream.IntStream;
 
 /**
  * A voting member of a cluster, put together from its workers. The caller runs each on a thread of its own, and stops
- * the process if any of them throws.
+ * the process if any of them throws anything but {@link ImportNeeded}.
  */
 public final class Node implements AutoCloseable {
     private final Counters counters = new Counters();

@@ -8,19 +8,25 @@ package io.kestrel.server;
  * @param lostHistory the ID of the history whose absent nodes may be given up. In any other, every node must be present,
  *     so that a flag which was left in a service's file cannot give up a host that is only slow to return.
  * @param skipsColdCheck the cluster may take messages although it cannot compare its log with the cold tier
+ * @param imports not the operator's word, but that of the node's last start: see {@link ImportNeeded}
  */
-public record StartMode(boolean trustsDisk, boolean acceptsLoss, long lostHistory, boolean skipsColdCheck) {
+public record StartMode(
+        boolean trustsDisk, boolean acceptsLoss, long lostHistory, boolean skipsColdCheck, boolean imports) {
     /** The node recovers unless its witness shows the disk to be current. */
-    public static final StartMode NORMAL = new StartMode(false, false, 0, false);
+    public static final StartMode NORMAL = new StartMode(false, false, 0, false, false);
 
-    public static final StartMode TRUST_DISK = new StartMode(true, false, 0, false);
+    public static final StartMode TRUST_DISK = new StartMode(true, false, 0, false, false);
     public static final StartMode ACCEPT_LOSS = acceptLossIn(0);
 
     public static StartMode acceptLossIn(long history) {
-        return new StartMode(false, true, history, false);
+        return new StartMode(false, true, history, false, false);
     }
 
     public StartMode skippingColdCheck() {
-        return new StartMode(trustsDisk, acceptsLoss, lostHistory, true);
+        return new StartMode(trustsDisk, acceptsLoss, lostHistory, true, imports);
+    }
+
+    public StartMode importing() {
+        return new StartMode(trustsDisk, acceptsLoss, lostHistory, skipsColdCheck, true);
     }
 }

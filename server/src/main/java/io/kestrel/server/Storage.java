@@ -26,7 +26,6 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
-import io.kestrel.server.Announcement.BeforeImport;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.tiering.GuardedStore;
@@ -68,7 +67,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     private boolean witnessed;
     private Vouching vouching = Vouching.NONE;
     private Cut cut = Cut.NONE;
-    private BeforeImport beforeImport = BeforeImport.NOTHING;
+    private LogEnd stored = LogEnd.EMPTY;
     private Set<Long> holes = Set.of();
     private long knownEnd;
     private volatile long sealsErasedFrom;
@@ -124,8 +123,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         return holes;
     }
 
-    BeforeImport beforeImport() {
-        return beforeImport;
+    /** Where the cold tier ends, if a loss may be accepted and the log lacks some of that; otherwise empty. */
+    LogEnd stored() {
+        return stored;
     }
 
     /** As of the start. */
@@ -220,7 +220,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         if (mode.trustsDisk() && !witnessed) {
             vouch();
         } else if (mode.acceptsLoss() && store != null) {
-            takeFromColdTier();
+            lookInColdTier();
         }
         int lastEpoch = ledger.epochs().last();
         state = state.ballot().epoch() >= lastEpoch ? state : state.with(Ballot.blank(lastEpoch));
@@ -321,20 +321,20 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         vouching = Vouching.UNNUMBERED;
     }
 
-    /** Makes this node's log at least as long as what the cold tier holds. */
-    private void takeFromColdTier() {
+    /** Copies what the store has beyond the log only once the peers have been heard, as that costs the node its standing. */
+    private void lookInColdTier() {
         LOG.info("Looking in the cold tier for more of the stream than this disk has");
         guard.requireKnown();
-        History stored = store.readHistory();
-        if (stored.id() > history.id()) {
+        History latest = store.readHistory();
+        if (latest.id() > history.id()) {
             if (ledger.epochs().last() != 0) {
                 throw new KestrelException(
                         "This disk is of a history that was given up when a loss was accepted earlier;"
                                 + " keep the folder aside, and accept the loss on an empty one.");
             }
             eraseSealsFrom(0);
-            state = state.in(stored, DiskState.LOST);
-            setHistory(stored);
+            state = state.in(latest, DiskState.LOST);
+            setHistory(latest);
         }
         long storedBytes = new ColdReader(store, node.geometry(), node.host().memory()).storedSegmentBytes();
         if (storedBytes != 0 && storedBytes != node.geometry().segmentBytes()) {
@@ -369,6 +369,10 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                         + " Otherwise, to end the stream with this disk, move the store's later objects aside; or, to"
                         + " keep those, keep the folder aside, and accept the loss on an empty one.");
             }
+            if (!mode.imports()) {
+                stored = new LogEnd(cold.lastEpoch(), cold.end());
+                return;
+            }
             long hole = cold.recentHole();
             if (hole >= 0) {
                 LOG.error(
@@ -379,9 +383,6 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                     "The cold tier reaches position {}, and this disk is committed only to {}; copying",
                     cold.end(),
                     ledger.commit());
-            if (state.disk() == DiskState.INTACT) {
-                beforeImport = witnessed && vouching == Vouching.NONE ? BeforeImport.STANDING : BeforeImport.INTACT;
-            }
             witnessed = false;
             vouching = Vouching.NONE;
             witness.withdraw();

@@ -2,7 +2,6 @@ package io.kestrel.server;
 
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.DiskState;
-import io.kestrel.server.Announcement.BeforeImport;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -24,13 +23,26 @@ record Survivors(List<Announcement> present, int clusterSize) {
         return present.size() == clusterSize;
     }
 
-    /** Empty folders are in the first history, whichever the cluster is in. What one has taken from the cold tier does not count. */
+    /** Empty folders are in the first history, whichever the cluster is in. */
     boolean knowTheirHistory() {
         return count(it -> it.history().id() != 0
                         || it.disk() == DiskState.INTACT
-                        || it.beforeImport() != BeforeImport.NOTHING
-                        || (it.disk() != DiskState.RESTORED && !it.log().equals(LogEnd.EMPTY)))
+                        || !it.log().equals(LogEnd.EMPTY))
                 > 0;
+    }
+
+    /** Whether a node has seen more in the cold tier than the longest log holds. */
+    boolean areBehindTheStore() {
+        return count(this::seesMoreInStore) > 0;
+    }
+
+    /** A log that goes as far as the store's, but is that node's own, has parted from it. */
+    boolean seesMoreInStore(Announcement one) {
+        Announcement longest = longest();
+        return !one.stored().equals(LogEnd.EMPTY)
+                && (longest.node() == one.node()
+                        || longest.log().isBehind(one.stored())
+                        || longest.log().position() < one.stored().position());
     }
 
     boolean anyAcceptsLoss() {
@@ -41,12 +53,13 @@ record Survivors(List<Announcement> present, int clusterSize) {
     boolean canGoOn() {
         boolean hasCommitted = count(it -> it.log().position() > 0) > 0;
         LogEnd start = LogEnd.founding(present.getFirst().history());
-        boolean byMajority = count(it -> it.standing() || was(it, BeforeImport.STANDING)) > clusterSize / 2;
+        boolean byMajority = count(Announcement::standing) > clusterSize / 2;
         boolean unanimously = areEveryone()
-                && count(it -> it.disk().isCredible(hasCommitted) || was(it, BeforeImport.INTACT)) > clusterSize / 2
+                && count(it -> it.disk().isCredible(hasCommitted)) > clusterSize / 2
                 && count(this::showsALoss) == 0;
         return count(Announcement::hasLeader) > 0
                 || ((byMajority || unanimously)
+                        && !areBehindTheStore()
                         && cutBeyondEveryLog().findAny().isEmpty()
                         && count(it -> !it.log().isBehind(start)) > 0);
     }
@@ -72,9 +85,9 @@ record Survivors(List<Announcement> present, int clusterSize) {
         return best;
     }
 
-    /** How far each knows its own log to be committed. */
+    /** How far each knows its own log, or the cold tier's, to be committed. */
     Stream<LogEnd> commits() {
-        return present.stream().map(Announcement::commit);
+        return present.stream().flatMap(it -> Stream.of(it.commit(), it.stored()));
     }
 
     /** How far any of them has evidence that the stream once reached. */
@@ -97,18 +110,13 @@ record Survivors(List<Announcement> present, int clusterSize) {
                 .toList();
     }
 
-    /** One that accepts a loss has just taken what the cold tier holds, so if a peer has as much, it was only behind. */
+    /** One that accepts a loss has just looked in the cold tier, and says if that has more. So if a peer has as much as it, it was only behind. */
     private boolean showsALoss(Announcement one) {
-        boolean wasOnlyBehind = (one.acceptsLoss() || one.beforeImport() != BeforeImport.NOTHING)
+        boolean wasOnlyBehind = one.acceptsLoss()
                 && count(it -> it.disk() == DiskState.INTACT
                                 && it.log().position() >= one.log().position())
                         > 0;
         return one.disk() == DiskState.RESTORED && !wasOnlyBehind;
-    }
-
-    /** Whether the node was at least that before it copied from the cold tier, and has copied nothing that its peers lack. */
-    boolean was(Announcement one, BeforeImport what) {
-        return one.beforeImport().compareTo(what) >= 0 && !showsALoss(one);
     }
 
     private Stream<Announcement> cutBeyondEveryLog() {
