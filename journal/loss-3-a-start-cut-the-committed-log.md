@@ -9,12 +9,12 @@ a third of the acknowledged messages.
 
 **Fix.** `Recovery` deletes nothing, and the writer overwrites what follows the break. Each node records, in the file `committed`, a committed position that its disk has synced. A thread of its own
 does that every 10 ms, so no message waits for it. No truncation goes below a commit, so a log that is behind its record has been damaged, whatever is left beyond the break. The disk is then marked as lost
-before any other file is written, and the node votes for no shorter log. If the files go on beyond the break, no loss is accepted short of that position: the node with the flag stops and names the file.
+before any other file is written, and the node votes for no shorter log. If batches follow the break, no loss is accepted short of that position: the node with the flag stops and names the file.
 A seal of the broken segment and a later segment's checkpoint count in the same way, for a folder that has no record yet. The simulator found a node that took a leader's seal ahead of its own log, after a
 failed sync, and marked its sound disk. None is taken so early now (`AgreementTest`).
 
 **What was tried first.** A search beyond the break for sound batches that state a commit. Independent checks beat it three times: damage across a stride's start ended the search; a message that was made
-to look like a batch kept a sound cluster from electing anybody; and a file that was cut short left nothing to find. The search is gone, and with it the guess whether a file had ever been full.
+to look like a batch kept a sound cluster from electing anybody; and a file that was cut short left nothing to find. Nothing that is found there now marks a disk or withholds a vote, and the guess whether a file had ever been full is gone.
 
 **What no record can show.** Node C is behind, A's disk is lost, and B has rebooted. In one world the power failed while B wrote a batch, which nobody acknowledged. In the other B synced it, A acknowledged it,
 and B's disk then lost that one write. Whatever B writes with the batch can land in the first world too, and whatever it writes afterwards comes after the acknowledgment, unless every message waits for a second sync.

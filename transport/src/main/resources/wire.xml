@@ -233,7 +233,7 @@
     <field name="commitEpoch" id="17" type="int32"/>
     <field name="cutAt" id="18" type="int64" description="Where the sender's log breaks off, if it has a statedCommit"/>
     <field name="statedCommit" id="19" type="int64" description="How far its disk says the stream was committed, if that is beyond the break; or 0"/>
-    <field name="hasRemains" id="21" type="int8" description="Whether its files go on beyond the break"/>
+    <field name="hasRemains" id="21" type="int8" description="Whether batches follow the break"/>
     <field name="storedEnd" id="22" type="int64" description="Where the cold tier ends, if the sender may accept a loss and its log lacks some of that; or 0"/>
     <field name="storedEpoch" id="23" type="int32"/>
   </sbe:message>

@@ -6,7 +6,7 @@ package io.kestrel.archive;
  * @param position the first that could not be read
  * @param statedCommit how far its {@link CommitRecord} or a later checkpoint says the stream was committed; 0 if no further than the log goes
  * @param isDamage no torn write explains the break: this disk once held more, and had synced it
- * @param hasRemains the files go on beyond the break, so mending it may bring back more
+ * @param hasRemains there seem to be batches beyond the break, so mending it may bring back more
  */
 public record Cut(long position, long statedCommit, boolean isDamage, boolean hasRemains) {
     /** The log ends where the disk's committed bytes do. */

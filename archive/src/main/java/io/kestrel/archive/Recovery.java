@@ -3,9 +3,11 @@ package io.kestrel.archive;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Checkpoint;
+import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
+import java.io.UncheckedIOException;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -85,7 +87,7 @@ public final class Recovery {
             segment = earlier;
         }
         return statedCommit > 0 || isDamage
-                ? new Cut(from, statedCommit, isDamage, hasRemains || fileGoesOnAt(from))
+                ? new Cut(from, statedCommit, isDamage, hasRemains || segmentGoesOnAfter(from))
                 : Cut.NONE;
     }
 
@@ -157,13 +159,30 @@ public final class Recovery {
         return checkpoint == null || new Batch().wrap(strides, 0).epoch() < lastEpoch ? -1 : checkpoint.commit();
     }
 
-    private boolean fileGoesOnAt(long position) {
+    /** Whether the broken segment has a later header that names its own position. A false one only makes an operator look twice. */
+    private boolean segmentGoesOnAfter(long position) {
         long segment = geometry.segmentStart(position);
-        int blockBytes = segments.disk().blockBytes();
-        long block = position & -blockBytes;
+        Batch header = new Batch();
         try (Disk.File file = segments.disk().open(Segments.name(segment))) {
-            int bytes = file == null ? 0 : BadSectors.readBlock(file, block - segment, strides, 0, blockBytes);
-            return bytes < 0 || block + bytes > position;
+            for (long at = position;
+                    file != null && at < segment + geometry.segmentBytes();
+                    at = geometry.strideEnd(at)) {
+                long stride = geometry.strideStart(at);
+                int bytes = read(file, stride - segment, geometry.strideBytes());
+                for (int offset = (int) (at - stride);
+                        offset + Batch.HEADER_BYTES <= bytes;
+                        offset += Frame.ALIGNMENT) {
+                    header.wrap(strides, offset);
+                    if (header.position() == stride + offset
+                            && header.position() > position
+                            && header.epoch() >= lastEpoch) {
+                        return true;
+                    }
+                }
+            }
+            return false;
+        } catch (UncheckedIOException e) {
+            return true;
         }
     }
 

@@ -132,6 +132,7 @@ class RecoveryTest {
         try (Archive archive = new Archive(folder)) {
             assertThat(archive.end()).isLessThanOrEqualTo(from);
             assertThat(archive.cut.statedCommit()).isEqualTo(commit);
+            assertThat(archive.cut.hasRemains()).isEqualTo(to < SEGMENT);
             assertThat(archive.cut.isDamage()).isTrue();
         }
     }

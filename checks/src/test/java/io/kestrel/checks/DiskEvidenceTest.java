@@ -91,13 +91,6 @@ class DiskEvidenceTest extends LossScenario {
         assertThat(site(1).state().disk()).isEqualTo(DiskState.LOST);
 
         flag(2);
-        cluster.await("the node with the flag stops", () -> site(2).lastWords != null);
-        int batch = (int) (first % SEGMENT_BYTES) - Batch.HEADER_BYTES;
-        assertThat(site(2).lastWords).contains("cut the file to " + batch + " bytes");
-        site(1).kill();
-        site(1).drive.folder().truncate(segmentOf(first), batch);
-        site(1).start();
-        flag(2);
         cluster.awaitHealthy();
         assertThat(cluster.trace).anyMatch(line -> line.contains("the stream is known to have reached"));
     }
