@@ -8,6 +8,7 @@ import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
 import io.kestrel.log.From;
+import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.World;
 import java.util.List;
@@ -39,6 +40,27 @@ class AcceptLossMishapTest extends LossScenario {
         cluster.world.runFor(World.SECOND);
 
         assertThat(List.of(site(1), site(2))).as(describe()).allMatch(Site::runs);
+    }
+
+    /** Two of five are absent, so the first history cannot begin without node 0, which misses its invitation. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void secondTryAfterAFounderWasRestartedDoesNotFallBackToTheFirst(long seed) {
+        cluster = new Disaster(seed, 5, false);
+        writer = cluster.writer(1).publish(100);
+        List.of(0, 2, 3, 4).forEach(id -> site(id).wipe());
+        site(0).start();
+        site(2).start();
+        flag(1);
+        cluster.world.runFor(9900 * World.MS);
+        site(0).kill();
+        cluster.await("node 2 has joined", () -> site(2).state().history() != 0);
+
+        site(0).start(cluster.cluster, StartMode.acceptLossIn(site(2).state().history()));
+
+        assertThat(cluster.world.runUntil(cluster::hasLeader, 25 * SECOND))
+                .as(describe())
+                .isTrue();
     }
 
     /** Two accepted losses; the clock of the first one's founder was an hour fast. */

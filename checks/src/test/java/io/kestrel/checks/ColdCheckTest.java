@@ -12,6 +12,8 @@ import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Folder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a unanimous election, only the cold tier can show whether the disks are old copies. All times are virtual. */
 class ColdCheckTest extends LossScenario {
@@ -76,6 +78,51 @@ class ColdCheckTest extends LossScenario {
             cluster.awaitHealthy();
             assertThat(writer.publish(5).failures).isEmpty();
         }
+    }
+
+    /** The leader asks every node to vote, as it cannot get the rebooted one admitted while the third is held up. */
+    @Test
+    void unanimousElectionAmongAMajorityInGoodStandingWaitsForNoStore() {
+        begin(1, true);
+        cluster.bucket.trouble(_ -> true, 1, 0);
+        Site slow = site((leader().id + 1) % 3);
+        Site rebooted = site((leader().id + 2) % 3);
+        slow.kill();
+        writer.publish(300);
+        slow.start();
+        cluster.sites.forEach(site -> cluster.fabric.setBlocked(slow.host, cluster.cluster.feedAddress(site.id), true));
+        rebooted.comeBackWith(rebooted.backUp());
+        rebooted.start();
+        cluster.await(
+                "every node is asked", () -> cluster.trace.stream().anyMatch(line -> line.contains("asks every node")));
+
+        cluster.sites.forEach(
+                site -> cluster.fabric.setBlocked(slow.host, cluster.cluster.feedAddress(site.id), false));
+
+        assertThat(cluster.writer(2).publish(10).failures).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebootedNodeThatWinsOwesTheComparisonOnlyIfItsVotersDo(boolean isOwed) {
+        if (isOwed) {
+            losePowerWhileTheStoreIsOut();
+        } else {
+            begin(1, true);
+            cluster.bucket.trouble(_ -> true, 1, 0);
+        }
+        cluster.world.runFor(SECOND / 10);
+        cluster.sites.forEach(Site::kill);
+        site(0).comeBackWith(site(0).backUp());
+        // The other two hear only the rebooted node, which stands first.
+        cluster.fabric.cut(site(1).host, site(2).host);
+        cluster.fabric.cut(site(2).host, site(1).host);
+
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+
+        assertThat(leader()).isSameAs(site(0));
+        assertThat(leader().state().counters().get(Counter.AWAITING_COLD_CHECK)).isEqualTo(isOwed ? 1 : 0);
     }
 
     @Test

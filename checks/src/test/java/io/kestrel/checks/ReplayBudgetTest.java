@@ -25,7 +25,9 @@ class ReplayBudgetTest {
         for (int i = 0; i < 200; i++) {
             sender.publish(200);
             long commit = rig.nodes[rig.leader()].state().commit();
-            rig.await("all are level", () -> Stream.of(rig.nodes).allMatch(node -> node.state().commit() >= commit));
+            rig.await(
+                    "all are level",
+                    () -> Stream.of(rig.nodes).allMatch(node -> node.state().commit() >= commit));
         }
         Machine near = rig.hosts.get(rig.follower());
         subscribe(near, From.LIVE);

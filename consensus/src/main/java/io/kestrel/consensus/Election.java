@@ -68,7 +68,7 @@ public final class Election {
     private boolean mayStillWin;
 
     private int askedEveryoneIn;
-    private boolean wasWonByMajority;
+    private boolean hadMajorityInStanding;
     private Phase phase = Phase.FOLLOWER;
     private int leader = Ballot.NOBODY;
     private long leaderHeardNs;
@@ -123,9 +123,9 @@ public final class Election {
         return leader;
     }
 
-    /** For a leader: whether a majority in good standing elected it, so that it did not need every vote. */
-    public boolean wasWonByMajority() {
-        return wasWonByMajority;
+    /** For a leader: whether a majority in good standing was among its voters, even if it needed every vote. */
+    public boolean hadMajorityInStanding() {
+        return hadMajorityInStanding;
     }
 
     public long incarnation() {
@@ -475,7 +475,7 @@ public final class Election {
             phase = Phase.LEADER;
             leader = id;
             mayStillWin = false;
-            wasWonByMajority = byMajority;
+            hadMajorityInStanding = tally.isVouchedFor(standing, state.admissions());
             timer.onLeader(id);
             counters.increment(Counter.ELECTIONS_WON);
             counters.add(Counter.UNANIMOUS_ELECTIONS, byMajority ? 0 : 1);

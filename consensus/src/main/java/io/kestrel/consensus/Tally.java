@@ -71,14 +71,19 @@ final class Tally {
 
     /** @param known the admissions of the candidate and of all its voters, merged */
     boolean hasMajority(boolean candidateHasStanding, Admissions known) {
-        int inStanding = 1;
+        return candidateHasStanding && !insistsOnEveryone && isVouchedFor(true, known);
+    }
+
+    /** Whether those in good standing are a majority, so that the winner has all that was committed, whatever the other disks are. */
+    boolean isVouchedFor(boolean candidateHasStanding, Admissions known) {
+        int inStanding = candidateHasStanding ? 1 : 0;
         for (Vote grant : grants) {
             boolean counts = grant != null
                     && grant.standing()
                     && grant.admissions().of(grant.voter()) >= known.of(grant.voter());
             inStanding += counts ? 1 : 0;
         }
-        return candidateHasStanding && inStanding > grants.length / 2 && !insistsOnEveryone;
+        return inStanding > grants.length / 2;
     }
 
     /** Whether every node has granted, and a majority of their disks are not known to be lost. */

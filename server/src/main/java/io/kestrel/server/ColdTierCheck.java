@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * it comes to lead; no election waits for the store.
  *
  * <p>Clients do wait. Until the leader or a follower has compared the log with the store, a cluster that no majority of witnesses vouched for
- * takes none of their requests. That duty is passed on in heartbeats, and kept in the witness.
+ * takes none of their requests. That duty is passed on in heartbeats and votes, and kept in the witness.
  */
 final class ColdTierCheck {
     private static final int TIMEOUTS_BEFORE_RETRY = 10;

@@ -83,6 +83,8 @@ final class Core implements Worker, Election.Member {
     private long leaderlessSinceNs;
     private long vitalsDueNs = Long.MIN_VALUE;
     private int dataReceived;
+    /** A bit for each peer whose last vote in good standing said that the log has yet to be compared with the cold tier. */
+    private int votersOwing;
 
     Core(
             Context node,
@@ -215,7 +217,7 @@ final class Core implements Worker, Election.Member {
 
     @Override
     public void send(int to, Vote vote) {
-        peers.send(to, vote);
+        peers.send(to, vote, parts.coldTierCheck.isOwed());
     }
 
     @Override
@@ -237,8 +239,10 @@ final class Core implements Worker, Election.Member {
     public void onElected(long[] everyone) {
         parts.coldTierCheck.lookFrom(replica.end());
         if (requireLogReachesColdTier()) {
-            if (!election.wasWonByMajority()) {
+            if (!election.hadMajorityInStanding()) {
                 parts.coldTierCheck.setOwed(true);
+            } else if (!replica.hasStanding()) {
+                parts.coldTierCheck.setOwed(votersOwing != 0);
             }
             parts.coldTierCheck.compare(replica.end());
             leader = new Leader(node, parts, peers, election, everyone, clock, nowNs);
@@ -414,6 +418,9 @@ final class Core implements Worker, Election.Member {
             return false;
         }
         clock.onPeerTime(vote.sender(), vote.wallTimeNs(), previousNs);
+        if (vote.standing() != 0 && vote.granted() != 0) {
+            votersOwing = votersOwing & ~(1 << vote.sender()) | Wire.flag(vote.owesComparison() != 0) << vote.sender();
+        }
         election.onVote(Peers.voteOf(vote), nowNs);
         return true;
     }

@@ -227,9 +227,14 @@ final class LossAcceptance {
         return joins;
     }
 
-    /** A founder that could not hear the longest copy is not followed by a node that can. */
+    /**
+     * A founder that could not hear the longest copy is not followed by a node that can. Nor does a node go back to a history
+     * that never began, whose other founders still name it until they have followed it into the next.
+     */
     private boolean invites(Announcement other, Survivors survivors) {
         return other.founding().founder(node.id()) == nonce
+                && (other.hasLeader()
+                        || other.history().id() > replica.history().id())
                 && survivors
                         .commits()
                         .allMatch(commit -> commit.position() <= other.history().end());

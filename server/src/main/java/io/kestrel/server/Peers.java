@@ -105,7 +105,7 @@ final class Peers {
         send(to);
     }
 
-    void send(int to, Vote vote) {
+    void send(int to, Vote vote, boolean owesComparison) {
         VoteEncoder out = wire.begin(new VoteEncoder())
                 .sender(id)
                 .epoch(vote.epoch())
@@ -115,6 +115,7 @@ final class Peers {
                 .round((byte) vote.round().ordinal())
                 .granted(Wire.flag(vote.granted()))
                 .standing(Wire.flag(vote.standing()))
+                .owesComparison(Wire.flag(owesComparison))
                 .disk((byte) vote.disk().ordinal())
                 .wallTimeNs(node.host().wallClock().nanoTime());
         for (int peer = 0; peer < Admissions.MAX_NODES; peer++) {
