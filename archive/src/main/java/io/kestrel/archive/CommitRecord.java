@@ -1,6 +1,7 @@
 package io.kestrel.archive;
 
 import io.kestrel.log.Memory;
+import java.util.Arrays;
 
 /**
  * A committed position up to which this disk has had the log, in a file of its own. No truncation goes below it, so a log
@@ -17,13 +18,15 @@ public final class CommitRecord implements AutoCloseable {
     private static final int POSITION = 2;
     private static final int VALUES = 3;
 
+    private final Disk disk;
     private final Slots file;
     private final long[] values;
 
-    /** A write that failed may have reached the disk all the same. */
-    private boolean isInDoubt;
+    /** The last write failed, and is to be made again. */
+    private boolean isUnsaved;
 
     public CommitRecord(Disk disk, Memory memory) {
+        this.disk = disk;
         this.file = new Slots(disk, memory, FILE, VALUES);
         long[] found = file.read();
         this.values = found != null ? found : new long[VALUES];
@@ -47,27 +50,28 @@ public final class CommitRecord implements AutoCloseable {
             values[EPOCH] = epoch;
             values[POSITION] = position;
         }
-        return (isNews || isInDoubt) && write();
+        if (!isNews && !isUnsaved) {
+            return false;
+        }
+        isUnsaved = true;
+        file.writeAndKeepOpen(values);
+        isUnsaved = false;
+        return true;
     }
 
-    /** Before the log is set aside. */
+    /** Before the log is set aside. That may be for want of room, and deleting takes none. */
     synchronized void clear() {
-        if (values[POSITION] != 0 || isInDoubt) {
-            values[EPOCH] = 0;
-            values[POSITION] = 0;
-            write();
+        if (values[POSITION] != 0) {
+            close();
+            disk.delete(FILE);
+            disk.syncFolder();
+            Arrays.fill(values, 0);
+            isUnsaved = false;
         }
     }
 
     @Override
     public synchronized void close() {
         file.close();
-    }
-
-    private boolean write() {
-        isInDoubt = true;
-        file.writeAndKeepOpen(values);
-        isInDoubt = false;
-        return true;
     }
 }

@@ -11,6 +11,7 @@ import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoreProbe;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeState;
@@ -28,9 +29,9 @@ import io.kestrel.server.storage.Backfill;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.storage.Scrubber;
-import io.kestrel.server.tiering.ExpiryDelay;
 import io.kestrel.server.tiering.GuardedStore;
 import io.kestrel.server.tiering.PeerArchives;
+import io.kestrel.server.tiering.RetentionGrace;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -83,27 +84,22 @@ public final class Node implements AutoCloseable {
         new Identity(cluster, id, disk, memory).save(HardState.blank(DiskState.FORMATTED));
     }
 
-    /** As the other {@link #format}, and gives the cold tier, unless that is null, its identity if it has none. */
+    /** As the other {@link #format}, and leaves a probe in the cold tier, unless that is null or has an identity. */
     public static void format(Cluster cluster, int id, Disk disk, Store store, Host host) {
         requireEmpty(disk);
         if (store != null && identityOf(store, host.memory()) == null) {
-            new StoreIdentity(
-                            cluster.id(),
-                            cluster.membersChecksum(),
-                            host.wallClock().nanoTime(),
-                            false)
-                    .writeTo(store, host.memory().allocate(StoreIdentity.BYTES));
+            StoreProbe.writeIfAbsent(store, host.memory().allocate(StoreProbe.BYTES), host.random());
         }
         format(cluster, id, disk, host.memory());
         if (store != null) {
-            GuardedStore.expectIdentity(disk, host.memory());
+            GuardedStore.expectProbe(disk, host.memory());
         }
     }
 
     /** The operator's word that the store is this cluster's, and belongs to the members that the cluster file now lists. */
     public static void claimStore(Cluster cluster, Store store, Host host, boolean mayBeEmpty) {
         StoreIdentity found = identityOf(store, host.memory());
-        if (!mayBeEmpty && found == null && store.list(1).isEmpty()) {
+        if (!mayBeEmpty && found == null && !StoreIdentity.holdsStream(store)) {
             throw new KestrelException("The cold store has nothing of this cluster's; mount it or correct cold_store,"
                     + " and only if it is meant to be empty, add --empty.");
         }
@@ -115,11 +111,20 @@ public final class Node implements AutoCloseable {
     /** Before {@link #format}: waits for the cold tier, and throws if it shows that the cluster was founded already. */
     public static void requireUnused(Cluster cluster, Store store, Memory memory) {
         HistoryStore view = new HistoryStore(store, cluster.settings().geometry(), memory, () -> History.ORIGINAL);
-        if (store.list(2).stream().anyMatch(name -> !name.equals(StoreIdentity.NAME))
-                || view.readHistory().id() != 0) {
+        if (StoreIdentity.holdsStream(store) || view.readHistory().id() != 0) {
             throw new KestrelException(
                     "The cold tier holds this cluster's stream, whose positions formatting would use again;"
                             + " start the nodes on empty folders instead, and if most disks are lost, one with --accept-loss.");
+        }
+    }
+
+    /** Before {@link #format} of a node that has been formatted before: an empty store may then be a bare mount point. */
+    public static void requireRecognised(Store store, Memory memory) {
+        if (identityOf(store, memory) == null
+                && StoreProbe.read(store, memory.allocate(StoreProbe.BYTES)) == StoreProbe.NONE) {
+            throw new KestrelException(
+                    "This node has been formatted before, and the cold store shows no sign of that; mount it or correct"
+                            + " cold_store, and after a loss use --accept-loss. Only if it is meant to be new, run `kestrel claim-store --empty`.");
         }
     }
 
@@ -215,7 +220,7 @@ public final class Node implements AutoCloseable {
                 feed.onPublished();
             }
         });
-        Retention retention = addHousekeeping(node, storage, writer, keeping, archives);
+        Retention retention = addHousekeeping(node, disk, storage, writer, keeping, archives);
         workers.addAll(keeping.workers(writer, retention));
         Handoff[] handoffs = addLanes(node, coreNetwork, storage.ledger);
         Core.Parts parts = new Core.Parts(
@@ -234,7 +239,7 @@ public final class Node implements AutoCloseable {
     }
 
     private Retention addHousekeeping(
-            Context node, Storage storage, DiskWriter writer, Keeping keeping, PeerArchives archives) {
+            Context node, Disk disk, Storage storage, DiskWriter writer, Keeping keeping, PeerArchives archives) {
         Host host = node.host();
         Settings settings = node.settings();
         Retention.Policy policy = new Retention.Policy(
@@ -245,9 +250,8 @@ public final class Node implements AutoCloseable {
         StreamReader reader = storage.ownReader(ReadGate.OPEN);
         Retention retention = new Retention(
                 storage.segments, policy, keeping, reader, host.memory(), archives::majorityTimeNs, counters);
-        ExpiryDelay delay = new ExpiryDelay(node, archives, storage.segments);
-        Runnable reviewDelay =
-                () -> delay.review(storage.terms.isCurrent(node.nowNs()), storage.terms.commit(), vitals.stampNs());
+        boolean isFounding = storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0;
+        RetentionGrace grace = new RetentionGrace(node, archives, storage.segments, disk, isFounding);
         retention.review(writer.durable(), node.nowNs());
         Spares spares = new Spares(
                 storage.segments,
@@ -257,7 +261,7 @@ public final class Node implements AutoCloseable {
                 writer.durable(),
                 node.nowNs());
         resources.add(spares::close);
-        if (storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0) {
+        if (isFounding) {
             spares.prepareFirst();
         }
         Network network = resources.network();
@@ -285,7 +289,7 @@ public final class Node implements AutoCloseable {
             resources.add(backfill::close);
         }
         workers.add(new Housekeeping(
-                host.clock(), network, writer, retention, reviewDelay, backfill, spares, scrubber, storage.witness));
+                host.clock(), network, writer, retention, grace, backfill, spares, scrubber, storage.witness));
         return retention;
     }
 
