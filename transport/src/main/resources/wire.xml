@@ -249,6 +249,7 @@
     <field name="disk" id="9" type="int8"/>
     <field name="wallTimeNs" id="10" type="int64"/>
     <field name="admissions" id="11" type="perNode"/>
+    <field name="owesComparison" id="20" type="int8" description="As in the last Heartbeat that the sender knows of"/>
   </sbe:message>
   <sbe:message name="TakeOver" id="37">
     <field name="sender" id="1" type="int32"/>
@@ -273,8 +274,10 @@
     <field name="commit" id="16" type="int64"/>
     <field name="commitEpoch" id="17" type="int32"/>
     <field name="cutAt" id="18" type="int64" description="Where the sender's log breaks off, if it has a statedCommit"/>
-    <field name="statedCommit" id="19" type="int64" description="How far sound batches beyond that break say the stream was committed; or 0"/>
-    <field name="beforeImport" id="20" type="int8" description="If it has just copied from the cold tier: 1 if its disk was intact until then, 2 if it also had standing"/>
+    <field name="statedCommit" id="19" type="int64" description="How far its disk says the stream was committed, if that is beyond the break; or 0"/>
+    <field name="hasRemains" id="21" type="int8" description="Whether batches follow the break"/>
+    <field name="storedEnd" id="22" type="int64" description="Where the cold tier ends, if the sender may accept a loss and its log lacks some of that; or 0"/>
+    <field name="storedEpoch" id="23" type="int32"/>
   </sbe:message>
   <sbe:message name="Revocations" id="42" description="Under the same key as an Announcement. Followed by IDs of revoked keys">
     <field name="sender" id="1" type="int32"/>

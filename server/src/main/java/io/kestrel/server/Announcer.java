@@ -46,6 +46,11 @@ final class Announcer {
         return sentNs <= nowNs - (hasLeader ? TIMEOUTS_APART_WITH_LEADER : 1) * timeoutNs;
     }
 
+    /** How long a peer may be silent and still count as present. */
+    long absentAfterNs() {
+        return TIMEOUTS_UNTIL_ABSENT * timeoutNs;
+    }
+
     void announceSoon() {
         sentNs = Long.MIN_VALUE;
     }
@@ -62,9 +67,11 @@ final class Announcer {
                 .commit(own.commit().position())
                 .commitEpoch(own.commit().epoch())
                 .knownEnd(own.knownEnd())
-                .beforeImport((byte) own.beforeImport().ordinal())
+                .storedEnd(own.stored().position())
+                .storedEpoch(own.stored().epoch())
                 .cutAt(own.cut().position())
                 .statedCommit(own.cut().statedCommit())
+                .hasRemains(Wire.flag(own.cut().hasRemains()))
                 .wallTimeNs(own.wallTimeNs())
                 .disk((byte) own.disk().ordinal())
                 .standing(Wire.flag(own.standing()))
@@ -161,7 +168,7 @@ final class Announcer {
     }
 
     private boolean isRecent(Heard peer, long nowNs) {
-        return peer != null && nowNs - peer.atNs < TIMEOUTS_UNTIL_ABSENT * timeoutNs;
+        return peer != null && nowNs - peer.atNs < absentAfterNs();
     }
 
     private Announcement decode(History history) {
@@ -173,7 +180,7 @@ final class Announcer {
                 new LogEnd(in.lastEpoch(), in.logEnd()),
                 new LogEnd(in.commitEpoch(), in.commit()),
                 in.knownEnd(),
-                new Cut(in.cutAt(), in.statedCommit(), false),
+                new Cut(in.cutAt(), in.statedCommit(), false, in.hasRemains() != 0),
                 in.wallTimeNs(),
                 DiskState.of(in.disk()),
                 in.standing() != 0,
@@ -181,6 +188,6 @@ final class Announcer {
                 in.acceptsLoss() != 0,
                 history,
                 new Announcement.Founding(founders, in.fromStore() != 0),
-                Announcement.BeforeImport.of(in.beforeImport()));
+                new LogEnd(in.storedEpoch(), in.storedEnd()));
     }
 }
