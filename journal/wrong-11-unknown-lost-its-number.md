@@ -16,3 +16,6 @@ unknown one's number, and now names that number.
 
 **After the fix.** A further independent check sent other bytes under a kept number on a `Connection`, and they reached the new room first. Such an offer is now back-pressured
 (`TrueOutcomeTest.otherBytesAreNotSentUnderTheNumberOfAnUnknownMessage`). One that was accepted before the leader turned the first down can still overtake it, if room returns between the two.
+
+**The rest.** A message that is offered while another under its number is unanswered is now flagged as a repeat, and the leader never appends a repeat. If the first got in, it is compared with that;
+if the first was turned down, so is it (`TrueOutcomeTest.otherBytesDoNotOvertakeAMessageWhoseRefusalIsStillOnItsWay`). The cost is one bit of the request's type, and that such a repeat may be told of no room a moment after room has returned.

@@ -15,3 +15,7 @@ reason. The cache holds that a number is too old only until the archive reaches 
 
 **After the fix.** The audit saw a retry of an expired number called missing. Nodes expire a segment moments apart, and the leader cannot tell whether a number is in what only a peer still has. It now waits 2 s
 for its peers before it says so (`MissingOrExpiredTest.retryIsNotCalledMissingForAPeerThatExpiresAMomentLater`).
+
+**The rest.** The leader now searches its peers' archives for what it lacks, by reading strides from their feeds (`PeerRecalls`). The search is the same code as its own, turned into steps that each ask for a stride.
+`MISSING` is left for when no peer supplies it either. A node has one more thread, and does one such search at a time, which reads up to a segment and a stride for each step of the bisection.
+Tests: `MissingOrExpiredTest.leaderThatKeepsLessThanItsPeersComparesARetryWithTheirCopy`. The test that demanded `MISSING` there now demands it while the peers' reads hang.

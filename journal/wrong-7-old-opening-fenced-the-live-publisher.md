@@ -20,3 +20,10 @@ knows a fence only from one lets any opening that still waits displace it. Acros
 
 **After the fix.** A further independent check gave a login up with a Logout Request, which still fenced. That now counts as closing (`LinkTest`). A login with messages behind it is carried out even if the
 client has closed, as a client that has only finished sending looks the same.
+
+**The rest.** Checkpoints now end with each holder's time, in 4 bytes so that 32,768 IDs still fit a 1 MiB stride. Older releases pass over it. It is rounded down by up to 0.27 s, and smaller
+strides hold up to a tenth fewer IDs (`FencingTest.openingThatWasHeldUpFencesNoNewerOneThoughTheNodesHaveRestarted`).
+
+A SoupBinTCP client that logged in again after a lost connection was a new publisher, and fenced its standby. The protocol's way to say "the same as before" is the session's name in Login Accepted. That name now holds
+the low bits of the publisher's token, and a login with it opens only if the holder has those bits (`Kestrel.resume`). So Login Accepted no longer echoes the client ID, and `OPEN` has 8 more bytes. A login with
+the bare ID still takes over, as that is how a standby asks. Tests: `FencingTest.publisherIsResumedAnyNumberOfTimesUntilAnotherHasTakenOver`, `SoupBinTcpIT.aLoginUnderTheAcceptedNameResumesItsPublisherAndFencesNoSuccessor`.

@@ -6,14 +6,14 @@ usage: KESTREL_PASSWORD=... publish.py HOST:PORT USER CLIENT-ID
 import os, socket, struct, sys, threading, time
 
 host, port = sys.argv[1].split(":")
-user, client, password = sys.argv[2], sys.argv[3], os.environ["KESTREL_PASSWORD"]
+user, session, password = sys.argv[2], sys.argv[3], os.environ["KESTREL_PASSWORD"]
 link, seq = None, 0  # 0 asks the relay for this client's next number.
 unsettled = False  # whether message `seq` has been sent, and has had no answer
 sending = threading.Lock()  # held for each exchange, so that no heartbeat gets inside a packet or before a login
 
 
 def keep_alive():
-    """The relay drops a silent session, and to log in again would fence a standby that has taken over meanwhile."""
+    """The relay drops a silent session."""
     while True:
         time.sleep(1)
         with sending:
@@ -49,13 +49,15 @@ def exchange(packet):
 
 
 def publish(line):
-    global link, incoming, seq, unsettled
+    global link, incoming, session, seq, unsettled
     for attempt in range(30):
         try:
             if link is None:
                 link = socket.create_connection((host, int(port)), timeout=15)
                 incoming = link.makefile("rb")
-                seq = int(exchange(f"L{user:<6}{password:<10}{client:>10}{seq:>20}".encode())[10:])
+                accepted = exchange(f"L{user:<6}{password:<10}{session:>10}{seq:>20}".encode())
+                # Under this name, unlike the client ID, a later login cannot fence a standby that has taken over.
+                session, seq = accepted[:10].decode(), int(accepted[10:])
             unsettled = True
             print(*struct.unpack(">qq", exchange(b"U" + struct.pack(">q", seq) + line)), flush=True)
             seq, unsettled = seq + 1, False

@@ -84,7 +84,6 @@ class AcceptLossTest {
     }
 
     @Test
-    @KnownIssue("wrong-16")
     void publisherStaysFencedThoughThatFenceWasLostAndItsSuccessorIsAway() {
         begin(false);
         Folder copy = settledCopyOf(2);
@@ -95,6 +94,26 @@ class AcceptLossTest {
         site(2).comeBackWith(copy);
 
         acceptLossOn(0);
+
+        assertThat(writer.publish(1).failures).containsExactly(Failure.FENCED);
+    }
+
+    /** To the publisher and the nodes, this is the same as {@link #clientsThatHeldNothingThatWasLostCarryOn}. */
+    @Test
+    @KnownIssue("wrong-16")
+    void publisherThatWasCutOffStaysFencedThoughThatFenceWasLostAndItsSuccessorIsAway() {
+        begin(false);
+        Folder copy = settledCopyOf(2);
+        writer.program.pause();
+        cluster.world.runFor(11 * World.SECOND);
+        Writer successor = cluster.writer(writer.publisher.client());
+        cluster.await("it is open", () -> successor.publisher.state() == Publisher.State.OPEN);
+        successor.program.pause();
+        cluster.sites.forEach(Site::wipe);
+        site(2).comeBackWith(copy);
+
+        acceptLossOn(0);
+        writer.program.resume();
 
         assertThat(writer.publish(1).failures).containsExactly(Failure.FENCED);
     }

@@ -46,7 +46,6 @@ class FencingTest {
     }
 
     @Test
-    @KnownIssue("wrong-7")
     void openingThatWasHeldUpFencesNoNewerOneThoughTheNodesHaveRestarted() {
         Desk patient = new Desk(rig, 60 * SECOND).cutOff();
         Caller older = patient.client.gateway(1);
@@ -93,6 +92,18 @@ class FencingTest {
 
         assertThat(first.publish(live, "one")).isInstanceOf(Outcome.Sequenced.class);
         assertThat(second.publish(failed, "two")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void publisherIsResumedAnyNumberOfTimesUntilAnotherHasTakenOver() {
+        Caller original = first.awaitOpen(first.client.gateway(1));
+        second.awaitOpen(second.client.resume(original));
+        assertThat(first.publish(first.client.resume(original), "one")).isInstanceOf(Outcome.Sequenced.class);
+        Caller standby = second.awaitOpen(second.client.gateway(1));
+
+        assertThat(first.publish(first.client.resume(original), "stale"))
+                .isEqualTo(new Outcome.Refused(Outcome.NO_SEQ, Failure.FENCED.reason()));
+        assertThat(second.publish(standby, "two")).isInstanceOf(Outcome.Sequenced.class);
     }
 
     @Test

@@ -44,20 +44,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holders of valid keys that misbehave, and coincidences too rare for a random run. All times are virtual. */
 class HostileTest {
     private static final long SMALL_BUDGET_BYTES = 4 * Rig.SEGMENT_BYTES;
 
-    @Test
-    void listenerThatThrowsDoesNotShiftLaterPositionsOntoOtherMessages() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void listenerThatThrowsDoesNotShiftLaterPositionsOntoOtherMessages(boolean isChecked) {
         Rig rig = new Rig();
         Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
         Receiver receiver = new Receiver(rig);
         sender.onThrown = _ -> {};
         sender.onAcknowledged = () -> {
             if (sender.positions.size() == 1) {
-                throw new UnsupportedOperationException("the application's bug");
+                Sender.throwUndeclared(isChecked ? new IOException() : new UnsupportedOperationException());
             }
         };
 
@@ -74,7 +76,7 @@ class HostileTest {
     void pollingFromInsideTheListenerIsRefused() {
         Rig rig = new Rig();
         Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
-        List<RuntimeException> thrown = new ArrayList<>();
+        List<Exception> thrown = new ArrayList<>();
         sender.onThrown = thrown::add;
         sender.onAcknowledged = sender.connection::poll;
 

@@ -180,8 +180,9 @@ class MissingOrExpiredTest {
     }
 
     @Test
-    void leaderThatKeepsLessThanItsPeersCallsNoRetryExpiredOrSequenced() {
+    void leaderWhosePeersCannotReadWhatOnlyTheyKeepCallsNoRetryExpiredOrSequenced() {
         leadWithTheSmallestArchive();
+        cluster.sites.forEach(site -> site.hold("disk-reader", site.id == 0 ? 0 : 3600 * SECOND));
 
         assertThat(retryOfTheFirstNumber()).containsExactly(Failure.MISSING);
     }
@@ -214,11 +215,14 @@ class MissingOrExpiredTest {
     }
 
     @Test
-    @KnownIssue("wrong-3")
     void leaderThatKeepsLessThanItsPeersComparesARetryWithTheirCopy() {
         leadWithTheSmallestArchive();
 
         assertThat(retryOfTheFirstNumber()).containsExactly(Failure.CONFLICT);
+        for (long position : List.of(acknowledged.lastKey() / 3, acknowledged.lastKey() / 2)) {
+            long seq = acknowledged.headMap(position).size();
+            assertThat(cluster.writer(1).retry(seq, "other bytes").failures).containsExactly(Failure.CONFLICT);
+        }
     }
 
     @Test

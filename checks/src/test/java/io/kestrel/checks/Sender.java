@@ -32,9 +32,7 @@ final class Sender implements Publisher.Listener {
     /** Called at each failure. */
     Runnable onFailure = () -> {};
     /** Told what a poll throws. */
-    Consumer<RuntimeException> onThrown = thrown -> {
-        throw thrown;
-    };
+    Consumer<Exception> onThrown = Sender::throwUndeclared;
 
     private final Rig rig;
     private int told;
@@ -61,6 +59,12 @@ final class Sender implements Publisher.Listener {
     /** Its key allows the next client ID too. */
     static Sender ofTwoClients(Rig rig, int client) {
         return new Sender(rig, rig.outside, rig.key(Grant.Role.PUBLISH, client, client + 1), client, false);
+    }
+
+    /** As a listener in Kotlin may. */
+    @SuppressWarnings("unchecked")
+    static <T extends Exception> void throwUndeclared(Exception thrown) throws T {
+        throw (T) thrown;
     }
 
     Sender awaitOpen() {
@@ -112,7 +116,7 @@ final class Sender implements Publisher.Listener {
     private void poll() {
         try {
             connection.poll();
-        } catch (RuntimeException thrown) {
+        } catch (Exception thrown) {
             onThrown.accept(thrown);
         }
     }

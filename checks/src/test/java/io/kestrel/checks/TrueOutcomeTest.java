@@ -10,12 +10,15 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.client.Publisher;
 import io.kestrel.sim.world.Drive;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A refusal has proof, an error ends with its cause, and a call that throws leaves no trace. All times are virtual. */
 class TrueOutcomeTest {
@@ -37,15 +40,15 @@ class TrueOutcomeTest {
         assertThat(receiver.positions).hasSize(2).isEqualTo(sender.positions);
     }
 
-    @Test
-    void closeReportsEveryOutcomeThoughTheListenerThrows() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void closeReportsEveryOutcomeThoughTheListenerThrows(boolean isChecked) {
         Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
         LongStream.range(0, 10).forEach(_ -> sender.offer());
-        sender.onFailure = () -> {
-            throw new UnsupportedOperationException("the application's bug");
-        };
+        Exception bug = isChecked ? new IOException() : new UnsupportedOperationException();
+        sender.onFailure = () -> Sender.throwUndeclared(bug);
 
-        assertThatThrownBy(sender.connection::close).isInstanceOf(UnsupportedOperationException.class);
+        assertThatThrownBy(sender.connection::close).isSameAs(bug);
 
         assertThat(sender.failures).hasSize(10).containsOnly(Failure.CLOSED);
     }
@@ -109,6 +112,21 @@ class TrueOutcomeTest {
     }
 
     @Test
+    void twinThatOffersOutOfOrderIsToldOfItsOwnCopyToo() {
+        Caller only = first.awaitOpen(first.client.twin(1));
+        first.publish(only, 3, "result 3");
+        first.publish(only, 2, "result 2");
+        int leader = rig.leader();
+        first.deafenTo(leader);
+        only.publish(1, Desk.message("result 1"));
+        rig.world.runFor(10 * MS);
+
+        rig.programs[leader].kill();
+
+        assertThat(first.awaitLast(only)).matches(it -> it instanceof Outcome.Sequenced done && !done.duplicate());
+    }
+
+    @Test
     void nodesThatHaveRestartedKnowWhichTwinsCopiesTheyTakeFromThen() {
         Caller only = first.client.twin(1);
         first.publish(only, 1, "result 1");
@@ -130,7 +148,6 @@ class TrueOutcomeTest {
     }
 
     @Test
-    @KnownIssue("wrong-14")
     void twinThatResendsToALeaderWhichHasForgottenTheNumberIsNotToldOfADuplicate() {
         Desk patient = new Desk(rig, 60 * SECOND);
         Caller only = patient.awaitOpen(patient.client.twin(1));
@@ -189,6 +206,25 @@ class TrueOutcomeTest {
                         () -> sender.publisher.offer(1, other, 0, other.capacity()) == Publisher.Offer.ACCEPTED,
                         SECOND))
                 .isFalse();
+    }
+
+    @Test
+    void otherBytesDoNotOvertakeAMessageWhoseRefusalIsStillOnItsWay() {
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+        fillTheDisks();
+        rig.hosts.forEach(host -> rig.fabric.cut(host, rig.outside));
+        assertThat(sender.publish(1).failures).containsExactly(Failure.TIMED_OUT);
+        rig.drives.forEach(Drive::makeRoom);
+        rig.world.runFor(2 * SECOND);
+
+        UnsafeBuffer other = new UnsafeBuffer(Desk.message("other"));
+        assertThat(sender.publisher.offer(1, other, 0, other.capacity())).isEqualTo(Publisher.Offer.ACCEPTED);
+        rig.world.runFor(100 * MS);
+        rig.hosts.forEach(host -> rig.fabric.mend(host, rig.outside));
+        rig.world.runFor(SECOND);
+
+        assertThat(sender.positions).isEmpty();
+        assertThat(sender.publisher.lastSequenced()).isOne();
     }
 
     @Test

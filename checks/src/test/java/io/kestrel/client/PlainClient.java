@@ -63,14 +63,18 @@ public final class PlainClient {
     }
 
     public Caller gateway(int client) {
-        return new Caller(dispatcher.open(client, false, 0));
+        return new Caller(dispatcher.open(client, false, 0, Opening.ANEW));
     }
 
     public Caller gateway(int client, long firstSeq) {
-        return new Caller(dispatcher.open(client, false, firstSeq));
+        return new Caller(dispatcher.open(client, false, firstSeq, Opening.ANEW));
+    }
+
+    public Caller resume(Caller earlier) {
+        return new Caller(dispatcher.open(earlier.dispatch.client, false, 0, earlier.dispatch.resumeCode()));
     }
 
     public Caller twin(int client) {
-        return new Caller(dispatcher.open(client, true, 0));
+        return new Caller(dispatcher.open(client, true, 0, Opening.ANEW));
     }
 }

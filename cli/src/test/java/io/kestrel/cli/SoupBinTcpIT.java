@@ -205,6 +205,26 @@ class SoupBinTcpIT {
     }
 
     @Test
+    void aLoginUnderTheAcceptedNameResumesItsPublisherAndFencesNoSuccessor() throws IOException {
+        String name;
+        try (SoupClient first = logIn("gw", "6", 0)) {
+            name = first.session;
+        }
+        try (SoupClient again = logIn("gw", name, 1);
+                Kestrel kestrel = cluster.connect(Via.AUTO)) {
+            again.publish(1, "one");
+            assertThat(again.await(1).received).hasSize(1);
+            assertThat(again.session).isEqualTo(name);
+            Gateway standby = kestrel.gateway(6);
+            assertThat(standby.lastSequenced()).isOne();
+
+            assertThat(rejection("gw", PASSWORDS.get("gw"), name, 2)).isEqualTo('S');
+
+            assertThat(standby.publish(new byte[1])).isInstanceOf(Outcome.Sequenced.class);
+        }
+    }
+
+    @Test
     void aClientThatReadsSlowlyAfterItsLogoutGetsEveryAnswer() throws IOException, InterruptedException {
         int messages = 2000;
         try (Socket socket = new Socket()) {

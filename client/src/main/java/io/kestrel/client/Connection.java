@@ -82,7 +82,7 @@ public final class Connection implements AutoCloseable {
 
     /** Starts to take over a client ID. Any earlier publisher of it, in any process, is fenced; if a later one has it by then, this one is. */
     public Publisher publisher(int client, Publisher.Listener listener) {
-        return open(client, false, new Opening(clock.nanoTime(), 0), listener);
+        return open(client, false, new Opening(clock.nanoTime(), 0, Opening.ANEW), listener);
     }
 
     /**
@@ -90,7 +90,7 @@ public final class Connection implements AutoCloseable {
      * holds one of each. Twins do not fence each other.
      */
     public Publisher twin(int client, Publisher.Listener listener) {
-        return open(client, true, new Opening(clock.nanoTime(), 0), listener);
+        return open(client, true, new Opening(clock.nanoTime(), 0, Opening.ANEW), listener);
     }
 
     /** Asks the leader of that epoch to hand over to a node, or to any if it is negative. Needs an admin key. */
@@ -119,8 +119,9 @@ public final class Connection implements AutoCloseable {
         try {
             int work = closed ? 0 : cycle(atNs);
             return requests.credit.endRound(requests.outbox.roomBytes(), atNs) ? work + 1 : work;
-        } catch (RuntimeException | Error thrown) {
+        } catch (Throwable thrown) {
             // A listener may have broken off a run of answers, and the next would be taken for the rest of it.
+            // One in another language, such as Kotlin, can throw a checked exception.
             beginAgain(atNs);
             touch();
             throw thrown;
@@ -288,6 +289,8 @@ public final class Connection implements AutoCloseable {
     private void onAnswer(Answer kind, int count, long value) {
         if (kind == Answer.CREDIT) {
             requests.credit.onGranted(value);
+        } else if (kind == Answer.TAKEN_OVER) {
+            requests.onTakenOver(count, (int) value);
         } else if (kind == Answer.BEGUN) {
             begun = value == attempt;
         } else if (begun && kind == Answer.AGAIN) {

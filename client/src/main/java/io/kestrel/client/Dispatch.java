@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.transport.Open;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,7 @@ final class Dispatch implements Publisher.Listener {
     private long wantedUntilNs = Long.MIN_VALUE;
     private volatile boolean hasOpened;
     private volatile long lastSequenced;
+    private volatile int resumeCode;
 
     /** It adds itself to {@code overdue} when it needs {@link #pollOverdue}. */
     Dispatch(int client, boolean twin, Opening opening, Set<Dispatch> overdue) {
@@ -50,6 +52,10 @@ final class Dispatch implements Publisher.Listener {
 
     long lastSequenced() {
         return lastSequenced;
+    }
+
+    int resumeCode() {
+        return resumeCode;
     }
 
     /**
@@ -78,6 +84,7 @@ final class Dispatch implements Publisher.Listener {
             return false;
         }
         lastSequenced = publisher.lastSequenced();
+        resumeCode = Open.resumeCode(publisher.token);
         hasOpened = opening.obstacle == null;
         endOpening(opening.obstacle);
         return true;

@@ -92,8 +92,8 @@ final class Dispatcher implements Worker {
     }
 
     /** Any thread. The client ID is left alone if {@code firstSeq} would skip ahead. */
-    Dispatch open(int client, boolean twin, long firstSeq) {
-        Dispatch dispatch = new Dispatch(client, twin, new Opening(clock.nanoTime(), firstSeq), overdue);
+    Dispatch open(int client, boolean twin, long firstSeq, int resumeCode) {
+        Dispatch dispatch = new Dispatch(client, twin, new Opening(clock.nanoTime(), firstSeq, resumeCode), overdue);
         var _ = wishOpen(dispatch);
         return dispatch;
     }

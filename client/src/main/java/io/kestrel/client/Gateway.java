@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.transport.Open;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
  * its number, as another process may have sent the same. A message has 1 byte to 64 KiB; any other is refused and takes no number.
  */
 public final class Gateway {
+    /** A {@link #resumeCode} is drawn at random, and has so many bits. */
+    public static final int RESUME_CODE_BITS = Open.RESUME_CODE_BITS;
+
     private final Dispatcher dispatcher;
     private final Dispatch dispatch;
 
@@ -40,6 +44,12 @@ public final class Gateway {
     public long lastSequenced() {
         dispatcher.awaitOpen(dispatch);
         return dispatch.lastSequenced();
+    }
+
+    /** What to give {@link Kestrel#resume}. It waits and throws as {@link #lastSequenced} does. */
+    public int resumeCode() {
+        dispatcher.awaitOpen(dispatch);
+        return dispatch.resumeCode();
     }
 
     /** Publishes under the next number, and waits for the outcome. */

@@ -85,7 +85,7 @@ public final class Kestrel implements AutoCloseable {
      * is. If the cluster cannot do that within the timeout, the gateway tries again only when it is next used.
      */
     public Gateway gateway(int client) {
-        return open(client, false, 0);
+        return open(client, false, 0, Opening.ANEW);
     }
 
     /**
@@ -93,7 +93,18 @@ public final class Kestrel implements AutoCloseable {
      * and {@link Gateway#lastSequenced} throws.
      */
     public Gateway gateway(int client, long firstSeq) {
-        return open(client, false, firstSeq);
+        return open(client, false, firstSeq, Opening.ANEW);
+    }
+
+    /**
+     * As {@link #gateway(int, long)}, in the place of the gateway that had that {@link Gateway#resumeCode}, and with the
+     * same code. If any other has taken the client ID since, that one keeps it, and {@link Gateway#lastSequenced} throws.
+     */
+    public Gateway resume(int client, long firstSeq, int resumeCode) {
+        if (resumeCode >>> Gateway.RESUME_CODE_BITS != 0) {
+            throw new IllegalArgumentException(resumeCode + " is no gateway's resume code.");
+        }
+        return open(client, false, firstSeq, resumeCode);
     }
 
     /**
@@ -101,7 +112,7 @@ public final class Kestrel implements AutoCloseable {
      * holds one of each for as long as any twin lives. This client's twins share a second connection and thread.
      */
     public Gateway twin(int client) {
-        return open(client, true, 0);
+        return open(client, true, 0, Opening.ANEW);
     }
 
     /**
@@ -164,11 +175,11 @@ public final class Kestrel implements AutoCloseable {
         }
     }
 
-    private synchronized Gateway open(int client, boolean twin, long firstSeq) {
+    private synchronized Gateway open(int client, boolean twin, long firstSeq, int resumeCode) {
         requireOpen();
         Requests.requireMayPublish(key.grant(), client);
         Dispatcher dispatcher = byTwinship.computeIfAbsent(twin, _ -> start()).dispatcher;
-        return new Gateway(dispatcher, dispatcher.open(client, twin, firstSeq));
+        return new Gateway(dispatcher, dispatcher.open(client, twin, firstSeq, resumeCode));
     }
 
     private Running start() {

@@ -12,7 +12,11 @@ final class Opening {
     /** A ticket is good for this long, and for twice as long as it took to get, so that a slow cluster can be opened too. */
     private static final long TICKET_NS = TimeUnit.SECONDS.toNanos(1);
 
+    static final int ANEW = -1;
+
     private final long beganNs;
+    /** That of the publisher which this one resumes, or {@link #ANEW}. */
+    private final int resumeCode;
 
     /** The number of the first message that is to follow, or 0. */
     long firstSeq;
@@ -27,14 +31,31 @@ final class Opening {
 
     private long askedNs;
 
-    Opening(long beganNs, long firstSeq) {
+    Opening(long beganNs, long firstSeq, int resumeCode) {
         this.beganNs = beganNs;
         this.firstSeq = firstSeq;
+        this.resumeCode = resumeCode;
+    }
+
+    /** A single publisher's token. */
+    long tokenFrom(long random) {
+        return (resumeCode == ANEW ? random : random - Open.resumeCode(random) + resumeCode) | Long.MIN_VALUE;
+    }
+
+    /** Whether it may have the ID only as its holder's successor. */
+    boolean resumes() {
+        return resumeCode != ANEW && generation == 0;
     }
 
     void putTerms(Ring ring, long request, long nowNs) {
         long ticketNs = TICKET_NS + (isAsking ? 2 * (nowNs - askedNs) : 0);
-        Open.putTerms(ring, request, nowNs - beganNs, Math.min(nowNs + ticketNs, deadlineNs) - nowNs, firstSeq);
+        Open.putTerms(
+                ring,
+                request,
+                nowNs - beganNs,
+                Math.min(nowNs + ticketNs, deadlineNs) - nowNs,
+                firstSeq,
+                resumes() ? Open.RESUMES : 0);
         isAsking = true;
         askedNs = nowNs;
     }

@@ -21,8 +21,7 @@ public final class Publisher {
     public interface Listener {
         /**
          * @param duplicate whether the number had been published before this offer. Of twins that each offer a number
-         *     once, only the one whose copy got in is told false. That one is told true as well if it had to resend the
-         *     message, and the leader no longer remembers the number among the client's latest.
+         *     once, only the one whose copy got in is told false.
          */
         void onSequenced(long seq, long position, boolean duplicate);
 
@@ -55,6 +54,8 @@ public final class Publisher {
         CLOSED
     }
 
+    private static final long NO_TOKEN = 0;
+
     final int index;
     final boolean twin;
     final Listener listener;
@@ -66,6 +67,8 @@ public final class Publisher {
 
     private final Connection connection;
     private final int client;
+    /** Only a twin's are noted. Its message is never refused, so a number is new to it only once. */
+    private final OfferedNumbers offered = new OfferedNumbers();
 
     private State state = State.OPENING;
     private long lastSequenced;
@@ -154,12 +157,14 @@ public final class Publisher {
         boolean waitsForResends = !isInStream(seq)
                 && ((resends.isNext(this) && !resends.isPaused(connection.nowNs()))
                         || resends.hasOther(seq, buffer, offset, length));
-        boolean isNew = seq > Math.max(highestOffered, highestUnsettled) && !resends.has(seq);
+        boolean isNew =
+                seq > highestOffered && (twin ? !offered.has(seq) : seq > highestUnsettled) && !resends.has(seq);
         if (waitsForResends || !enqueue(seq, isNew ? Outbox.NEW : 0, overdraws, buffer, offset, length)) {
             return Offer.BACK_PRESSURED;
         }
-        // A twin's message is never refused, and may be ahead of the numbers that it has offered in turn.
-        highestUnsettled = twin ? Math.max(highestUnsettled, seq) : highestUnsettled;
+        if (twin) {
+            offered.add(seq, lastSequenced);
+        }
         return Offer.ACCEPTED;
     }
 
@@ -195,6 +200,11 @@ public final class Publisher {
         return highestOffered + 1;
     }
 
+    /** Whether a message under that number is unanswered. A twin's are all the same, so none need keep its place. */
+    boolean isOnItsWay(long seq) {
+        return seq <= highestOffered && !twin && !isInStream(seq);
+    }
+
     /** For a {@link Gateway}, which opens only while somebody waits for it, and tries again after a refusal. */
     void openUntil(long deadlineNs) {
         state = state == State.REFUSED ? State.OPENING : state;
@@ -228,9 +238,19 @@ public final class Publisher {
         }
     }
 
+    /**
+     * A publisher that has been replaced gives up its token, so that it stays fenced even if the cluster loses the fence. Its
+     * next message is still sent, and the leader's answer ends it.
+     */
+    void onTakenOver(int generation) {
+        if (state == State.OPEN && !isReopening && generation > opening.generation) {
+            token = NO_TOKEN;
+        }
+    }
+
     /** It takes its ID again if its fence was lost, unless its messages were too. */
     void onLossAccepted() {
-        if (state == State.OPEN) {
+        if (state == State.OPEN && token != NO_TOKEN) {
             isReopening = true;
             opening.firstSeq = Math.max(lastSequenced, highestAtLeader) + 1;
             connection.attendTo(this);
@@ -260,6 +280,12 @@ public final class Publisher {
         String loss = ", and earlier ones may be among the acknowledged messages that the cluster has lost";
         return Failure.SKIPS_AHEAD.reason() + (connection.hasSeenLoss() ? loss : "") + "; the client's next number is "
                 + (lastSeq + 1);
+    }
+
+    /** What to say of an opening that was told that another has the ID. */
+    String whyFenced() {
+        String loss = ", unless it is only the record of this one that the cluster has lost";
+        return Failure.FENCED.reason() + (opening.resumes() && connection.hasSeenLoss() ? loss : "");
     }
 
     void onSequencedThrough(long seq) {

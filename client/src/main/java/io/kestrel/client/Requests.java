@@ -70,7 +70,7 @@ final class Requests {
         requireMayPublish(grant, client);
         requireRoomForControl();
         Publisher publisher = new Publisher(connection, publishers.size(), client, twin, opening, listener);
-        publisher.token = host.random().nextLong() | Long.MIN_VALUE;
+        publisher.token = opening.tokenFrom(host.random().nextLong());
         publishers.add(publisher);
         addOpen(publisher, Open.NO_TICKET);
         return publisher;
@@ -99,6 +99,9 @@ final class Requests {
         long at = outbox.add(owner.index, flags, length, nowNs + timeoutNs);
         Request.putHeader(ring, at, Request.MESSAGE, owner.client(), seq, owner.token, length);
         ring.put(at + Request.HEADER_BYTES, buffer, offset, length);
+        if (owner.isOnItsWay(seq)) {
+            Request.markRepeat(ring, at);
+        }
         return true;
     }
 
@@ -114,6 +117,14 @@ final class Requests {
 
     void onLossAccepted() {
         publishers.forEach(Publisher::onLossAccepted);
+    }
+
+    void onTakenOver(int client, int generation) {
+        for (int i = 0; i < publishers.size(); i++) {
+            if (publishers.get(i).client() == client) {
+                publishers.get(i).onTakenOver(generation);
+            }
+        }
     }
 
     int sendInto(Pipe pipe) {
@@ -160,11 +171,11 @@ final class Requests {
         commands.forEach(done -> done.cancel(false));
         try {
             giveUpBefore(Long.MAX_VALUE - 1, Failure.CLOSED);
-        } catch (RuntimeException | Error first) {
+        } catch (Throwable first) {
             while (outbox.deadlineNs() < Long.MAX_VALUE) {
                 try {
                     giveUpBefore(Long.MAX_VALUE - 1, Failure.CLOSED);
-                } catch (RuntimeException | Error later) {
+                } catch (Throwable later) {
                     // A listener that throws for every outcome would add one for each message.
                     if (first.getSuppressed().length == 0 && !later.equals(first)) {
                         first.addSuppressed(later);
@@ -310,7 +321,7 @@ final class Requests {
                 publisher.token = publisher.twin ? generation : publisher.token;
                 publisher.onOpened(value, generation);
             }
-            case FENCED -> publisher.onNotOpened(Publisher.State.FENCED, Failure.FENCED.reason());
+            case FENCED -> publisher.onNotOpened(Publisher.State.FENCED, publisher.whyFenced());
             case GAP -> publisher.onNotOpened(Publisher.State.REFUSED, publisher.whySkipsAhead(value));
             default -> publisher.onNotOpened(Publisher.State.REFUSED, kind == Answer.FULL ? ARCHIVE_FULL : TABLE_FULL);
         }

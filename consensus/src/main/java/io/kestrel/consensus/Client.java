@@ -11,14 +11,17 @@ public final class Client {
     int generation;
     long token;
     long beganNs;
+    /** False if {@code beganNs} was read from the log. */
+    boolean beganIsByOwnClock;
+
     long lastSeq;
     /** Holds the positions of the numbers from {@code firstRecent} to {@code lastSeq}. */
     long[] recent = new long[FIRST_RECENT];
 
     long firstRecent = 1;
 
-    /** Beside {@code recent}, the tag of the twin whose copy each message is. Null until a twin has published. */
-    char[] recentTwins;
+    /** Beside {@code recent}, the token of the twin whose copy each message is, or 0. Null until a twin has published. */
+    int[] recentTwins;
 
     /** The twin whose copies the log now takes, and the epoch and segment in which it said so; 0 for none. */
     long twin;
@@ -47,9 +50,12 @@ public final class Client {
         return publisher == token || (token > 0 && publisher > token);
     }
 
-    /** The newest holder did not begin to open before this time; 0 if its fence was before the ledger's first checkpoint. */
+    /**
+     * By this node's clock, the newest holder did not begin to open before this time; 0 if an earlier release did not note
+     * it. Another leader's clock may have been as far ahead of the majority's as this node's is behind it.
+     */
     public long beganNs() {
-        return beganNs;
+        return beganIsByOwnClock ? beganNs : Math.max(0, beganNs - 2 * MajorityClock.TOLERANCE_NS);
     }
 
     public long lastSeq() {
@@ -60,18 +66,15 @@ public final class Client {
         return seq >= firstRecent && seq <= lastSeq ? recent[slot(seq)] : FORGOTTEN;
     }
 
-    /** False if that is not known. */
-    public boolean isCopyOf(long seq, long twinToken) {
-        return recentTwins != null
-                && twinToken > 0
-                && positionOf(seq) != FORGOTTEN
-                && recentTwins[slot(seq)] == tag(twinToken);
+    /** For a number whose position is remembered: the token of the twin whose copy it is, or 0. */
+    public long twinOf(long seq) {
+        return recentTwins == null ? 0 : recentTwins[slot(seq)];
     }
 
     void remember(long seq, long position) {
         recent[slot(seq)] = position;
         if (recentTwins != null) {
-            recentTwins[slot(seq)] = twin == 0 ? 0 : tag(twin);
+            recentTwins[slot(seq)] = (int) twin;
         }
     }
 
@@ -81,7 +84,7 @@ public final class Client {
 
     void growRecent() {
         long[] larger = new long[recent.length * 8];
-        char[] moreTwins = recentTwins == null ? null : new char[larger.length];
+        int[] moreTwins = recentTwins == null ? null : new int[larger.length];
         for (long seq = firstRecent; seq <= lastSeq; seq++) {
             larger[(int) seq & larger.length - 1] = positionOf(seq);
             if (moreTwins != null) {
@@ -94,10 +97,5 @@ public final class Client {
 
     private int slot(long seq) {
         return (int) seq & recent.length - 1;
-    }
-
-    /** Never 0. Tokens count the client's fences, so two twins share a tag only if they opened 65,535 fences apart. */
-    private static char tag(long twinToken) {
-        return (char) (1 + twinToken % Character.MAX_VALUE);
     }
 }

@@ -33,6 +33,10 @@ public final class Ledger implements Appender.Checkpoints {
 
     private static final int COUNTS_BYTES = 12;
     private static final int CLIENT_BYTES = 24;
+    /** Each client's {@link Client#beganNs} ends a checkpoint, as the low 32 bits of a count of 2^28 ns, or 0 if unknown. */
+    private static final int BEGAN_BYTES = 4;
+
+    private static final int BEGAN_SHIFT = 28;
     private static final int MAX_EPOCHS = 1024;
     private static final int MAX_RECENT = 8192;
     private static final long MAX_RECENT_IN_ALL = 6 << 20;
@@ -42,6 +46,10 @@ public final class Ledger implements Appender.Checkpoints {
     private final Epochs epochs;
     private final int maxClients;
     private final int maxRevoked;
+    private final int maxCheckpointBytes;
+    /** What is left of a checkpoint for the clients, when it has all the epochs and revoked keys that it may. */
+    private final int maxClientsBytes;
+
     private final Int2ObjectHashMap<Client> byId = new Int2ObjectHashMap<>();
     private final List<Client> clients = new ArrayList<>();
     private final LongArrayList revoked = new LongArrayList();
@@ -63,7 +71,14 @@ public final class Ledger implements Appender.Checkpoints {
         this.geometry = geometry;
         this.maxClients = strideBytes * 3 / 4 / CLIENT_BYTES;
         this.maxRevoked = strideBytes / 16 / Long.BYTES;
-        this.epochs = new Epochs(Math.min(MAX_EPOCHS, strideBytes / 8 / Epochs.ENTRY_BYTES));
+        int maxEpochs = Math.min(MAX_EPOCHS, strideBytes / 8 / Epochs.ENTRY_BYTES);
+        this.epochs = new Epochs(maxEpochs);
+        this.maxCheckpointBytes = strideBytes - Batch.HEADER_BYTES - Frame.HEADER_BYTES - Frame.ALIGNMENT;
+        this.maxClientsBytes = maxCheckpointBytes
+                - Checkpoint.HEAD_BYTES
+                - COUNTS_BYTES
+                - maxEpochs * Epochs.ENTRY_BYTES
+                - (maxRevoked + maxRevoked / 2) * Long.BYTES;
     }
 
     public Epochs epochs() {
@@ -79,7 +94,7 @@ public final class Ledger implements Appender.Checkpoints {
     }
 
     public boolean hasRoomForClient() {
-        return clients.size() < maxClients;
+        return clients.size() < maxClients && (clients.size() + 1) * (CLIENT_BYTES + BEGAN_BYTES) <= maxClientsBytes;
     }
 
     /** An admin key can fill the table with made-up IDs, so the holder of the nodes' key has a reserve of half as many again. */
@@ -131,7 +146,7 @@ public final class Ledger implements Appender.Checkpoints {
                 case Frame.TWIN -> onTwin(client(batch.client()), batch.seq(), batch.epoch(), batch.position());
                 case Frame.REVOCATION -> onRevocation(batch.seq(), batch.framePosition());
                 case Frame.MARKER -> onCommit(Math.min(batch.seq(), batch.position()));
-                case Frame.CHECKPOINT -> onCheckpoint(batch.buffer(), batch.payloadOffset());
+                case Frame.CHECKPOINT -> onCheckpoint(batch);
                 default -> {}
             }
         }
@@ -168,13 +183,15 @@ public final class Ledger implements Appender.Checkpoints {
     }
 
     /**
-     * Says whose copies follow, unless this epoch has just said so. Each epoch says it afresh, so a truncated tail leaves
-     * nothing to undo; and each segment does, for a node that starts from its checkpoint.
+     * Before a twin's message: says whose copies follow, unless that has just been said. Each epoch says it afresh, so a
+     * truncated tail leaves nothing to undo; and the message's own segment does, for whoever reads from its checkpoint.
      */
-    public void appendTwin(Appender appender, Client client, long token, int epoch) {
+    public void appendTwin(Appender appender, Client client, long token, int epoch, int payloadBytes) {
+        appender.reserve(Frame.bytes(payloadBytes));
         if (client.twin != token
                 || client.twinEpoch != epoch
                 || client.twinSegment != geometry.segmentStart(appender.position())) {
+            appender.reserve(Frame.bytes(0) + Frame.bytes(payloadBytes));
             onTwin(client, token, epoch, appender.claim(Frame.TWIN, client.id, token, 0));
         }
     }
@@ -188,7 +205,9 @@ public final class Ledger implements Appender.Checkpoints {
         buffer.putLong(payload + OLD_HOLDER, old == null ? 0 : old.token);
         buffer.putLong(payload + BEGAN + NEW_HOLDER, beganNs);
         buffer.putLong(payload + BEGAN + OLD_HOLDER, old == null ? 0 : old.beganNs);
-        return onFence(id, token, beganNs);
+        Client client = onFence(id, token, beganNs);
+        client.beganIsByOwnClock = true;
+        return client;
     }
 
     Client onFence(int id, long token, long beganNs) {
@@ -196,6 +215,7 @@ public final class Ledger implements Appender.Checkpoints {
         client.generation++;
         client.token = token;
         client.beganNs = beganNs;
+        client.beganIsByOwnClock = false;
         client.twin = 0;
         return client;
     }
@@ -226,13 +246,15 @@ public final class Ledger implements Appender.Checkpoints {
         }
     }
 
+    /** A table that an earlier release has filled may leave no room for its last clients' times. */
     @Override
     public int checkpointBytes() {
-        return Checkpoint.HEAD_BYTES
+        int bytes = Checkpoint.HEAD_BYTES
                 + COUNTS_BYTES
-                + clients.size() * CLIENT_BYTES
+                + clients.size() * (CLIENT_BYTES + BEGAN_BYTES)
                 + epochs.checkpointEntries() * Epochs.ENTRY_BYTES
                 + revoked.size() * Long.BYTES;
+        return Math.min(bytes, maxCheckpointBytes);
     }
 
     @Override
@@ -253,6 +275,10 @@ public final class Ledger implements Appender.Checkpoints {
         at = epochs.write(buffer, at);
         for (int i = 0; i < revoked.size(); i++, at += Long.BYTES) {
             buffer.putLong(at, revoked.getLong(i));
+        }
+        int end = offset + checkpointBytes();
+        for (int i = 0; at < end; i++, at += BEGAN_BYTES) {
+            buffer.putInt(at, (int) (clients.get(i).beganNs >> BEGAN_SHIFT));
         }
     }
 
@@ -275,7 +301,9 @@ public final class Ledger implements Appender.Checkpoints {
         return read.table();
     }
 
-    private void onCheckpoint(DirectBuffer buffer, int offset) {
+    private void onCheckpoint(Batch batch) {
+        DirectBuffer buffer = batch.buffer();
+        int offset = batch.payloadOffset();
         onCommit(Checkpoint.commit(buffer, offset));
         if (loaded) {
             return;
@@ -292,6 +320,12 @@ public final class Ledger implements Appender.Checkpoints {
         at = epochs.read(buffer, at, buffer.getInt(counts + 4));
         for (int left = buffer.getInt(counts + 8); left > 0; left--, at += Long.BYTES) {
             revoked.addLong(buffer.getLong(at));
+        }
+        int end = offset + batch.payloadBytes();
+        long now = batch.timeNs() >> BEGAN_SHIFT;
+        for (int i = 0; i < clients.size() && at + BEGAN_BYTES <= end; i++, at += BEGAN_BYTES) {
+            int began = buffer.getInt(at);
+            clients.get(i).beganNs = began == 0 ? 0 : now - ((int) now - began) << BEGAN_SHIFT;
         }
         publishRevoked();
     }
@@ -322,7 +356,7 @@ public final class Ledger implements Appender.Checkpoints {
         client.twin = token;
         client.twinEpoch = epoch;
         if (client.recentTwins == null) {
-            client.recentTwins = new char[client.recent.length];
+            client.recentTwins = new int[client.recent.length];
         }
     }
 
@@ -330,20 +364,15 @@ public final class Ledger implements Appender.Checkpoints {
         return fence.buffer().getLong(fence.payloadOffset() + holder);
     }
 
-    /** The time is by another leader's clock, which may have been ahead of the majority's as this node's is behind it. */
     private static long beganNs(Batch fence, int holder) {
-        return fence.payloadBytes() < FENCE_BYTES
-                ? 0
-                : Math.max(
-                        0,
-                        fence.buffer().getLong(fence.payloadOffset() + BEGAN + holder)
-                                - 2 * MajorityClock.TOLERANCE_NS);
+        return fence.payloadBytes() < FENCE_BYTES ? 0 : fence.buffer().getLong(fence.payloadOffset() + BEGAN + holder);
     }
 
     private void undoFence(Client client, Batch fence) {
         client.generation = (int) fence.seq() - 1;
         client.token = token(fence, OLD_HOLDER);
         client.beganNs = beganNs(fence, OLD_HOLDER);
+        client.beganIsByOwnClock = false;
         if (client.generation == 0) {
             byId.remove(client.id);
             clients.remove(client);

@@ -66,6 +66,28 @@ class LedgerTest {
         assertThat(restored.epochs().through(1, chain.position())).isEqualTo(new LogEnd(1, tooLateForAMarker));
     }
 
+    @Property(tries = 200)
+    void twinsMessageHasItsRecordInItsOwnSegment(@ForAll @IntRange(min = 1, max = 200) int payloadBytes) {
+        TermBuffers terms = TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(4096, 4)]), 4096);
+        Ledger leader = new Ledger(42, GEOMETRY);
+        Chain chain = new Chain(GEOMETRY);
+        Appender appender = new Appender(GEOMETRY, terms, chain, leader, () -> 0, 1);
+        leader.appendMarker(appender, 1);
+        Client client = leader.appendFence(appender, 1, 1, 0);
+        long position = 0;
+        while (position < GEOMETRY.segmentBytes()) {
+            leader.appendTwin(appender, client, 1, 1, payloadBytes);
+            position = appender.claim(Frame.MESSAGE, 1, client.lastSeq() + 1, payloadBytes);
+            leader.onMessage(client, client.lastSeq() + 1, position);
+        }
+        appender.flush();
+
+        Ledger restored = new Ledger(42, GEOMETRY);
+        restored.apply(new Batch().wrap(terms.ring().buffer(), GEOMETRY.segmentBytes()));
+
+        assertThat(restored.client(1).twinOf(client.lastSeq())).isOne();
+    }
+
     @Test
     void positionIsRightOrForgottenAndTheLatestAreRemembered() {
         Ledger ledger = new Ledger(42, GEOMETRY);

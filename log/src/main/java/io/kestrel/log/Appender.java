@@ -45,12 +45,16 @@ public final class Appender {
 
     /** Writes a frame's header and returns its position. The caller then fills in {@link #payloadOffset}. */
     public long claim(int type, int client, long seq, int payloadBytes) {
-        int bytes = Frame.bytes(payloadBytes);
+        reserve(Frame.bytes(payloadBytes));
+        messages += type == Frame.MESSAGE ? 1 : 0;
+        return place(type, client, seq, payloadBytes);
+    }
+
+    /** Sees to it that the next frames, of that many bytes together, lie in one batch from {@link #position} on. */
+    public void reserve(int bytes) {
         if (next == chain.position() || next + bytes > geometry.strideEnd(chain.position())) {
             makeRoom(bytes);
         }
-        messages += type == Frame.MESSAGE ? 1 : 0;
-        return place(type, client, seq, payloadBytes);
     }
 
     public UnsafeBuffer buffer() {

@@ -47,6 +47,7 @@ final class Core implements Worker, Election.Member {
             Handoff[] handoffs,
             Replicator[] replicators,
             ArchiveReader archive,
+            Recalls recalls,
             Retention retention,
             Retention.Custody custody,
             ColdTierCheck coldTierCheck,

@@ -22,6 +22,9 @@ final class Handoff {
     private static final int HOLD = ANSWER + Answer.BYTES;
     static final int REPLY_BYTES = HOLD + Long.BYTES;
 
+    /** In the slot's place in a reply that is {@link Answer#TAKEN_OVER}. */
+    static final int EVERY_SLOT = -1;
+
     /** The lane's end. */
     final Pipe lane;
     /** The sequencer's end. */

@@ -215,6 +215,10 @@ public final class Node implements AutoCloseable {
                 feed.onPublished();
             }
         });
+        RecallBuffers pool = new RecallBuffers(node.geometry(), host.memory());
+        PeerRecalls peerRecalls = new PeerRecalls(node, pool, resources.network(), terms, archives);
+        resources.add(peerRecalls::close);
+        workers.add(peerRecalls);
         Retention retention = addHousekeeping(node, storage, writer, keeping, archives);
         workers.addAll(keeping.workers(writer, retention));
         Handoff[] handoffs = addLanes(node, coreNetwork, storage.ledger);
@@ -223,6 +227,7 @@ public final class Node implements AutoCloseable {
                 handoffs,
                 addReplicators(node, storage, peers.challenges),
                 archive,
+                new Recalls(archive, peerRecalls, pool, host.memory(), counters),
                 retention,
                 keeping,
                 keeping.coldTierCheck,

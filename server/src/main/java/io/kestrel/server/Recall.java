@@ -5,81 +5,120 @@ import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
-import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * What the archive holds for a run of one client's numbers: copies of their frames, or that they are older than all that
- * this node has. The frames have consecutive numbers, so one is found by its distance from the first.
+ * What an archive holds for a run of one client's numbers: copies of their frames, or that they are older than all that it
+ * has. The frames have consecutive numbers, so one is found by its distance from the first.
+ *
+ * <p>It is filled by a search that asks for one stride after another, so that those may come from this node or a peer. The
+ * search bisects over the checkpoints, then reads on from the segment that holds the number. It may find nothing. A probe that
+ * lands in a hole in the cold tier gallops on, so that only the numbers inside the hole are out of reach.
  */
 final class Recall {
-    static final Recall NOTHING = new Recall(-1, 0);
+    /** From {@link #wanted}. */
+    static final long DONE = -1;
 
-    private static final int MAX_BYTES = 256 << 10;
-    private static final long PEERS_NS = TimeUnit.SECONDS.toNanos(2);
+    static final Recall NOTHING = new Recall(null, -1, 0, 0, 0);
 
-    private final int client;
-    private final long firstSeq;
-    private final LongArrayList positions = new LongArrayList();
-    private final IntArrayList offsets = new IntArrayList();
-    private final ExpandableArrayBuffer frames = new ExpandableArrayBuffer();
+    /** For each frame, the index has its position, its distance from the first frame, and {@link #twinOf}. */
+    static final int ENTRY_BYTES = 16;
 
-    /** Where the searched archive started, and the client's last number before that. */
-    private long oldest;
+    private static final int DISTANCE = 8;
+    private static final int TWIN = 12;
 
-    private long lastSeqBefore;
-    private long peersAwaitedUntilNs = Long.MIN_VALUE;
-    private int bytes;
-
-    private Recall(int client, long firstSeq) {
-        this.client = client;
-        this.firstSeq = firstSeq;
+    private enum Step {
+        FIRST_CHECKPOINT,
+        BISECT,
+        COLLECT
     }
 
-    /**
-     * Bisects over the checkpoints, then reads on from the segment that holds the number. It may find nothing. A probe that
-     * lands in a hole in the cold tier gallops on, so that only the numbers inside the hole are out of reach.
-     */
-    static Recall search(StreamReader reader, UnsafeBuffer stride, int client, long seq) {
-        Recall recall = new Recall(client, seq);
-        Geometry geometry = reader.geometry();
-        long low = reader.oldest();
-        long high = geometry.segmentStart(reader.commit() - 1);
-        long before = lastSeqAt(reader, stride, low, client);
-        recall.oldest = low;
-        recall.lastSeqBefore = before;
-        while (mayGoOn(before) && !recall.lacks(seq) && low < high) {
-            long middle = geometry.segmentStart(low + (high - low - 1) / 2) + geometry.segmentBytes();
-            long probe = middle;
-            before = lastSeqAt(reader, stride, probe, client);
-            for (long step = geometry.segmentBytes(); before == StreamReader.MISSING && probe < high; step *= 2) {
-                probe = Math.min(high, probe + step);
-                before = lastSeqAt(reader, stride, probe, client);
-            }
-            if (before >= 0 && before < seq) {
-                low = probe;
-            } else {
-                high = (before < 0 ? middle : probe) - geometry.segmentBytes();
-            }
-        }
-        boolean more = mayGoOn(before) && !recall.lacks(seq);
-        for (long at = low; more && at < low + geometry.segmentBytes(); at += geometry.strideBytes()) {
-            // A short stride ended at the commit position, which may have moved on to the next by the time that is
-            // read.
-            int strideBytes = reader.read(at, stride);
-            more = recall.collect(stride, strideBytes) && strideBytes == geometry.strideBytes();
+    private final RecallBuffers pool;
+    private final int client;
+    private final long firstSeq;
+
+    /** Where the searched archive started, and the client's last number before that. */
+    private final long oldest;
+
+    private long lastSeqBefore;
+
+    /** Null until a frame has been found. It is the pool's until {@link #moveTo}. */
+    private UnsafeBuffer buffer;
+
+    private int indexAt;
+    private int framesAt;
+    private int count;
+    private int bytes;
+
+    /** For {@link Recalls}: that the peers lack a number too is believed only until then. */
+    long staleNs = Long.MAX_VALUE;
+
+    private Step step = Step.FIRST_CHECKPOINT;
+    private long wanted;
+    /** The first and last segments that may hold the number. */
+    private long low;
+
+    private long high;
+    private long middle;
+    /** The token of the twin whose copies are being collected, or 0. */
+    private long twin;
+
+    /** Begins a search from the segment at {@code oldest} to that position. */
+    Recall(RecallBuffers pool, int client, long firstSeq, long oldest, long end) {
+        this.pool = pool;
+        this.client = client;
+        this.firstSeq = firstSeq;
+        this.oldest = oldest;
+        this.wanted = oldest;
+        this.low = oldest;
+        this.high = end - 1;
+    }
+
+    static Recall search(RecallBuffers pool, StreamReader reader, UnsafeBuffer stride, int client, long seq) {
+        Recall recall = new Recall(pool, client, seq, reader.oldest(), reader.commit());
+        while (recall.wanted != DONE) {
+            recall.onStride(stride, reader.read(recall.wanted, stride));
         }
         return recall;
     }
 
+    /** The stride that the search needs next, or {@link #DONE}. */
+    long wanted() {
+        return wanted;
+    }
+
+    /** @param strideBytes as {@link StreamReader#read} returns */
+    void onStride(DirectBuffer stride, int strideBytes) {
+        Geometry geometry = pool.geometry;
+        if (step == Step.COLLECT) {
+            // A short stride ended at the commit position, which may have moved on by the time that the next is read.
+            boolean more = collect(stride, strideBytes) && strideBytes == geometry.strideBytes();
+            wanted += geometry.strideBytes();
+            wanted = more && wanted < low + geometry.segmentBytes() ? wanted : DONE;
+            return;
+        }
+        long before = strideBytes < 0 ? strideBytes : lastSeqAt(stride);
+        if (step == Step.FIRST_CHECKPOINT) {
+            lastSeqBefore = before;
+            high = geometry.segmentStart(high);
+        } else if (before == StreamReader.MISSING && wanted < high) {
+            wanted = Math.min(high, wanted + (wanted - middle) + geometry.segmentBytes());
+            return;
+        } else if (before >= 0 && before < firstSeq) {
+            low = wanted;
+        } else {
+            high = (before < 0 ? middle : wanted) - geometry.segmentBytes();
+        }
+        middle = geometry.segmentStart(low + (high - low - 1) / 2) + geometry.segmentBytes();
+        step = low < high ? Step.BISECT : Step.COLLECT;
+        boolean mayGoOn = (before >= 0 || before == StreamReader.MISSING) && !lacks(firstSeq);
+        wanted = !mayGoOn ? DONE : low < high ? middle : low;
+    }
+
     /** That a number is too old holds only until the archive reaches further back, as when its store returns. */
     boolean covers(int id, long seq, long oldestNow) {
-        return id == client
-                && (lacks(seq) ? oldest <= oldestNow : seq >= firstSeq && seq < firstSeq + positions.size());
+        return id == client && (lacks(seq) ? oldest <= oldestNow : seq >= firstSeq && seq < firstSeq + count);
     }
 
     /** Whether the number's message lies before {@link #oldest}. */
@@ -87,17 +126,15 @@ final class Recall {
         return seq <= lastSeqBefore;
     }
 
-    long lastSeqBefore() {
-        return lastSeqBefore;
+    /** A new recall that lacks the same numbers, and has none. */
+    Recall lackingAsMuch() {
+        Recall other = new Recall(pool, client, firstSeq, oldest, oldest);
+        other.lastSeqBefore = lastSeqBefore;
+        return other;
     }
 
-    /**
-     * Nodes expire a segment moments apart, and hear of it later still. So what a peer seems to keep is not called missing
-     * until this long after that was first asked.
-     */
-    boolean awaitsPeers(long nowNs) {
-        peersAwaitedUntilNs = peersAwaitedUntilNs == Long.MIN_VALUE ? nowNs + PEERS_NS : peersAwaitedUntilNs;
-        return nowNs < peersAwaitedUntilNs;
+    long lastSeqBefore() {
+        return lastSeqBefore;
     }
 
     long oldest() {
@@ -105,27 +142,49 @@ final class Recall {
     }
 
     DirectBuffer frames() {
-        return frames;
+        return buffer;
     }
 
     int offsetOf(long seq) {
-        return offsets.getInt((int) (seq - firstSeq));
+        return framesAt + buffer.getInt(entryOf(seq) + DISTANCE);
     }
 
     long positionOf(long seq) {
-        return positions.getLong((int) (seq - firstSeq));
+        return buffer.getLong(entryOf(seq));
     }
 
-    private static boolean mayGoOn(long lastSeq) {
-        return lastSeq >= 0 || lastSeq == StreamReader.MISSING;
+    /** The token of the twin whose copy it is, or 0. */
+    long twinOf(long seq) {
+        return buffer.getInt(entryOf(seq) + TWIN);
     }
 
-    /** Or one of the {@link StreamReader}'s negative constants. */
-    private static long lastSeqAt(StreamReader reader, UnsafeBuffer stride, long segment, int client) {
-        int bytes = reader.read(segment, stride);
-        if (bytes < 0) {
-            return bytes;
+    /** How much {@link #moveTo} takes. */
+    int keptBytes() {
+        return count * ENTRY_BYTES + bytes;
+    }
+
+    /** Once the search is done: copies what it found to that place, and gives its buffer back. */
+    void moveTo(UnsafeBuffer to, int at) {
+        if (buffer != null) {
+            to.putBytes(at, buffer, 0, count * ENTRY_BYTES);
+            to.putBytes(at + count * ENTRY_BYTES, buffer, framesAt, bytes);
+            pool.giveBack(buffer);
+            buffer = to;
+            indexAt = at;
+            framesAt = at + count * ENTRY_BYTES;
         }
+    }
+
+    /** Whether it has been moved to somewhere in that range. */
+    boolean liesIn(int from, int to) {
+        return buffer != null && indexAt < to && indexAt + keptBytes() > from;
+    }
+
+    private int entryOf(long seq) {
+        return indexAt + (int) (seq - firstSeq) * ENTRY_BYTES;
+    }
+
+    private long lastSeqAt(DirectBuffer stride) {
         Batch batch = new Batch().wrap(stride, 0);
         return batch.nextFrame() ? Ledger.lastSeqAt(stride, batch.payloadOffset(), client) : StreamReader.UNREADABLE;
     }
@@ -135,19 +194,34 @@ final class Recall {
         Batch batch = new Batch();
         for (int offset = 0; offset < strideBytes; offset += batch.length()) {
             batch.wrap(stride, offset);
-            while (batch.nextFrame() && bytes < MAX_BYTES) {
-                if (batch.type() == Frame.MESSAGE && batch.client() == client && batch.seq() >= firstSeq) {
-                    if (batch.seq() != firstSeq + positions.size()) {
+            while (batch.nextFrame() && bytes < pool.runBytes) {
+                if (batch.client() != client) {
+                    continue;
+                }
+                if (batch.type() == Frame.TWIN || batch.type() == Frame.FENCE) {
+                    twin = batch.type() == Frame.TWIN ? batch.seq() : 0;
+                } else if (batch.type() == Frame.MESSAGE && batch.seq() >= firstSeq) {
+                    if (batch.seq() != firstSeq + count) {
                         return false;
                     }
-                    int frameBytes = Frame.bytes(batch.payloadBytes());
-                    positions.addLong(batch.framePosition());
-                    offsets.addInt(bytes);
-                    frames.putBytes(bytes, stride, batch.payloadOffset() - Frame.HEADER_BYTES, frameBytes);
-                    bytes += frameBytes;
+                    add(batch);
                 }
             }
         }
-        return bytes < MAX_BYTES;
+        return bytes < pool.runBytes;
+    }
+
+    private void add(Batch message) {
+        if (buffer == null) {
+            buffer = pool.take();
+            framesAt = pool.framesAt;
+        }
+        int entry = count++ * ENTRY_BYTES;
+        int frameBytes = Frame.bytes(message.payloadBytes());
+        buffer.putLong(entry, message.framePosition());
+        buffer.putInt(entry + DISTANCE, bytes);
+        buffer.putInt(entry + TWIN, (int) twin);
+        buffer.putBytes(framesAt + bytes, message.buffer(), message.payloadOffset() - Frame.HEADER_BYTES, frameBytes);
+        bytes += frameBytes;
     }
 }

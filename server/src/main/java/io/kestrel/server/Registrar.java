@@ -17,6 +17,7 @@ import io.kestrel.transport.Request;
 import io.kestrel.transport.TokenBucket;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -54,6 +55,9 @@ final class Registrar {
     /** For each token that has met a full archive, when it first did. */
     private final Long2LongHashMap turnedAwayNs = new Long2LongHashMap(Long.MIN_VALUE);
 
+    /** The client IDs that have been taken from their holders in this batch, each above its fence's generation. */
+    private final LongArrayList takenOver = new LongArrayList();
+
     private final Geometry geometry;
     private final TokenBucket checks;
 
@@ -78,7 +82,8 @@ final class Registrar {
         this.replica = parts.replica();
         this.ledger = replica.ledger;
         this.buffers = replica.terms;
-        this.recalls = new Recalls(parts.archive(), node.counters());
+        this.recalls = parts.recalls();
+        recalls.forget();
         this.retention = parts.retention();
         this.throttle = new RoomThrottle(node.counters());
         this.counters = node.counters();
@@ -96,6 +101,7 @@ final class Registrar {
     long beginBatch(long atNs) {
         nowNs = atNs;
         sequenced = 0;
+        takenOver.clear();
         checkedStride = -1;
         roomMeasuredNs = retention.measuredNs();
         Retention.Room room = retention.room();
@@ -111,6 +117,10 @@ final class Registrar {
     /** How many messages it has appended in this batch. */
     int sequenced() {
         return sequenced;
+    }
+
+    LongArrayList takenOver() {
+        return takenOver;
     }
 
     /** What goes with the last {@link #answer}. */
@@ -138,12 +148,13 @@ final class Registrar {
             value = client.lastSeq();
             return seq > client.lastSeq() ? Answer.GAP : retry(client, id, seq, in, at);
         }
-        if (appender.position() >= roomEnd) {
+        // The copy before a repeat was turned down, and its client may have promised to resend that one.
+        if (appender.position() >= roomEnd || Request.isRepeat(in, at)) {
             counters.increment(Counter.REFUSED_FOR_ROOM);
             return Answer.FULL;
         }
         if (token > 0) {
-            ledger.appendTwin(appender, client, token, epoch);
+            ledger.appendTwin(appender, client, token, epoch, payloadBytes);
         }
         value = appender.claim(Frame.MESSAGE, id, seq, payloadBytes);
         in.get(at + Request.HEADER_BYTES, terms, appender.payloadOffset(value), payloadBytes);
@@ -156,11 +167,12 @@ final class Registrar {
         DirectBuffer first = terms;
         value = client.positionOf(seq);
         int offset = buffers.ring().offset(value);
+        long twin = client.twinOf(seq);
         if (value < buffers.floor()) {
-            Recall recall = recalls.find(id, seq);
+            Recall recall = recalls.find(id, seq, nowNs);
             long expiredEnd = recall != null && recall.lacks(seq) ? recalls.expiredEnd() : 0;
             boolean isMissing = recall != null && recall.lacks(seq) && recall.oldest() > expiredEnd;
-            if (recall == null || expiredEnd < 0 || (isMissing && recall.awaitsPeers(nowNs))) {
+            if (recall == null || expiredEnd < 0 || (isMissing && recalls.awaitsPeers(recall, id, seq, nowNs))) {
                 value = client.lastSeq();
                 return Answer.AGAIN;
             }
@@ -171,6 +183,7 @@ final class Registrar {
             first = recall.frames();
             offset = recall.offsetOf(seq);
             value = recall.positionOf(seq);
+            twin = recall.twinOf(seq);
         }
         if (Frame.client(first, offset) != id || Frame.seq(first, offset) != seq) {
             throw new DamagedMemoryException(value);
@@ -184,7 +197,7 @@ final class Registrar {
         if (!same) {
             return Answer.CONFLICT;
         }
-        return client.isCopyOf(seq, Request.token(in, at)) ? Answer.OWN_COPY : Answer.DUPLICATE;
+        return twin == Request.token(in, at) ? Answer.OWN_COPY : Answer.DUPLICATE;
     }
 
     /** A flipped bit in the first copy must not be blamed on the client. Returns false if there is no time to check now. */
@@ -230,6 +243,9 @@ final class Registrar {
         if (Open.firstSeq(in, at) > value + 1) {
             return Answer.GAP;
         }
+        if (Open.has(in, at, Open.RESUMES) && !hasResumeCodeOf(client, token)) {
+            return Answer.FENCED;
+        }
         if (generation == Integer.MAX_VALUE || (client == null && !ledger.hasRoomForClient())) {
             return Answer.TABLE_FULL;
         }
@@ -239,8 +255,15 @@ final class Registrar {
         // Even a repeated request appends a fence, because only its commit shows that the last number is final.
         long beganNs = Math.max(issuedNs - waitedNs, holds ? holderBeganNs : 0);
         ledger.appendFence(appender, id, holds ? client.token() : token, beganNs);
+        if (client != null && !holds) {
+            takenOver.addLong((long) id << Integer.SIZE | client.generation());
+        }
         counters.increment(Counter.FENCES);
         return Answer.OPENED;
+    }
+
+    private static boolean hasResumeCodeOf(Client client, long token) {
+        return client != null && client.token() < 0 && Open.resumeCode(client.token()) == Open.resumeCode(token);
     }
 
     /** A refusal ends a publisher, so it must not rest on a measurement from before that publisher asked. */

@@ -293,6 +293,7 @@ final class Sequencer {
 
     private void flushLanes() {
         for (int lane = 0; lane < handoffs.length; lane++) {
+            tellOfTakeOvers(lane);
             handoffs[lane].sequencer.flush(0);
             if (hasReplied[lane]) {
                 hasReplied[lane] = false;
@@ -300,6 +301,25 @@ final class Sequencer {
                     handoffs[lane].laneNetwork.wake();
                 }
             }
+        }
+    }
+
+    /**
+     * A replaced publisher that is idle would otherwise not know, and an accepted loss may take the fence away. Its session
+     * could be with any lane.
+     */
+    private void tellOfTakeOvers(int lane) {
+        Pipe pipe = handoffs[lane].sequencer;
+        for (int i = 0; i < registrar.takenOver().size() && pipe.writable() >= Handoff.REPLY_BYTES; i++) {
+            long fence = registrar.takenOver().getLong(i);
+            long at = pipe.written();
+            Envelope.putAddress(pipe.out(), at, Handoff.EVERY_SLOT, 0, epoch);
+            Answer.TAKEN_OVER.put(
+                    pipe.out(), Handoff.answer(at), (int) (fence >>> Integer.SIZE), fence & Integer.MAX_VALUE);
+            Handoff.putHold(pipe.out(), at, appender.position());
+            pipe.write(Handoff.REPLY_BYTES);
+            holds[lane] = appender.position();
+            hasReplied[lane] = true;
         }
     }
 

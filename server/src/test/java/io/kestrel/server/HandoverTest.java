@@ -61,7 +61,7 @@ class HandoverTest {
             assertThat(retention.room().watermarkBytes()).isEqualTo(20L * SEGMENT);
             assertThat(retention.room().isBeingFreed()).isEqualTo(storeSilentNs == 0);
             Quorum quorum = new Quorum(0, 3, null, 0);
-            Core.Parts parts = new Core.Parts(node.replica, null, null, null, retention, CUSTODY, null, null);
+            Core.Parts parts = new Core.Parts(node.replica, null, null, null, null, retention, CUSTODY, null, null);
             Handover handover = new Handover(node.context, parts, null, quorum, 1);
             for (int follower = 1; follower <= 2; follower++) {
                 quorum.onReport(follower, 1, true, 0, othersHadRoomNs, othersHadRoomNs);

@@ -2,6 +2,7 @@ package io.kestrel.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.kestrel.archive.Shelf;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.consensus.Client;
@@ -11,6 +12,9 @@ import io.kestrel.log.Chain;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.log.os.HostMemory;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -24,6 +28,7 @@ class RecallTest {
     private final TermBuffers terms = TermBuffers.create(
             new UnsafeBuffer(new byte[TermBuffers.regionBytes(GEOMETRY.segmentBytes(), 4)]), GEOMETRY.segmentBytes());
     private final StreamReader reader = new StreamReader(terms, Shelf.NONE, GEOMETRY);
+    private final RecallBuffers pool = new RecallBuffers(GEOMETRY, new HostMemory(Path.of("unused")));
     private final Chain chain = new Chain(GEOMETRY);
     /** Each message is a batch. By number, less one: its position, and its batch's end. */
     private final List<Long> positions = new ArrayList<>();
@@ -47,7 +52,7 @@ class RecallTest {
             }
         };
 
-        Recall recall = Recall.search(reader, racing, CLIENT, 1);
+        Recall recall = Recall.search(pool, reader, racing, CLIENT, 1);
 
         assertThat(terms.commit()).isEqualTo(ends.getLast());
         assertThat(recall.covers(CLIENT, committed, 0)).isTrue();
@@ -61,11 +66,30 @@ class RecallTest {
         appendUntil(6L * GEOMETRY.segmentBytes());
         terms.publish(ends.getLast());
 
-        Recall recall = Recall.search(reader, new UnsafeBuffer(new byte[GEOMETRY.strideBytes()]), CLIENT, 1);
+        Recall recall = Recall.search(pool, reader, new UnsafeBuffer(new byte[GEOMETRY.strideBytes()]), CLIENT, 1);
 
         assertThat(recall.lacks(1)).isTrue();
         assertThat(recall.covers(CLIENT, 1, reader.oldest())).isTrue();
         assertThat(recall.covers(CLIENT, 1, 0)).isFalse();
+    }
+
+    @Test
+    void searchLeavesNoCopiesOfMessagesOnTheHeap() {
+        appendUntil(2L * GEOMETRY.segmentBytes());
+        terms.publish(ends.getLast());
+        UnsafeBuffer stride = new UnsafeBuffer(new byte[GEOMETRY.strideBytes()]);
+        UnsafeBuffer kept = new UnsafeBuffer(new byte[2 * GEOMETRY.segmentBytes()]);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        Recall.search(pool, reader, stride, CLIENT, 1).moveTo(kept, 0);
+
+        long before = threads.getCurrentThreadAllocatedBytes();
+        Recall recall = Recall.search(pool, reader, stride, CLIENT, 1);
+        recall.moveTo(kept, 8);
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - before;
+
+        assertThat(allocatedBytes).isLessThan(GEOMETRY.segmentBytes() / 4);
+        assertThat(recall.positionOf(90)).isEqualTo(positions.get(89));
+        assertThat(Frame.seq(recall.frames(), recall.offsetOf(90))).isEqualTo(90);
     }
 
     private void appendUntil(long end) {

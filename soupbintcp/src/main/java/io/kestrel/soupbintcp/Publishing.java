@@ -32,16 +32,18 @@ final class Publishing implements Service {
     /** The sending thread's: taken from the queue, and not yet answered. */
     private CompletableFuture<Outcome> oldest;
 
-    Publishing(Kestrel kestrel, int client, long requested) {
-        this.gateway = kestrel.gateway(client, requested);
-        long unused = gateway.lastSequenced() + 1;
+    Publishing(Kestrel kestrel, PublisherName name, long requested) {
+        this.gateway = name.resumes()
+                ? kestrel.resume(name.client(), requested, name.resumeCode())
+                : kestrel.gateway(name.client(), requested);
+        long unused = awaitOpen(gateway, requested) + 1;
         this.first = requested == 0 ? unused : requested;
         this.expected = first;
     }
 
     @Override
     public String name() {
-        return String.valueOf(gateway.client());
+        return new PublisherName(gateway.client(), gateway.resumeCode()).text();
     }
 
     @Override
@@ -92,6 +94,16 @@ final class Publishing implements Service {
         return oldest != null || !unanswered.isEmpty();
     }
 
+    /** Returns the client's last number. A login that comes too late must not be tried again, so it is told so in the same word. */
+    private static long awaitOpen(Gateway gateway, long requested) {
+        try {
+            return gateway.lastSequenced();
+        } catch (KestrelException e) {
+            boolean isFenced = String.valueOf(e.getMessage()).contains(Failure.FENCED.reason());
+            throw isFenced ? new KestrelException("fenced " + requested + ": " + e.getMessage(), e) : e;
+        }
+    }
+
     private static byte[] acknowledge(Outcome outcome) {
         return switch (outcome) {
             case Outcome.Sequenced done ->
@@ -105,7 +117,7 @@ final class Publishing implements Service {
         };
     }
 
-    /** A client answers "unknown" by logging in and sending again, which here would fence its successor, or never end. */
+    /** A client answers "unknown" by logging in and sending again, which here would be in vain. */
     private static String wordFor(Outcome.Unknown maybe) {
         if (maybe.reason().equals(Failure.FENCED.reason())) {
             return "fenced";

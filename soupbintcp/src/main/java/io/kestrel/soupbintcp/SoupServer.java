@@ -167,14 +167,17 @@ public final class SoupServer implements AutoCloseable {
 
     private void converse(Link link, Login login, Key key) throws IOException, InterruptedException {
         boolean reads = login.session().isEmpty() || login.session().equalsIgnoreCase(streamName);
-        long client = login.session().matches("\\d+") ? Long.parseLong(login.session()) : -1;
-        if (!reads && (client < 0 || client > Integer.MAX_VALUE)) {
+        // Any word of ten letters may pass for the name of some other key's session.
+        PublisherName name = PublisherName.parse(login.session())
+                .filter(it -> !it.resumes() || key.grant().mayPublishAs(it.client()))
+                .orElse(null);
+        if (!reads && name == null) {
             reject(link, SESSION_NOT_AVAILABLE, "Leave the session blank to read, or name a client ID to publish.");
-        } else if (reads ? !key.grant().maySubscribe() : !key.grant().mayPublishAs((int) client)) {
+        } else if (reads ? !key.grant().maySubscribe() : !key.grant().mayPublishAs(name.client())) {
             reject(
                     link,
                     NOT_AUTHORIZED,
-                    "This key may not " + (reads ? "subscribe." : "publish as client " + client + "."));
+                    "This key may not " + (reads ? "subscribe." : "publish as client " + name.client() + "."));
         } else if (!reads && link.isAbandoned()) {
             // It may have waited here while the relay was paused, and would fence the session that its client opened
             // elsewhere.
@@ -183,7 +186,7 @@ public final class SoupServer implements AutoCloseable {
             try (Kestrel kestrel = Kestrel.connect(cluster, key, OPTIONS)) {
                 Service service = reads
                         ? new Reading(kestrel, streamName, login.next())
-                        : new Publishing(kestrel, (int) client, login.next());
+                        : new Publishing(kestrel, name, login.next());
                 new Conversation(link, service)
                         .run()
                         .ifPresent(error -> LOG.info("Ended the session of {} at {}: {}", login.user(), link, error));

@@ -41,7 +41,9 @@ public enum Answer {
     /** The client table has no room for that ID, or for another fence of it. */
     TABLE_FULL,
     /** As {@link #DUPLICATE}, to the twin whose copies they are. */
-    OWN_COPY;
+    OWN_COPY,
+    /** Unasked, and not always sent: a fence of the generation in the value has taken over the client ID in the count. */
+    TAKEN_OVER;
 
     public static final int BYTES = 16;
 

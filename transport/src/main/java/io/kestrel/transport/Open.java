@@ -12,12 +12,19 @@ import java.util.concurrent.TimeUnit;
  * client's wall clock is involved.
  */
 public final class Open {
-    public static final int PAYLOAD_BYTES = 24;
+    public static final int PAYLOAD_BYTES = 32;
     public static final long NO_TICKET = -1;
+
+    /** An option: the request takes nothing over unless the holder's token has the same {@link #resumeCode} as its own. */
+    public static final int RESUMES = 1;
+
+    /** As many as fit in a SoupBinTCP session's name, beside the client ID. */
+    public static final int RESUME_CODE_BITS = 19;
 
     private static final int WAITED_NS = Request.HEADER_BYTES;
     private static final int VALID_NS = WAITED_NS + Long.BYTES;
     private static final int FIRST_SEQ = VALID_NS + Long.BYTES;
+    private static final int OPTIONS = FIRST_SEQ + Long.BYTES;
     private static final long MILLISECOND_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private Open() {}
@@ -36,10 +43,20 @@ public final class Open {
         return (nowMs - ((int) nowMs - (int) (ticket >>> Integer.SIZE))) * MILLISECOND_NS;
     }
 
-    public static void putTerms(Ring ring, long request, long waitedNs, long validNs, long firstSeq) {
+    public static void putTerms(Ring ring, long request, long waitedNs, long validNs, long firstSeq, int options) {
         ring.putLong(request + WAITED_NS, waitedNs);
         ring.putLong(request + VALID_NS, validNs);
         ring.putLong(request + FIRST_SEQ, firstSeq);
+        ring.putLong(request + OPTIONS, options);
+    }
+
+    public static boolean has(Ring ring, long request, int option) {
+        return (ring.getLong(request + OPTIONS) & option) != 0;
+    }
+
+    /** The low bits of a single publisher's token, which it hands on to whatever resumes it. */
+    public static int resumeCode(long token) {
+        return (int) token & (1 << RESUME_CODE_BITS) - 1;
     }
 
     /** How long before the ticket reached it the publisher had begun to open. */

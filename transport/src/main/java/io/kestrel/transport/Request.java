@@ -31,6 +31,9 @@ public final class Request {
 
     private static final int MIN_COST_BYTES = 32;
 
+    /** The top bit of a request's type. */
+    private static final int REPEAT = Integer.MIN_VALUE;
+
     private Request() {}
 
     public static int bytes(int payloadBytes) {
@@ -52,7 +55,19 @@ public final class Request {
     }
 
     public static int type(Ring ring, long at) {
-        return Frame.typeOf(ring.getInt(at));
+        return Frame.typeOf(ring.getInt(at) & ~REPEAT);
+    }
+
+    /**
+     * Marks a message that follows an unanswered one under the same number. The leader only compares it, and never appends
+     * it: if there was no room for the first, room that returns a moment later must not go to other bytes.
+     */
+    public static void markRepeat(Ring ring, long at) {
+        ring.putInt(at, ring.getInt(at) | REPEAT);
+    }
+
+    public static boolean isRepeat(Ring ring, long at) {
+        return (ring.getInt(at) & REPEAT) != 0;
     }
 
     public static int payloadBytes(Ring ring, long at) {

@@ -1,0 +1,13 @@
+# hang-21: retries of old numbers stopped the leader for full collections
+
+**Found by** an independent check of 20dc3a8.
+
+**How it showed.** Running `pub --seq 1` again on 2M lines caused five full collections of over 30 ms, and each cost the leader its lead.
+
+**Cause.** Each look-up in the archive grew arrays of up to 512 KiB on the heap. The launcher puts large arrays straight into the old generation.
+
+**Fix.** A search fills a pooled buffer outside the heap (`RecallBuffers`), and what it found is copied into one ring, which lasts as long as the node.
+
+**Test.** `RecallTest.searchLeavesNoCopiesOfMessagesOnTheHeap`.
+
+**Cost.** 8 MiB outside the heap, and half a MiB for each search that has been under way at once.

@@ -1,0 +1,175 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.StreamReader;
+import io.kestrel.client.Upstream;
+import io.kestrel.log.Chain;
+import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Place;
+import io.kestrel.log.Ring;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.server.tiering.PeerArchives;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Looks up a retry whose first copy is older than this node's archive, by reading strides from the peers' feeds. Any
+ * publisher can cause that, so it does one search at a time, and one stride of it.
+ */
+final class PeerRecalls implements Worker {
+    /** How long the peers may send nothing. */
+    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(10);
+
+    private record Job(int client, long seq, long end, CompletableFuture<Recall> result) {}
+
+    private final Context node;
+    private final RecallBuffers pool;
+    private final Geometry geometry;
+    private final Network network;
+    private final TermBuffers terms;
+    private final PeerArchives archives;
+
+    private volatile Job job;
+    /** Both are made at the first search, as most nodes never have one. */
+    private Ring ring;
+
+    private Upstream upstream;
+    private boolean isSearching;
+    /** Null until the peers have said where their stream starts. */
+    private Recall recall;
+
+    private long received;
+    private long deadlineNs;
+
+    PeerRecalls(Context node, RecallBuffers pool, Network network, TermBuffers terms, PeerArchives archives) {
+        this.node = node;
+        this.pool = pool;
+        this.geometry = node.geometry();
+        this.network = network;
+        this.terms = terms;
+        this.archives = archives;
+    }
+
+    /** For the core's thread, as is {@link #search}. */
+    boolean isFree() {
+        return job == null;
+    }
+
+    /** Begins a search of the stream before {@code end}. */
+    CompletableFuture<Recall> search(int client, long seq, long end) {
+        Job next = new Job(client, seq, end, new CompletableFuture<>());
+        job = next;
+        network.wake();
+        return next.result;
+    }
+
+    @Override
+    public String name() {
+        return "peer-lookup";
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public long patienceNs() {
+        long nowNs = node.nowNs();
+        return !isSearching ? IDLE_NS : Math.max(nowNs, Math.min(deadlineNs, upstream.dueNs())) - nowNs;
+    }
+
+    @Override
+    public boolean latencyMatters() {
+        return false;
+    }
+
+    @Override
+    public int doWork() {
+        long nowNs = node.nowNs();
+        if (job == null) {
+            // Datagrams that come late would keep the thread from sleeping.
+            return upstream == null ? 0 : upstream.poll(0, nowNs);
+        }
+        if (upstream == null) {
+            ring = new Ring(node.host().memory().allocate(geometry.strideBytes()));
+            upstream = node.peerUpstream(network);
+        }
+        if (!isSearching) {
+            isSearching = true;
+            upstream.keepTo(terms.historyId());
+            upstream.seek(From.START, nowNs);
+            deadlineNs = nowNs + PATIENCE_NS;
+        }
+        if (!(recall == null ? findStart(nowNs) : fetch(nowNs))) {
+            return 0;
+        }
+        if (recall.wanted() == Recall.DONE) {
+            CompletableFuture<Recall> result = job.result;
+            upstream.stop();
+            isSearching = false;
+            result.complete(recall);
+            recall = null;
+            job = null;
+        } else {
+            received = recall.wanted();
+            upstream.follow(ring, received, nowNs);
+            deadlineNs = nowNs + PATIENCE_NS;
+        }
+        return 1;
+    }
+
+    void close() {
+        if (upstream != null) {
+            upstream.close();
+        }
+    }
+
+    /** Returns whether it is done. If the very start is missing, the peers' disks may still have the number. */
+    private boolean findStart(long nowNs) {
+        upstream.poll(0, nowNs);
+        Place start = upstream.place();
+        if (start == null && nowNs < deadlineNs) {
+            return false;
+        }
+        long oldest = start != null && start.result() == Place.Result.FOUND ? start.batch() : archives.oldest();
+        recall = new Recall(pool, job.client, job.seq, geometry.segmentStart(Math.min(oldest, job.end)), job.end);
+        return true;
+    }
+
+    /** Returns whether the search has had the stride that it wanted, or has been told that it cannot. */
+    private boolean fetch(long nowNs) {
+        long end = recall.wanted() + geometry.strideBytes();
+        upstream.poll(end, nowNs);
+        if (upstream.received() > received) {
+            received = upstream.received();
+            deadlineNs = nowNs + PATIENCE_NS;
+        }
+        if (upstream.received() == end && verifies(recall.wanted())) {
+            recall.onStride(ring.buffer(), geometry.strideBytes());
+            return true;
+        }
+        if (upstream.received() == end) {
+            upstream.distrust(recall.wanted(), nowNs);
+        }
+        if (nowNs >= deadlineNs) {
+            recall.onStride(ring.buffer(), StreamReader.UNREADABLE);
+        }
+        return nowNs >= deadlineNs;
+    }
+
+    private boolean verifies(long stride) {
+        Chain chain = new Chain(geometry);
+        chain.startAt(stride);
+        int offset = 0;
+        while (offset < ring.capacity()
+                && chain.extend(ring.buffer(), offset, ring.capacity() - offset) == Chain.Link.JOINED) {
+            offset += chain.batch().length();
+        }
+        return offset == ring.capacity();
+    }
+}
