@@ -21,7 +21,14 @@ class ReplayBudgetTest {
     @Test
     void nearAndFarReadersAllGetAShareWhileTheStreamGoesOn() {
         Sender sender = new Sender(rig, rig.hosts.getFirst(), 1).awaitOpen();
-        sender.publish(40_000);
+        // Less than the term buffers at a time, or a follower may be overtaken, and catch up only at the budget's pace.
+        for (int i = 0; i < 200; i++) {
+            sender.publish(200);
+            long commit = rig.nodes[rig.leader()].state().commit();
+            rig.await(
+                    "all are level",
+                    () -> Stream.of(rig.nodes).allMatch(node -> node.state().commit() >= commit));
+        }
         Machine near = rig.hosts.get(rig.follower());
         subscribe(near, From.LIVE);
         List<Subscriber> readers = Stream.of(near, rig.outside, rig.outside, rig.outside)

@@ -38,7 +38,8 @@ final class Rig {
 
     private static final long PATIENCE_NS = 20 * World.SECOND;
 
-    final World world = new World(1, Boolean.getBoolean("sim.trace") ? System.err::println : null);
+    final World world =
+            new World(Long.getLong("rig.seed", 1), Boolean.getBoolean("sim.trace") ? System.err::println : null);
     final Fabric fabric = new Fabric(world, 50 * World.US);
     final Key nodeKey = Key.found(42, world.random());
     final List<Machine> hosts =

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient;
 import io.kestrel.client.PlainClient.Caller;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.transport.Grant;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who waits, and where, while a cluster takes far less than it is offered. All times are virtual. */
 class SlowClusterTest {
@@ -154,6 +157,37 @@ class SlowClusterTest {
         rig.world.runFor(SECOND);
 
         assertThat(runaway.count(Outcome.Sequenced.class)).isEqualTo(600);
+    }
+
+    @Test
+    void longBacklogWithLittleCreditDoesNotWaitOutOneTimeoutAfterAnother() {
+        slowDisks(150 * MS);
+        repeat(10 * SECOND, 10 * MS, () -> flood(runaway));
+        rig.world.runFor(2 * SECOND);
+        IntStream.range(0, Rig.NODES).forEach(id -> rig.programs[id].pause());
+        runaway.outcomes.clear();
+
+        repeat(3 * 2 * SECOND, 10 * MS, () -> {
+            for (int i = 0; i < 500 && !runaway.isHeld(); i++) {
+                runaway.publish(ORDER);
+            }
+        });
+
+        assertThat(runaway.count(Outcome.class)).isGreaterThan(50_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {600, 3000})
+    void clientConnectsHoweverLongItsRoundTrip(int roundTripMs) {
+        Machine far = rig.fabric.addMachine();
+        rig.moveAway(far, roundTripMs * MS);
+        Caller caller =
+                new PlainClient(far.start("far"), rig.cluster, rig.key(Grant.Role.PUBLISH, 2), 30 * SECOND).gateway(2);
+
+        caller.publish(ORDER);
+        rig.world.runFor(30 * SECOND);
+
+        assertThat(caller.count(Outcome.Sequenced.class)).isOne();
     }
 
     @Test

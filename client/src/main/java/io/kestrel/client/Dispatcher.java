@@ -53,13 +53,14 @@ final class Dispatcher implements Worker {
     /** Those with messages that were reported as unknown, and whose answers therefore come unannounced. */
     private final Set<Dispatch> overdue = new LinkedHashSet<>();
 
-    private long sentNs;
+    /** When the outbox last moved, or was empty. */
+    private long movedNs;
     /** How far the outbox has been answered, and until when it counts as moving. */
     private long answeredTo;
 
     private long drainingUntilNs = Long.MIN_VALUE;
     /**
-     * Nothing could be sent in all the time that a caller was held. Until the outbox moves, the rest fail at once:
+     * A caller is held, and nothing has been answered for a whole timeout. Until the outbox moves, the rest fail at once:
      * otherwise each message of a long backlog would wait out a timeout of its own.
      */
     private boolean jammed;
@@ -70,6 +71,7 @@ final class Dispatcher implements Worker {
      */
     private volatile int roomBytes = ROOM_BYTES;
 
+    private int sharedRoomBytes = ROOM_BYTES;
     private boolean hasOwner;
     private volatile Rejection rejection;
     private volatile String ended;
@@ -88,7 +90,7 @@ final class Dispatcher implements Worker {
                 cluster,
                 key,
                 new Connection.Options(options.via(), timeoutNs, OUTBOX_BYTES));
-        this.sentNs = clock.nanoTime();
+        this.movedNs = clock.nanoTime();
     }
 
     /** Any thread. The client ID is left alone if {@code firstSeq} would skip ahead. */
@@ -177,16 +179,17 @@ final class Dispatcher implements Worker {
         if (connection.outbox().head() > answeredTo) {
             answeredTo = connection.outbox().head();
             drainingUntilNs = nowNs + timeoutNs / 2;
+            movedNs = nowNs;
             jammed = false;
+        } else if (connection.outbox().isEmpty()) {
+            movedNs = nowNs;
         }
         work += expire(prompt, nowNs);
         if (!overdue.isEmpty()) {
             pollOverdue(nowNs);
         }
         work += sendBacklogs(nowNs) + takeWishes() + takeArrivals(nowNs) + expire(delayed, nowNs);
-        long sharedBytes = Math.min(
-                CREDITS_PER_ROOM * connection.creditBytes(), connection.outbox().roomBytes() - ROOM_BYTES);
-        roomBytes = jammed ? ROOM_BYTES : Math.clamp(sharedBytes, 0, ROOM_BYTES) / Math.max(1, backlogged.size());
+        sizeRoom(nowNs);
         return work;
     }
 
@@ -202,6 +205,18 @@ final class Dispatcher implements Worker {
                 overdue.isEmpty() && backlogged.isEmpty() ? Long.MAX_VALUE : Math.min(Resends.PAUSE_NS, timeoutNs / 16);
         long patienceNs = Math.min(connection.patienceNs(), ownNs);
         return Math.clamp(Math.min(timeLeftNs(prompt, nowNs), timeLeftNs(delayed, nowNs)), 0, patienceNs);
+    }
+
+    /**
+     * The leader tries a higher credit now and then, which need not make it any quicker. So the room does not grow while
+     * messages take over an eighth of their time, or those that it let in might run out of the rest.
+     */
+    private void sizeRoom(long nowNs) {
+        long wantedBytes = Math.min(
+                CREDITS_PER_ROOM * connection.creditBytes(), connection.outbox().roomBytes() - ROOM_BYTES);
+        boolean isSlow = timeLeftNs(delayed, nowNs) < timeoutNs - timeoutNs / 8;
+        sharedRoomBytes = Math.clamp(wantedBytes, 0, isSlow ? sharedRoomBytes : ROOM_BYTES);
+        roomBytes = jammed ? ROOM_BYTES : sharedRoomBytes / Math.max(1, backlogged.size());
     }
 
     private CompletableFuture<String> wishOpen(Dispatch dispatch) {
@@ -258,7 +273,7 @@ final class Dispatcher implements Worker {
         if (parcel.isSent) {
             parcel.dispatch.giveUp(parcel, diagnose(Failure.TIMED_OUT.reason()));
         } else {
-            jammed |= parcel.hold != null && sentNs <= parcel.calledNs;
+            jammed |= parcel.hold != null && movedNs <= parcel.calledNs;
             turnAway(parcel, diagnose(NOT_SENT));
         }
     }
@@ -297,13 +312,14 @@ final class Dispatcher implements Worker {
             if (!dispatch.hasOpened()) {
                 openUntil(dispatch, parcel.calledNs + timeoutNs);
             }
-            if (dispatch.backlog.isEmpty() && dispatch.isReadyFor(parcel) && offer(parcel, false, nowNs)) {
+            if (dispatch.backlog.isEmpty() && dispatch.isReadyFor(parcel) && offer(parcel, false)) {
                 prompt.add(arriving.remove());
             } else {
                 delayed.add(arriving.remove());
                 dispatch.backlog.add(parcel);
                 if (parcel.hold != null) {
                     dispatch.held.add(parcel);
+                    jammed |= nowNs - movedNs >= timeoutNs;
                 }
                 backlogged.add(dispatch);
                 if (dispatch.lacksRoomFor(parcel, nowNs)) {
@@ -333,7 +349,7 @@ final class Dispatcher implements Worker {
                 if (maySkip && leftNs < timeoutNs / 8) {
                     // Otherwise every turn would go to a gateway's oldest message, and none would be answered in time.
                     turnAway(parcel, diagnose(NOT_SENT));
-                } else if (offer(parcel, overdraws, nowNs)) {
+                } else if (offer(parcel, overdraws)) {
                     dispatch.backlog.remove();
                 } else {
                     break;
@@ -346,13 +362,9 @@ final class Dispatcher implements Worker {
     }
 
     /** Returns false if the parcel must wait. */
-    private boolean offer(Parcel parcel, boolean overdraws, long nowNs) {
+    private boolean offer(Parcel parcel, boolean overdraws) {
         if (!parcel.dispatch.offer(parcel, overdraws)) {
             return false;
-        }
-        if (parcel.isSent) {
-            jammed = false;
-            sentNs = nowNs;
         }
         release(parcel);
         return true;

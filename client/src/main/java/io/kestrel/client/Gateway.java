@@ -66,8 +66,8 @@ public final class Gateway {
 
     /**
      * Copies the message, and waits only if too much is unanswered already. A client's gateways then take turns, by bytes,
-     * and a message whose turn comes too late for an answer may be refused. Once nothing could be sent for a whole timeout,
-     * messages fail at once until there is room again. The future never fails. It is completed on the connection's
+     * and a message whose turn comes too late for an answer may be refused. Once nothing has been answered for a whole timeout,
+     * messages that would have to wait fail at once. The future never fails. It is completed on the connection's
      * thread, or by {@link Kestrel#close}, so what depends on it must not block.
      */
     public CompletableFuture<Outcome> publishAsync(byte[] bytes) {

@@ -10,7 +10,10 @@ import java.util.concurrent.TimeUnit;
 public final class Handshake {
     private static final long FIRST_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MAX_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(160);
+    /** A cookie is tried this often, and for twice as long as it took to get, which is at least two round trips. */
     private static final int TRIES_PER_COOKIE = 6;
+
+    private static final long MAX_COOKIE_NS = TimeUnit.SECONDS.toNanos(8);
     private static final Rejection[] REJECTIONS = Rejection.values();
 
     private final long id;
@@ -31,6 +34,8 @@ public final class Handshake {
     private long target;
     private int windowBytes;
     private int tries;
+    private long startedNs;
+    private long cookieEndsNs;
     private long dueNs;
     private Rejection rejection;
 
@@ -70,6 +75,7 @@ public final class Handshake {
             cookie = 0;
             target = server;
             tries = 0;
+            startedNs = nowNs;
             dueNs = nowNs;
         }
     }
@@ -97,7 +103,7 @@ public final class Handshake {
         if (nowNs < dueNs()) {
             return;
         }
-        if (cookie != 0 && tries >= TRIES_PER_COOKIE) {
+        if (cookie != 0 && tries >= TRIES_PER_COOKIE && nowNs >= cookieEndsNs) {
             running = false;
             start(nowNs);
         }
@@ -126,13 +132,9 @@ public final class Handshake {
             Rejection claimed = REJECTIONS[Math.floorMod(reject.reason(), REJECTIONS.length)];
             boolean counts = claimed == Rejection.REVOKED ? wire.bears(seal) : rejection != Rejection.REVOKED;
             rejection = counts ? claimed : rejection;
-        } else if (type == ChallengeDecoder.TEMPLATE_ID && cookie == 0 && wire.read(challenge)) {
+        } else if (type == ChallengeDecoder.TEMPLATE_ID && wire.read(challenge)) {
             if (challenge.attempt() == attempt && wire.bears(seal)) {
-                cookie = challenge.cookie();
-                windowBytes = challenge.windowBytes();
-                target = Address.withPort(server, challenge.port() & 0xFFFF);
-                tries = 0;
-                dueNs = nowNs;
+                onChallenge(nowNs);
             }
         } else if (type == WelcomeDecoder.TEMPLATE_ID && wire.read(welcome)) {
             if (welcome.attempt() == attempt && wire.bears(seal)) {
@@ -154,6 +156,18 @@ public final class Handshake {
     /** Just after {@link #onDatagram} has returned a session: whether the server took up the shared memory. */
     public boolean sharesMemory() {
         return welcome.shared() != 0;
+    }
+
+    /** A later challenge only renews the cookie, as after the server has restarted. Another port could open a second session. */
+    private void onChallenge(long nowNs) {
+        if (cookie == 0) {
+            windowBytes = challenge.windowBytes();
+            target = Address.withPort(server, challenge.port() & 0xFFFF);
+            tries = 0;
+            dueNs = nowNs;
+            cookieEndsNs = nowNs + Math.min(MAX_COOKIE_NS, 2 * (nowNs - startedNs));
+        }
+        cookie = challenge.cookie();
     }
 
     public static boolean handles(int type) {

@@ -12,6 +12,10 @@ public final class Outflow {
     private static final int FIRST_WINDOW_BYTES = 256 << 10;
     private static final int MAX_WINDOW_BYTES = 4 << 20;
     private static final int MAX_REPAIRS = 32;
+    /** The first gap is sent whole this often, and then ever less of it, down to about one datagram. */
+    private static final int WHOLE_REPAIRS = 2;
+
+    private static final int MIN_REPAIR_BYTES = 1 << 10;
     private static final double TOLERATED_EXCESS_LOSS = 1.0 / 16;
     private static final double SEVERE_LOSS = 1.0 / 4;
 
@@ -34,6 +38,9 @@ public final class Outflow {
     private final long[] repairTo = new long[MAX_REPAIRS];
 
     private int repairCount;
+    /** How often the gap at {@code acknowledged} has been asked for. */
+    private int firstGapAsks;
+
     private long acknowledged;
     private long sent;
     private long limit;
@@ -47,6 +54,7 @@ public final class Outflow {
 
     public void restartAt(long position) {
         repairCount = 0;
+        firstGapAsks = 0;
         acknowledged = position;
         sent = position;
         limit = position;
@@ -68,6 +76,7 @@ public final class Outflow {
         limit = Math.max(limit, received + roomBytes);
         if (received > acknowledged) {
             acknowledged = received;
+            firstGapAsks = 0;
             sent = Math.max(sent, received);
             if (acknowledged >= roundEnd) {
                 endRound();
@@ -138,6 +147,11 @@ public final class Outflow {
         long to = Math.min(gapTo, sent);
         if (from >= to) {
             return;
+        }
+        // A short queue drops a long burst whole, however often it is sent. So back off, as TCP does after a timeout.
+        if (from == acknowledged && ++firstGapAsks > WHOLE_REPAIRS) {
+            long bytes = (to - from) >> Math.min(firstGapAsks - WHOLE_REPAIRS, Integer.SIZE);
+            to = Math.min(to, from + Math.max(MIN_REPAIR_BYTES, bytes));
         }
         for (int i = 0; i < repairCount; i++) {
             if (from <= repairTo[i] && to >= repairFrom[i]) {

@@ -8,6 +8,22 @@ import org.junit.jupiter.api.Test;
 
 class OutflowTest {
     @Test
+    void burstThatAShortQueueDropsWholeIsRepairedInSmallerParts() {
+        int queueBytes = 3000;
+        Outflow outflow = new Outflow();
+        outflow.onStatus(0, 100_000);
+        outflow.advance(64_000, 64_000, (_, bytes) -> bytes);
+
+        for (int ask = 0; ask < 200; ask++) {
+            outflow.onGap(outflow.acknowledged(), 64_000);
+            int burstBytes = outflow.repair(64_000, (_, bytes) -> bytes);
+            outflow.onStatus(outflow.acknowledged() + (burstBytes <= queueBytes ? burstBytes : 0), 100_000);
+        }
+
+        assertThat(outflow.acknowledged()).isEqualTo(64_000);
+    }
+
+    @Test
     void theGapThatHoldsTheReceiverUpIsRepairedFirstHoweverManyWait() {
         Outflow outflow = new Outflow();
         outflow.restartAt(0);
