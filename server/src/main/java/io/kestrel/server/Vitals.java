@@ -30,7 +30,6 @@ final class Vitals {
     private volatile long durable;
     private volatile long behindBytes;
     private volatile long catchUpNs;
-    private volatile long stampNs;
 
     Vitals(Context node, Shelf shelf) {
         this.node = node;
@@ -40,28 +39,22 @@ final class Vitals {
     }
 
     void update(Election election, Replica replica, long newBehindBytes, long newCatchUpNs) {
+        leader = election.hasLiveLeader(node.nowNs()) ? election.leader() : Ballot.NOBODY;
         NodeState.Role current = switch (election.phase()) {
             case LEADER -> NodeState.Role.LEADER;
             case FOLLOWER -> NodeState.Role.FOLLOWER;
-            case TRIAL, CANDIDATE -> NodeState.Role.CANDIDATE;
+            case TRIAL, CANDIDATE -> leader == Ballot.NOBODY ? NodeState.Role.CANDIDATE : NodeState.Role.FOLLOWER;
         };
         role = replica.hasStanding() ? current : NodeState.Role.RECOVERING;
         epoch = election.epoch();
-        leader = election.hasLiveLeader(node.nowNs()) ? election.leader() : Ballot.NOBODY;
         disk = election.state().disk();
         history = replica.history();
         commit = history.positionOf(replica.commit());
         durable = history.positionOf(replica.durable());
         behindBytes = newBehindBytes;
         catchUpNs = newCatchUpNs;
-        stampNs = replica.chain.timeNs();
         node.counters().set(Counter.VOUCHED_UNCONFIRMED, election.vouching() == Vouching.NONE ? 0 : 1);
         node.counters().set(Counter.CUT_OFF_BYTES, Math.max(0, replica.cut().statedCommit() - replica.durable()));
-    }
-
-    /** The timestamp of the log's last batch. */
-    long stampNs() {
-        return stampNs;
     }
 
     /** Returns whether that is a change. */
