@@ -13,5 +13,13 @@
 
 **Cost.** A checkpoint may be a thirty-second of a stride longer.
 
-**Open.** A key with a wide range can still fill the client table for good. The log does not say which key opened an ID, so neither a quota nor
-freeing them on revocation can be derived from it without a new format of checkpoint.
+**The client table.** A key with a wide range could fill it for good. Two rules now hold.
+
+- Fences and checkpoints say which key has opened an ID, and a revocation frees the IDs that only that key opened and that never had a message. They are set aside until the revocation is
+  committed, so that it can be undone, and are not opened again meanwhile.
+- An ID that has had a message can never go, or its numbers could be sequenced again. So the last eighth of the table is kept for keys of at most 256 IDs.
+
+Tests: `GreedyKeyTest.revokingAKeyFreesTheClientIdsThatItNeverUsedAndNoOthers` and `keyThatUsesEveryClientIdItCanLeavesRoomForNarrowKeys`; `LedgerTest.freeingIdsIsUndoneAndRestoredLikeAllElse`.
+
+A fence has 48 bytes for 32, and an ID without a message takes 8 more in a checkpoint. Of the 32,768 IDs, wide keys can open 28,672, or about 22,800 if none has had a message. IDs that an earlier release
+opened are never freed.

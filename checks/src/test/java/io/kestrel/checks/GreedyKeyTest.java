@@ -5,6 +5,9 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Connection;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.PlainClient;
+import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
@@ -94,6 +97,49 @@ class GreedyKeyTest {
     }
 
     @Test
+    void revokingAKeyFreesTheClientIdsThatItNeverUsedAndNoOthers() {
+        Rig rig = new Rig();
+        Key greedy = rig.key(Grant.Role.PUBLISH, 0, Integer.MAX_VALUE);
+        PlainClient thief = plain(rig, greedy);
+        PlainClient honest = plain(rig, rig.key(Grant.Role.PUBLISH, 0, Integer.MAX_VALUE));
+        assertThat(publish(rig, thief.gateway(1))).isInstanceOf(Outcome.Sequenced.class);
+        IntStream.range(2, 400).forEach(thief::gateway);
+        rig.world.runFor(SECOND);
+        Caller idle = honest.gateway(2);
+        assertThat(publish(rig, honest.gateway(1000))).isInstanceOf(Outcome.Refused.class);
+        Sender filler = new Sender(rig, rig.outside, 2000).awaitOpen();
+        filler.publish(10 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
+        for (int id = 0; id < Rig.NODES; id++) {
+            rig.programs[id].kill();
+            rig.start(id);
+            rig.world.runFor(SECOND);
+        }
+
+        assertThat(revokes(
+                        rig,
+                        connect(rig, rig.key(Grant.Role.ADMIN, 0)),
+                        greedy.grant().keyId()))
+                .isTrue();
+
+        assertThat(List.of(honest.gateway(1000), honest.gateway(3), idle))
+                .allMatch(gateway -> publish(rig, gateway) instanceof Outcome.Sequenced done && done.seq() == 1);
+        assertThat(publish(rig, honest.gateway(1)).seq()).isEqualTo(2);
+    }
+
+    @Test
+    void keyThatUsesEveryClientIdItCanLeavesRoomForNarrowKeys() {
+        Rig rig = new Rig();
+        PlainClient thief = plain(rig, rig.key(Grant.Role.PUBLISH, 0, Integer.MAX_VALUE));
+        int id = 100;
+        while (publish(rig, thief.gateway(id)) instanceof Outcome.Sequenced) {
+            id++;
+        }
+
+        assertThat(publish(rig, plain(rig, rig.key(Grant.Role.PUBLISH, 7)).gateway(7)))
+                .isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
     void readerThatClaimsANegativePositionEarnsNoRepairs() {
         Rig rig = new Rig(Long.MAX_VALUE, 16, 1 << 20);
         Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(200);
@@ -119,6 +165,16 @@ class GreedyKeyTest {
         }
 
         assertThat(rig.nodes[node].counters().get(Counter.REPAIR_BYTES_SENT)).isBetween(1L << 20, 3L << 20);
+    }
+
+    private static PlainClient plain(Rig rig, Key key) {
+        return new PlainClient(rig.outside.start("plain"), rig.cluster, key, 5 * SECOND);
+    }
+
+    private static Outcome publish(Rig rig, Caller gateway) {
+        gateway.publish(new byte[1]);
+        rig.await("it has its outcome", gateway.outcomes.getLast()::isDone);
+        return gateway.outcomes.getLast().join();
     }
 
     private static boolean revokes(Rig rig, Connection connection, long keyId) {

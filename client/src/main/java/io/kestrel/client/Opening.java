@@ -47,15 +47,11 @@ final class Opening {
         return resumeCode != ANEW && generation == 0;
     }
 
-    void putTerms(Ring ring, long request, long nowNs) {
+    void putTerms(Ring ring, long request, boolean usesReserve, long nowNs) {
+        int options = (resumes() ? Open.RESUMES : 0) | (usesReserve ? Open.USES_RESERVE : 0);
         long ticketNs = TICKET_NS + (isAsking ? 2 * (nowNs - askedNs) : 0);
         Open.putTerms(
-                ring,
-                request,
-                nowNs - beganNs,
-                Math.min(nowNs + ticketNs, deadlineNs) - nowNs,
-                firstSeq,
-                resumes() ? Open.RESUMES : 0);
+                ring, request, nowNs - beganNs, Math.min(nowNs + ticketNs, deadlineNs) - nowNs, firstSeq, options);
         isAsking = true;
         askedNs = nowNs;
     }

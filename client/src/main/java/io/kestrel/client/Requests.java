@@ -25,7 +25,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Requests {
     private static final int NO_OWNER = -1;
     private static final long ATTEND_NS = Resends.PAUSE_NS / 4;
-    private static final String TABLE_FULL = "the cluster has no room for another client ID; use one that it knows";
+    private static final String TABLE_FULL =
+            "the cluster has no room for another client ID; use one that it knows, or a key for at most "
+                    + Grant.MAX_NARROW_CLIENTS + " IDs, for which it keeps a reserve";
     private static final String ARCHIVE_FULL =
             "the cluster has no room to hand the client ID over; ask the operator to free space, then try again";
 
@@ -357,7 +359,7 @@ final class Requests {
         long token = isNewTwin ? Open.generation(ticket) + 1L : publisher.token;
         long at = outbox.add(publisher.index, 0, Open.PAYLOAD_BYTES, nowNs + timeoutNs);
         Request.putHeader(ring, at, Request.OPEN, publisher.client(), ticket, token, Open.PAYLOAD_BYTES);
-        publisher.opening.putTerms(ring, at, nowNs);
+        publisher.opening.putTerms(ring, at, grant.isNarrow(), nowNs);
     }
 
     private int giveUpBefore(long nowNs, Failure failure) {

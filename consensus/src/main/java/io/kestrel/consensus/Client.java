@@ -14,6 +14,11 @@ public final class Client {
     /** False if {@code beganNs} was read from the log. */
     boolean beganIsByOwnClock;
 
+    /** The ID of the key that made all of its fences, or 0. */
+    long opener;
+    /** The position of the revocation that has freed it, if one has. */
+    long freedAt;
+
     long lastSeq;
     /** Holds the positions of the numbers from {@code firstRecent} to {@code lastSeq}. */
     long[] recent = new long[FIRST_RECENT];

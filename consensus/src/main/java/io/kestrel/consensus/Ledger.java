@@ -22,14 +22,18 @@ import org.agrona.collections.LongHashSet;
  */
 public final class Ledger implements Appender.Checkpoints {
     /**
-     * A fence's payload: the new token, the one that it replaces, and then {@link Client#beganNs} for each, which the first
-     * releases did not write. Its generation stands in for the number.
+     * A fence's payload: the new token, the one that it replaces, and then {@link Client#beganNs} and {@link Client#opener} for
+     * each, which earlier releases did not write. Its generation stands in for the number.
      */
-    public static final int FENCE_BYTES = 32;
+    public static final int FENCE_BYTES = 48;
 
     private static final int NEW_HOLDER = 0;
     private static final int OLD_HOLDER = 8;
     private static final int BEGAN = 16;
+    private static final int OPENER = 32;
+
+    /** One part in this many of the client table is kept for keys with few client IDs. */
+    private static final int RESERVE_DIVISOR = 8;
 
     private static final int COUNTS_BYTES = 12;
     private static final int CLIENT_BYTES = 24;
@@ -52,6 +56,9 @@ public final class Ledger implements Appender.Checkpoints {
 
     private final Int2ObjectHashMap<Client> byId = new Int2ObjectHashMap<>();
     private final List<Client> clients = new ArrayList<>();
+    /** Taken out of the table by revocations that a new leader might yet cut from the log. */
+    private final List<Client> freed = new ArrayList<>();
+
     private final LongArrayList revoked = new LongArrayList();
 
     /** By key, the positions of the revocations that a new leader might yet cut from the log. */
@@ -60,6 +67,9 @@ public final class Ledger implements Appender.Checkpoints {
     private volatile LongHashSet revokedKeys = new LongHashSet();
     private volatile LongHashSet keysRevokedForGood = new LongHashSet();
     private Client lastFound;
+    /** How many clients have had no message. */
+    private int unused;
+
     private long recentInAll;
     private long commit;
     private boolean loaded;
@@ -93,8 +103,22 @@ public final class Ledger implements Appender.Checkpoints {
         return lastFound;
     }
 
-    public boolean hasRoomForClient() {
-        return clients.size() < maxClients && (clients.size() + 1) * (CLIENT_BYTES + BEGAN_BYTES) <= maxClientsBytes;
+    /** No ID that has had a message can ever be freed, so a key with a wide range must leave a reserve for the others. */
+    public boolean hasRoomForClient(boolean mayUseReserve) {
+        int parts = mayUseReserve ? RESERVE_DIVISOR : RESERVE_DIVISOR - 1;
+        return clients.size() < maxClients * parts / RESERVE_DIVISOR
+                && clientsBytes() + CLIENT_BYTES + BEGAN_BYTES + Long.BYTES
+                        <= maxClientsBytes * parts / RESERVE_DIVISOR;
+    }
+
+    /** Whether a revocation that is not yet committed has freed that ID. Until then it must not be opened again. */
+    public boolean isBeingFreed(int id) {
+        for (int i = 0; i < freed.size(); i++) {
+            if (freed.get(i).id == id) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** An admin key can fill the table with made-up IDs, so the holder of the nodes' key has a reserve of half as many again. */
@@ -119,6 +143,9 @@ public final class Ledger implements Appender.Checkpoints {
 
     public void onCommit(long position) {
         commit = Math.max(commit, position);
+        if (!freed.isEmpty() && freed.getFirst().freedAt < commit) {
+            freed.removeIf(client -> client.freedAt < commit);
+        }
         if (!uncommittedRevocations.isEmpty() && uncommittedRevocations.values().removeIfLong(at -> at < commit)) {
             publishRevoked();
         }
@@ -128,6 +155,8 @@ public final class Ledger implements Appender.Checkpoints {
     public void clear(long start) {
         byId.clear();
         clients.clear();
+        freed.clear();
+        unused = 0;
         revoked.clear();
         uncommittedRevocations.clear();
         epochs.clear();
@@ -142,7 +171,7 @@ public final class Ledger implements Appender.Checkpoints {
         while (batch.nextFrame()) {
             switch (batch.type()) {
                 case Frame.MESSAGE -> onMessage(client(batch.client()), batch.seq(), batch.framePosition());
-                case Frame.FENCE -> onFence(batch.client(), token(batch, NEW_HOLDER), beganNs(batch, NEW_HOLDER));
+                case Frame.FENCE -> setHolder(batch, (int) batch.seq(), NEW_HOLDER);
                 case Frame.TWIN -> onTwin(client(batch.client()), batch.seq(), batch.epoch(), batch.position());
                 case Frame.REVOCATION -> onRevocation(batch.seq(), batch.framePosition());
                 case Frame.MARKER -> onCommit(Math.min(batch.seq(), batch.position()));
@@ -178,6 +207,7 @@ public final class Ledger implements Appender.Checkpoints {
                 client.firstRecent++;
             }
         }
+        unused -= client.lastSeq == 0 ? 1 : 0;
         client.remember(seq, position);
         client.lastSeq = seq;
     }
@@ -196,31 +226,44 @@ public final class Ledger implements Appender.Checkpoints {
         }
     }
 
-    public Client appendFence(Appender appender, int id, long token, long beganNs) {
+    public Client appendFence(Appender appender, int id, long token, long beganNs, long keyId) {
         Client old = client(id);
-        long generation = old == null ? 1 : old.generation + 1L;
+        int generation = old == null ? 1 : old.generation + 1;
+        long opener = old == null || old.opener == keyId ? keyId : 0;
         int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, generation, FENCE_BYTES));
         MutableDirectBuffer buffer = appender.buffer();
         buffer.putLong(payload + NEW_HOLDER, token);
         buffer.putLong(payload + OLD_HOLDER, old == null ? 0 : old.token);
         buffer.putLong(payload + BEGAN + NEW_HOLDER, beganNs);
         buffer.putLong(payload + BEGAN + OLD_HOLDER, old == null ? 0 : old.beganNs);
-        Client client = onFence(id, token, beganNs);
+        buffer.putLong(payload + OPENER + NEW_HOLDER, opener);
+        buffer.putLong(payload + OPENER + OLD_HOLDER, old == null ? 0 : old.opener);
+        Client client = setHolder(id, generation, token, beganNs, opener);
         client.beganIsByOwnClock = true;
         return client;
     }
 
-    Client onFence(int id, long token, long beganNs) {
-        Client client = client(id) == null ? add(id) : client(id);
-        client.generation++;
+    Client setHolder(int id, int generation, long token, long beganNs, long opener) {
+        Client client = client(id) == null ? add(new Client(id)) : client(id);
+        client.generation = generation;
         client.token = token;
         client.beganNs = beganNs;
         client.beganIsByOwnClock = false;
+        client.opener = opener;
         client.twin = 0;
         return client;
     }
 
+    /** Frees the client IDs that only this key has opened, and that have had no message, so no number is forgotten. */
     public void onRevocation(long keyId, long position) {
+        for (int i = 0; i < clients.size() && unused > 0; i++) {
+            Client client = clients.get(i);
+            if (client.opener == keyId && client.lastSeq == 0 && keyId != 0) {
+                client.freedAt = position;
+                freed.add(client);
+                remove(i--);
+            }
+        }
         if (position >= commit) {
             uncommittedRevocations.put(keyId, position);
         }
@@ -231,13 +274,17 @@ public final class Ledger implements Appender.Checkpoints {
     /** Takes the batches of a truncated tail, oldest first. The first mention of a client says what it was before. */
     public void undo(Batch batch) {
         epochs.truncate(batch.position());
+        while (!freed.isEmpty() && freed.getLast().freedAt >= batch.position()) {
+            add(freed.removeLast());
+        }
         while (batch.nextFrame()) {
             Client client = client(batch.client());
             if (batch.type() == Frame.MESSAGE && client != null) {
+                unused += client.lastSeq > 0 && batch.seq() == 1 ? 1 : 0;
                 client.lastSeq = Math.min(client.lastSeq, batch.seq() - 1);
                 client.firstRecent = Math.min(client.firstRecent, client.lastSeq + 1);
             } else if (batch.type() == Frame.FENCE && client != null && batch.seq() <= client.generation) {
-                undoFence(client, batch);
+                undoFence(batch);
             } else if (batch.type() == Frame.REVOCATION) {
                 revoked.removeLong(batch.seq());
                 uncommittedRevocations.remove(batch.seq());
@@ -251,7 +298,7 @@ public final class Ledger implements Appender.Checkpoints {
     public int checkpointBytes() {
         int bytes = Checkpoint.HEAD_BYTES
                 + COUNTS_BYTES
-                + clients.size() * (CLIENT_BYTES + BEGAN_BYTES)
+                + clientsBytes()
                 + epochs.checkpointEntries() * Epochs.ENTRY_BYTES
                 + revoked.size() * Long.BYTES;
         return Math.min(bytes, maxCheckpointBytes);
@@ -277,8 +324,15 @@ public final class Ledger implements Appender.Checkpoints {
             buffer.putLong(at, revoked.getLong(i));
         }
         int end = offset + checkpointBytes();
-        for (int i = 0; at < end; i++, at += BEGAN_BYTES) {
-            buffer.putInt(at, (int) (clients.get(i).beganNs >> BEGAN_SHIFT));
+        buffer.setMemory(at, end - at, (byte) 0);
+        for (int i = 0;
+                i < clients.size() && at + tailBytes(clients.get(i)) <= end;
+                at += tailBytes(clients.get(i++))) {
+            Client client = clients.get(i);
+            buffer.putInt(at, (int) (client.beganNs >> BEGAN_SHIFT));
+            if (client.lastSeq == 0) {
+                buffer.putLong(at + BEGAN_BYTES, client.opener);
+            }
         }
     }
 
@@ -311,11 +365,12 @@ public final class Ledger implements Appender.Checkpoints {
         int counts = offset + Checkpoint.HEAD_BYTES;
         int at = counts + COUNTS_BYTES;
         for (int left = buffer.getInt(counts); left > 0; left--, at += CLIENT_BYTES) {
-            Client client = add(buffer.getInt(at));
+            Client client = new Client(buffer.getInt(at));
             client.generation = buffer.getInt(at + 4);
             client.token = buffer.getLong(at + 8);
             client.lastSeq = buffer.getLong(at + 16);
             client.firstRecent = client.lastSeq + 1;
+            add(client);
         }
         at = epochs.read(buffer, at, buffer.getInt(counts + 4));
         for (int left = buffer.getInt(counts + 8); left > 0; left--, at += Long.BYTES) {
@@ -323,9 +378,13 @@ public final class Ledger implements Appender.Checkpoints {
         }
         int end = offset + batch.payloadBytes();
         long now = batch.timeNs() >> BEGAN_SHIFT;
-        for (int i = 0; i < clients.size() && at + BEGAN_BYTES <= end; i++, at += BEGAN_BYTES) {
+        for (int i = 0;
+                i < clients.size() && at + tailBytes(clients.get(i)) <= end;
+                at += tailBytes(clients.get(i++))) {
+            Client client = clients.get(i);
             int began = buffer.getInt(at);
-            clients.get(i).beganNs = began == 0 ? 0 : now - ((int) now - began) << BEGAN_SHIFT;
+            client.beganNs = began == 0 ? 0 : now - ((int) now - began) << BEGAN_SHIFT;
+            client.opener = client.lastSeq == 0 ? buffer.getLong(at + BEGAN_BYTES) : 0;
         }
         publishRevoked();
     }
@@ -344,11 +403,29 @@ public final class Ledger implements Appender.Checkpoints {
         keysRevokedForGood = forGood;
     }
 
-    private Client add(int id) {
-        Client client = new Client(id);
-        byId.put(id, client);
+    private int clientsBytes() {
+        return clients.size() * (CLIENT_BYTES + BEGAN_BYTES) + unused * Long.BYTES;
+    }
+
+    /** What that client has at a checkpoint's end. Its opener matters only until it has had a message. */
+    private static int tailBytes(Client client) {
+        return BEGAN_BYTES + (client.lastSeq == 0 ? Long.BYTES : 0);
+    }
+
+    private Client add(Client client) {
+        byId.put(client.id, client);
         clients.add(client);
+        unused += client.lastSeq == 0 ? 1 : 0;
         return client;
+    }
+
+    /** The last client takes its place. */
+    private void remove(int index) {
+        Client client = clients.set(index, clients.getLast());
+        clients.removeLast();
+        byId.remove(client.id);
+        unused -= client.lastSeq == 0 ? 1 : 0;
+        lastFound = null;
     }
 
     private void onTwin(Client client, long token, int epoch, long position) {
@@ -360,23 +437,24 @@ public final class Ledger implements Appender.Checkpoints {
         }
     }
 
-    private static long token(Batch fence, int holder) {
-        return fence.buffer().getLong(fence.payloadOffset() + holder);
+    private Client setHolder(Batch fence, int generation, int holder) {
+        return setHolder(
+                fence.client(),
+                generation,
+                word(fence, holder),
+                word(fence, BEGAN + holder),
+                word(fence, OPENER + holder));
     }
 
-    private static long beganNs(Batch fence, int holder) {
-        return fence.payloadBytes() < FENCE_BYTES ? 0 : fence.buffer().getLong(fence.payloadOffset() + BEGAN + holder);
+    /** 0 if the release that wrote the fence did not have it. */
+    private static long word(Batch fence, int offset) {
+        return offset < fence.payloadBytes() ? fence.buffer().getLong(fence.payloadOffset() + offset) : 0;
     }
 
-    private void undoFence(Client client, Batch fence) {
-        client.generation = (int) fence.seq() - 1;
-        client.token = token(fence, OLD_HOLDER);
-        client.beganNs = beganNs(fence, OLD_HOLDER);
-        client.beganIsByOwnClock = false;
+    private void undoFence(Batch fence) {
+        Client client = setHolder(fence, (int) fence.seq() - 1, OLD_HOLDER);
         if (client.generation == 0) {
-            byId.remove(client.id);
-            clients.remove(client);
-            lastFound = null;
+            remove(clients.lastIndexOf(client));
         }
     }
 }

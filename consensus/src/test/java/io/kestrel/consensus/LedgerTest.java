@@ -73,7 +73,7 @@ class LedgerTest {
         Chain chain = new Chain(GEOMETRY);
         Appender appender = new Appender(GEOMETRY, terms, chain, leader, () -> 0, 1);
         leader.appendMarker(appender, 1);
-        Client client = leader.appendFence(appender, 1, 1, 0);
+        Client client = leader.appendFence(appender, 1, 1, 0, 0);
         long position = 0;
         while (position < GEOMETRY.segmentBytes()) {
             leader.appendTwin(appender, client, 1, 1, payloadBytes);
@@ -91,7 +91,7 @@ class LedgerTest {
     @Test
     void positionIsRightOrForgottenAndTheLatestAreRemembered() {
         Ledger ledger = new Ledger(42, GEOMETRY);
-        Client client = ledger.onFence(1, 9, 0);
+        Client client = ledger.setHolder(1, 1, 9, 0, 0);
         for (long seq = 1; seq <= 20_000; seq++) {
             ledger.onMessage(client, seq, 8 * seq);
         }
@@ -101,12 +101,42 @@ class LedgerTest {
         }
     }
 
+    /** Few messages and few keys, so that revocations free many IDs. */
+    @Property(tries = 300)
+    void freeingIdsIsUndoneAndRestoredLikeAllElse(@ForAll long seed, @ForAll @IntRange(max = 99) int keptPercent) {
+        History history = new History(seed, true);
+        List<Long> uncommitted = history.starts.stream()
+                .filter(at -> at >= history.leader.commit())
+                .toList();
+        long cut = uncommitted.get(uncommitted.size() * keptPercent / 100);
+        Ledger undone = history.replay(0, Long.MAX_VALUE);
+        Ledger restored = history.replay(2L * GEOMETRY.segmentBytes(), cut);
+        assertThat(describe(undone, history)).isEqualTo(describe(history.leader, history));
+
+        uncommitted.stream().filter(at -> at >= cut).forEach(at -> undone.undo(history.batchAt(at)));
+
+        Ledger untouched = history.replay(0, cut);
+        assertThat(describe(undone, history)).isEqualTo(describe(untouched, history));
+        assertThat(describe(restored, history)).isEqualTo(describe(untouched, history));
+    }
+
+    @Test
+    void defaultGeometryHoldsAllItsClientsOnceTheyHaveHadMessages() {
+        Ledger ledger = new Ledger(42, Geometry.of(64 << 20));
+        int count = 0;
+        while (ledger.hasRoomForClient(true)) {
+            ledger.onMessage(ledger.setHolder(++count, 1, -1, 0, 1), 1, count);
+        }
+
+        assertThat(count).isEqualTo(32_768);
+    }
+
     @Property
     void fullestCheckpointFitsInOneStride(@ForAll @IntRange(min = 14, max = 20) int segmentBits) {
         Geometry geometry = Geometry.of(1 << segmentBits);
         Ledger ledger = new Ledger(42, geometry);
-        for (int i = 1; ledger.hasRoomForClient(); i++) {
-            ledger.onFence(i, i, 0);
+        for (int i = 1; ledger.hasRoomForClient(true); i++) {
+            ledger.setHolder(i, 1, i, 0, 0);
             ledger.onBatch(i, i);
             if (ledger.hasRoomForRevocation(true)) {
                 ledger.onRevocation(i, i);
@@ -122,6 +152,7 @@ class LedgerTest {
         for (int id = 0; id < CLIENTS; id++) {
             Client client = ledger.client(id);
             all.add(client == null ? "none" : List.of(client.generation(), client.token(), client.lastSeq()));
+            all.add(client == null || client.lastSeq() > 0 ? 0 : client.opener);
         }
         for (int epoch = 0; epoch <= ledger.epochs().last(); epoch++) {
             all.add(ledger.epochs().through(epoch, Long.MAX_VALUE));
@@ -137,7 +168,15 @@ class LedgerTest {
         private final TermBuffers terms =
                 TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(4096, 8)]), 4096);
 
+        private final boolean freesIds;
+        private long firstLiveKey = 1;
+
         History(long seed) {
+            this(seed, false);
+        }
+
+        History(long seed, boolean freesIds) {
+            this.freesIds = freesIds;
             SplittableRandom random = new SplittableRandom(seed);
             Chain chain = new Chain(GEOMETRY);
             for (int epoch = 1; chain.position() < 5L * GEOMETRY.segmentBytes(); epoch += 1 + random.nextInt(2)) {
@@ -165,6 +204,22 @@ class LedgerTest {
             return ledger;
         }
 
+        private void appendToFree(Appender appender, SplittableRandom random, int id) {
+            Client client = leader.client(id);
+            int dice = random.nextInt(100);
+            if (dice < 3 && leader.hasRoomForRevocation(true)) {
+                leader.onRevocation(firstLiveKey, appender.claim(Frame.REVOCATION, 0, firstLiveKey, 0));
+                everRevoked.add(firstLiveKey++);
+            } else if (dice < 4 && client != null) {
+                long seq = client.lastSeq() + 1;
+                leader.onMessage(client, seq, appender.claim(Frame.MESSAGE, id, seq, 1));
+            } else if (dice < 10 && !leader.isBeingFreed(id)) {
+                leader.appendFence(appender, id, random.nextLong(), 0, firstLiveKey + random.nextInt(8) / 7);
+            } else {
+                appender.claim(Frame.MARKER, 0, 0, 48);
+            }
+        }
+
         private void append(Appender appender, SplittableRandom random) {
             int id = random.nextInt(CLIENTS);
             Client client = leader.client(id);
@@ -172,11 +227,17 @@ class LedgerTest {
             long word = random.nextLong();
             if (dice < 20) {
                 appender.flush();
+                if (freesIds && appender.position() < 3L * GEOMETRY.segmentBytes()) {
+                    leader.onCommit(appender.position());
+                    leader.appendMarker(appender, leader.epochs().last());
+                }
+            } else if (freesIds) {
+                appendToFree(appender, random, id);
             } else if (dice < 22 && leader.hasRoomForRevocation(true)) {
                 leader.onRevocation(word, appender.claim(Frame.REVOCATION, 0, word, 0));
                 everRevoked.add(word);
             } else if (dice < 30) {
-                leader.appendFence(appender, id, word, 0);
+                leader.appendFence(appender, id, word, 0, 1);
             } else if (client != null) {
                 long seq = client.lastSeq() + 1;
                 leader.onMessage(client, seq, appender.claim(Frame.MESSAGE, id, seq, 1 + random.nextInt(40)));

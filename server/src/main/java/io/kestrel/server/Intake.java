@@ -259,6 +259,7 @@ final class Intake {
             case Request.OPEN ->
                 Request.payloadBytes(ring, at) == Open.PAYLOAD_BYTES
                         && Request.token(ring, at) != 0
+                        && (grant.isNarrow() || !Open.has(ring, at, Open.USES_RESERVE))
                         && grant.mayPublishAs(Request.client(ring, at));
             case Request.STEP_DOWN -> empty && grant.role() == Grant.Role.ADMIN;
             // The nodes' own key has ID 0, and they could not catch up without it.

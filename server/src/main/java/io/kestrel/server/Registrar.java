@@ -129,13 +129,13 @@ final class Registrar {
     }
 
     /** Rules on the request at that place, and sets {@link #value}. */
-    Answer answer(Ring in, long at, int payloadBytes) {
+    Answer answer(Ring in, long at, int payloadBytes, long keyId) {
         int type = Request.type(in, at);
         int id = Request.client(in, at);
         long seq = Request.seq(in, at);
         value = 0;
         if (type != Request.MESSAGE) {
-            return type == Request.OPEN ? open(id, seq, in, at) : command(type, id, seq);
+            return type == Request.OPEN ? open(id, seq, keyId, in, at) : command(type, id, seq);
         }
         Client client = ledger.client(id);
         long token = Request.token(in, at);
@@ -220,7 +220,7 @@ final class Registrar {
      * The publisher began no earlier than its wait before its ticket was issued, and no later than that wait before now. So
      * it is turned away as the older one only if that is certain, however long either's requests were delayed.
      */
-    private Answer open(int id, long ticket, Ring in, long at) {
+    private Answer open(int id, long ticket, long keyId, Ring in, long at) {
         Client client = ledger.client(id);
         int generation = client == null ? 0 : client.generation();
         long token = Request.token(in, at);
@@ -246,7 +246,11 @@ final class Registrar {
         if (Open.has(in, at, Open.RESUMES) && !hasResumeCodeOf(client, token)) {
             return Answer.FENCED;
         }
-        if (generation == Integer.MAX_VALUE || (client == null && !ledger.hasRoomForClient())) {
+        if (client == null && ledger.isBeingFreed(id)) {
+            return Answer.AGAIN;
+        }
+        if (generation == Integer.MAX_VALUE
+                || (client == null && !ledger.hasRoomForClient(Open.has(in, at, Open.USES_RESERVE)))) {
             return Answer.TABLE_FULL;
         }
         if (appender.position() - fenceReserveBytes >= roomEnd) {
@@ -254,7 +258,7 @@ final class Registrar {
         }
         // Even a repeated request appends a fence, because only its commit shows that the last number is final.
         long beganNs = Math.max(issuedNs - waitedNs, holds ? holderBeganNs : 0);
-        ledger.appendFence(appender, id, holds ? client.token() : token, beganNs);
+        ledger.appendFence(appender, id, holds ? client.token() : token, beganNs, keyId);
         if (client != null && !holds) {
             takenOver.addLong((long) id << Integer.SIZE | client.generation());
         }

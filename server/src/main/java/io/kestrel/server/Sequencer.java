@@ -362,7 +362,7 @@ final class Sequencer {
         long at = envelope + Envelope.HEADER_BYTES;
         while (at < end && run != Answer.AGAIN && !(run == Answer.DONE && isRevoked(in, envelope))) {
             int payloadBytes = Request.payloadBytes(in, at);
-            Answer answer = registrar.answer(in, at, payloadBytes);
+            Answer answer = registrar.answer(in, at, payloadBytes, Envelope.keyId(in, envelope));
             long value = registrar.value();
             if (answer != run || value != runEnd || !mayShareReply(answer)) {
                 reply(pipe, in, envelope, run, count, runValue);

@@ -7,6 +7,8 @@ package io.kestrel.transport;
  * @param firstClient with {@code lastClient}, the inclusive range of client IDs that it may publish as
  */
 public record Grant(long keyId, Role role, int firstClient, int lastClient) {
+    public static final int MAX_NARROW_CLIENTS = 256;
+
     /** The order is part of the wire format. */
     public enum Role {
         PUBLISH,
@@ -24,6 +26,11 @@ public record Grant(long keyId, Role role, int firstClient, int lastClient) {
 
     public boolean mayPublishAs(int client) {
         return (role == Role.PUBLISH || role == Role.ADMIN) && client >= firstClient && client <= lastClient;
+    }
+
+    /** Whether it has too few client IDs to crowd others out of the cluster's table. */
+    public boolean isNarrow() {
+        return (long) lastClient - firstClient < MAX_NARROW_CLIENTS;
     }
 
     /** Whether its holder keeps a copy of the stream for others. */

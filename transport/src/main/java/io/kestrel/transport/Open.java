@@ -18,6 +18,9 @@ public final class Open {
     /** An option: the request takes nothing over unless the holder's token has the same {@link #resumeCode} as its own. */
     public static final int RESUMES = 1;
 
+    /** An option: a new client ID may take a place in the table's reserve. The key's grant must be {@link Grant#isNarrow}. */
+    public static final int USES_RESERVE = 2;
+
     /** As many as fit in a SoupBinTCP session's name, beside the client ID. */
     public static final int RESUME_CODE_BITS = 19;
 
