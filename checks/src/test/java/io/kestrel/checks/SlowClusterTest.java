@@ -176,6 +176,26 @@ class SlowClusterTest {
         assertThat(runaway.count(Outcome.class)).isGreaterThan(50_000);
     }
 
+    @Test
+    void gatewayWhoseOwnLinkIsTheLimitIsHeldBackUntilNothingTimesOut() {
+        rig.fabric.throttle(rig.outside, 100_000, 30_000);
+        long first = runaway.lastSequenced() + 1;
+        Runnable flood = () -> {
+            while (!runaway.isHeld()) {
+                runaway.publish(first + runaway.outcomes.size(), BULK);
+            }
+        };
+        repeat(20 * SECOND, 10 * MS, flood);
+        int early = runaway.outcomes.size();
+
+        repeat(20 * SECOND, 10 * MS, flood);
+        rig.world.runFor(2 * SECOND);
+
+        assertThat(runaway.outcomes.subList(early, runaway.outcomes.size()))
+                .hasSizeGreaterThan(1400)
+                .allMatch(outcome -> outcome.join() instanceof Outcome.Sequenced);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {600, 3000})
     void clientConnectsHoweverLongItsRoundTrip(int roundTripMs) {

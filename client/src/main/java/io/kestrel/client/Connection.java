@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.publish.UplinkLimit;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -50,6 +51,7 @@ public final class Connection implements AutoCloseable {
     private final Wire wire;
     private final Line[] lines;
     private final Requests requests;
+    private final UplinkLimit uplink;
     private final Prober prober = new Prober();
     private final Socket.Listener receiver = this::onDatagram;
     private final int maxPayloadBytes;
@@ -76,6 +78,7 @@ public final class Connection implements AutoCloseable {
         this.maxPayloadBytes = cluster.settings().geometry().maxPayloadBytes();
         this.hasNodesKeyId = key.grant().keyId() == 0;
         this.requests = new Requests(host, key.grant(), options, maxPayloadBytes);
+        this.uplink = new UplinkLimit(options.timeoutNs());
         this.lines = new Line[cluster.size()];
         Arrays.setAll(lines, node -> new Line(host, cluster, node, key, options.via(), wire, socket));
     }
@@ -225,6 +228,10 @@ public final class Connection implements AutoCloseable {
         return requests.credit.bytes();
     }
 
+    long overdrawnBytes() {
+        return requests.credit.overdrawnBytes();
+    }
+
     boolean enqueue(
             Publisher owner, long seq, int flags, boolean overdraws, DirectBuffer buffer, int offset, int length) {
         boolean isAdded = requests.add(owner, seq, flags, overdraws, buffer, offset, length);
@@ -307,6 +314,7 @@ public final class Connection implements AutoCloseable {
         begun = false;
         beginDueNs = atNs;
         requests.outbox.resendAll();
+        uplink.restart();
     }
 
     private int sendRequests() {
@@ -329,6 +337,10 @@ public final class Connection implements AutoCloseable {
             beginDueNs = Long.MAX_VALUE;
             prober.waitFrom(nowNs);
         }
-        return requests.sendInto(leaderPipe);
+        int count = requests.sendInto(leaderPipe);
+        int inPipeBytes = leaderPipe.out().capacity() - leaderPipe.writable();
+        uplink.poll(leaderPipe.written() - inPipeBytes, inPipeBytes + requests.outbox.unsentBytes(), nowNs);
+        requests.credit.limitTo(uplink.bytes());
+        return count;
     }
 }

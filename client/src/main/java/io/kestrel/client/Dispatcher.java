@@ -212,8 +212,11 @@ final class Dispatcher implements Worker {
      * messages take over an eighth of their time, or those that it let in might run out of the rest.
      */
     private void sizeRoom(long nowNs) {
+        // What has overdrawn the credit waits all the same, only in the outbox.
+        long overdrawnBytes = nowNs < drainingUntilNs ? connection.overdrawnBytes() : 0;
         long wantedBytes = Math.min(
-                CREDITS_PER_ROOM * connection.creditBytes(), connection.outbox().roomBytes() - ROOM_BYTES);
+                CREDITS_PER_ROOM * connection.creditBytes() - overdrawnBytes,
+                connection.outbox().roomBytes() - ROOM_BYTES);
         boolean isSlow = timeLeftNs(delayed, nowNs) < timeoutNs - timeoutNs / 8;
         sharedRoomBytes = Math.clamp(wantedBytes, 0, isSlow ? sharedRoomBytes : ROOM_BYTES);
         roomBytes = jammed ? ROOM_BYTES : sharedRoomBytes / Math.max(1, backlogged.size());

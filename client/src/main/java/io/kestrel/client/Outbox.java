@@ -54,6 +54,11 @@ final class Outbox {
         return head;
     }
 
+    /** How much has yet to be written to the present leader. */
+    long unsentBytes() {
+        return tail - sent;
+    }
+
     boolean awaitsAnswer() {
         return head < sent;
     }

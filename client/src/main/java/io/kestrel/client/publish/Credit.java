@@ -25,7 +25,9 @@ public final class Credit {
     }
 
     private final int maxPayloadBytes;
-    private long creditBytes = Request.FIRST_CREDIT_BYTES;
+    private long grantedBytes = Request.FIRST_CREDIT_BYTES;
+    private long limitBytes = Long.MAX_VALUE;
+    private long creditBytes = grantedBytes;
     private long unansweredBytes;
     private long virtualTime;
     /** A round lasts from one poll to the next. */
@@ -43,13 +45,25 @@ public final class Credit {
         this.maxPayloadBytes = maxPayloadBytes;
     }
 
-    /** What the leader last granted. */
+    /** What the leader last granted, unless the connection's own link allows less. */
     public long bytes() {
         return creditBytes;
     }
 
     public void onGranted(long bytes) {
-        creditBytes = bytes;
+        grantedBytes = bytes;
+        limitTo(limitBytes);
+    }
+
+    /** From the {@link UplinkLimit}. */
+    public void limitTo(long bytes) {
+        limitBytes = bytes;
+        creditBytes = Math.min(grantedBytes, bytes);
+    }
+
+    /** How much more is unanswered than the credit allows. */
+    public long overdrawnBytes() {
+        return Math.max(0, unansweredBytes - creditBytes);
     }
 
     /** Returns whether the message is accepted. {@code roomBytes} is the largest payload that the outbox has room for. */
