@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.publish.UplinkLimit;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -50,6 +51,7 @@ public final class Connection implements AutoCloseable {
     private final Wire wire;
     private final Line[] lines;
     private final Requests requests;
+    private final UplinkLimit uplink;
     private final Prober prober = new Prober();
     private final Socket.Listener receiver = this::onDatagram;
     private final int maxPayloadBytes;
@@ -76,13 +78,14 @@ public final class Connection implements AutoCloseable {
         this.maxPayloadBytes = cluster.settings().geometry().maxPayloadBytes();
         this.hasNodesKeyId = key.grant().keyId() == 0;
         this.requests = new Requests(host, key.grant(), options, maxPayloadBytes);
+        this.uplink = new UplinkLimit(options.timeoutNs());
         this.lines = new Line[cluster.size()];
         Arrays.setAll(lines, node -> new Line(host, cluster, node, key, options.via(), wire, socket));
     }
 
     /** Starts to take over a client ID. Any earlier publisher of it, in any process, is fenced; if a later one has it by then, this one is. */
     public Publisher publisher(int client, Publisher.Listener listener) {
-        return open(client, false, new Opening(clock.nanoTime(), 0), listener);
+        return open(client, false, new Opening(clock.nanoTime(), 0, Opening.ANEW), listener);
     }
 
     /**
@@ -90,7 +93,7 @@ public final class Connection implements AutoCloseable {
      * holds one of each. Twins do not fence each other.
      */
     public Publisher twin(int client, Publisher.Listener listener) {
-        return open(client, true, new Opening(clock.nanoTime(), 0), listener);
+        return open(client, true, new Opening(clock.nanoTime(), 0, Opening.ANEW), listener);
     }
 
     /** Asks the leader of that epoch to hand over to a node, or to any if it is negative. Needs an admin key. */
@@ -119,8 +122,9 @@ public final class Connection implements AutoCloseable {
         try {
             int work = closed ? 0 : cycle(atNs);
             return requests.credit.endRound(requests.outbox.roomBytes(), atNs) ? work + 1 : work;
-        } catch (RuntimeException | Error thrown) {
+        } catch (Throwable thrown) {
             // A listener may have broken off a run of answers, and the next would be taken for the rest of it.
+            // One in another language, such as Kotlin, can throw a checked exception.
             beginAgain(atNs);
             touch();
             throw thrown;
@@ -224,6 +228,10 @@ public final class Connection implements AutoCloseable {
         return requests.credit.bytes();
     }
 
+    long overdrawnBytes() {
+        return requests.credit.overdrawnBytes();
+    }
+
     boolean enqueue(
             Publisher owner, long seq, int flags, boolean overdraws, DirectBuffer buffer, int offset, int length) {
         boolean isAdded = requests.add(owner, seq, flags, overdraws, buffer, offset, length);
@@ -288,6 +296,8 @@ public final class Connection implements AutoCloseable {
     private void onAnswer(Answer kind, int count, long value) {
         if (kind == Answer.CREDIT) {
             requests.credit.onGranted(value);
+        } else if (kind == Answer.TAKEN_OVER) {
+            requests.onTakenOver(count, (int) value);
         } else if (kind == Answer.BEGUN) {
             begun = value == attempt;
         } else if (begun && kind == Answer.AGAIN) {
@@ -304,6 +314,7 @@ public final class Connection implements AutoCloseable {
         begun = false;
         beginDueNs = atNs;
         requests.outbox.resendAll();
+        uplink.restart();
     }
 
     private int sendRequests() {
@@ -326,6 +337,10 @@ public final class Connection implements AutoCloseable {
             beginDueNs = Long.MAX_VALUE;
             prober.waitFrom(nowNs);
         }
-        return requests.sendInto(leaderPipe);
+        int count = requests.sendInto(leaderPipe);
+        int inPipeBytes = leaderPipe.out().capacity() - leaderPipe.writable();
+        uplink.poll(leaderPipe.written() - inPipeBytes, inPipeBytes + requests.outbox.unsentBytes(), nowNs);
+        requests.credit.limitTo(uplink.bytes());
+        return count;
     }
 }
