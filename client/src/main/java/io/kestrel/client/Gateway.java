@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.transport.Open;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
  * its number, as another process may have sent the same. A message has 1 byte to 64 KiB; any other is refused and takes no number.
  */
 public final class Gateway {
+    /** A {@link #resumeCode} is drawn at random, and has so many bits. */
+    public static final int RESUME_CODE_BITS = Open.RESUME_CODE_BITS;
+
     private final Dispatcher dispatcher;
     private final Dispatch dispatch;
 
@@ -42,6 +46,12 @@ public final class Gateway {
         return dispatch.lastSequenced();
     }
 
+    /** What to give {@link Kestrel#resume}. It waits and throws as {@link #lastSequenced} does. */
+    public int resumeCode() {
+        dispatcher.awaitOpen(dispatch);
+        return dispatch.resumeCode();
+    }
+
     /** Publishes under the next number, and waits for the outcome. */
     public Outcome publish(byte[] bytes) {
         dispatcher.requireMayBlock();
@@ -56,8 +66,8 @@ public final class Gateway {
 
     /**
      * Copies the message, and waits only if too much is unanswered already. A client's gateways then take turns, by bytes,
-     * and a message whose turn comes too late for an answer may be refused. Once nothing could be sent for a whole timeout,
-     * messages fail at once until there is room again. The future never fails. It is completed on the connection's
+     * and a message whose turn comes too late for an answer may be refused. Once nothing has been answered for a whole timeout,
+     * messages that would have to wait fail at once. The future never fails. It is completed on the connection's
      * thread, or by {@link Kestrel#close}, so what depends on it must not block.
      */
     public CompletableFuture<Outcome> publishAsync(byte[] bytes) {

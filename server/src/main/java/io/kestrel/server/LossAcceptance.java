@@ -1,14 +1,14 @@
 package io.kestrel.server;
 
-import io.kestrel.archive.Cut;
 import io.kestrel.archive.Segments;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
-import io.kestrel.server.Announcement.BeforeImport;
 import io.kestrel.server.Announcement.Founding;
+import io.kestrel.transport.wire.RevocationsDecoder;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
  * <p>The node with the longest log founds it, and names those that are present as its fellow founders. They are in good
  * standing at once, as none has promised anything in that history yet, and only a log that reaches its start may stand
  * for election. Later, only an empty disk may join: any other could hold messages that were given up for lost.
+ *
+ * <p>Until it is clear that the cluster cannot go on, the flag changes nothing on the disk. Only then, and only if no
+ * node has as much, is the cold tier's end copied.
  *
  * <p>A founder may die before anyone has joined it, so a history binds others only once it has a leader. A node that has a
  * leader of its own gives way to nobody.
@@ -48,6 +51,8 @@ final class LossAcceptance {
     private final StartMode mode;
     private final Set<Long> holes;
     private final Consumer<String> stop;
+    /** The part of the wait for absent nodes that follows a copy from the cold tier, as the node must then hear its peers anew. */
+    private final long waitAfterImportNs;
 
     private boolean accepts;
     /** Whether it tells its peers so, which with nodes absent takes more than a flag that may have been forgotten. */
@@ -64,10 +69,7 @@ final class LossAcceptance {
     /** With the flag, it has joined a history that had not begun, so the flag is not one that was forgotten. */
     private boolean isCompletingFounding;
 
-    private BeforeImport beforeImport;
-    /** The admission under which it is to have standing once its state is saved, if it {@link #awaitsStanding}. */
-    private long admission;
-
+    private LogEnd stored;
     private long splitSinceNs = NOT_YET;
     private long knownEnd;
     private long stuckSinceNs = NOT_YET;
@@ -98,8 +100,8 @@ final class LossAcceptance {
         this.stop = stop;
         this.hasLostBallot = storage.identity.found() == null;
         this.knownEnd = storage.knownEnd();
-        this.beforeImport = storage.beforeImport();
-        this.admission = storage.state().admissions().of(node.id());
+        this.stored = storage.stored();
+        this.waitAfterImportNs = Math.min(WAIT_FOR_ABSENT_NS / 2, announcer.absentAfterNs());
         this.founding = Founding.fromWords(storage.founders.read(), storage.history());
         if (mode.acceptsLoss()) {
             LOG.warn(
@@ -110,7 +112,11 @@ final class LossAcceptance {
     }
 
     /** Takes the open datagram. Returns false if it is malformed. */
-    boolean onAnnouncement(long nowNs) {
+    boolean onAnnouncement(int type, long nowNs) {
+        if (type == RevocationsDecoder.TEMPLATE_ID) {
+            replica.ledger.revokedKeys().remember(announcer.readRevoked());
+            return true;
+        }
         return announcer.onDatagram(nowNs);
     }
 
@@ -118,7 +124,6 @@ final class LossAcceptance {
     void onLeader(long commit) {
         hasLostBallot = false;
         hasHadLeader = true;
-        beforeImport = beforeImport == BeforeImport.STANDING ? BeforeImport.INTACT : beforeImport;
         knownEnd = Math.max(knownEnd, commit);
     }
 
@@ -127,9 +132,7 @@ final class LossAcceptance {
         if (!replica.isSettled()) {
             return;
         }
-        if (awaitsStanding
-                && election.state().admissions().of(node.id()) == admission
-                && election.gainStandingOnceSaved()) {
+        if (awaitsStanding && election.state().admissions().of(node.id()) == 0 && election.gainStandingOnceSaved()) {
             replica.gainStanding();
         }
         awaitsStanding = false;
@@ -139,6 +142,7 @@ final class LossAcceptance {
             Announcement own = announcement(nowNs);
             hasKeptLeader = announcedLeader && own.hasLeader();
             announcedLeader = own.hasLeader();
+            announceRevoked(own, nowNs);
             announcer.announce(own, nowNs);
             requireUsableCopy(nowNs);
             Survivors survivors =
@@ -147,6 +151,13 @@ final class LossAcceptance {
                 review(survivors, nowNs);
             }
         }
+    }
+
+    /** A log of another history may lack any of them, even one that this node does not know to be committed. */
+    private void announceRevoked(Announcement own, long nowNs) {
+        RevokedKeys revoked = replica.ledger.revokedKeys();
+        boolean isOfOne = announcer.ofOtherHistories(own.history(), nowNs).isEmpty();
+        announcer.announceRevoked(isOfOne ? revoked.unlogged() : revoked.all());
     }
 
     private Announcement announcement(long nowNs) {
@@ -164,7 +175,7 @@ final class LossAcceptance {
                 offersToAccept,
                 election.state().history(),
                 founding,
-                beforeImport);
+                accepts ? stored : LogEnd.EMPTY);
     }
 
     /** For a node without a leader. Returns whether it has joined another history, or must stop because of one. */
@@ -230,9 +241,14 @@ final class LossAcceptance {
         return joins;
     }
 
-    /** A founder that could not hear the longest copy is not followed by a node that can. */
+    /**
+     * A founder that could not hear the longest copy is not followed by a node that can. Nor does a node go back to a history
+     * that never began, whose other founders still name it until they have followed it into the next.
+     */
     private boolean invites(Announcement other, Survivors survivors) {
         return other.founding().founder(node.id()) == nonce
+                && (other.hasLeader()
+                        || other.history().id() > replica.history().id())
                 && survivors
                         .commits()
                         .allMatch(commit -> commit.position() <= other.history().end());
@@ -246,12 +262,8 @@ final class LossAcceptance {
                     "The cluster can go on as it is, so --accept-loss changes nothing; leave it out of the next start");
             setAccepts(false);
             if (election.state().disk() == DiskState.RESTORED) {
-                Announcement own = announcement(nowNs);
-                boolean isIntact = survivors.was(own, BeforeImport.INTACT);
-                awaitsStanding = survivors.was(own, BeforeImport.STANDING);
-                election.startOver(election.state().with(isIntact ? DiskState.INTACT : DiskState.LOST), nowNs);
+                election.startOver(election.state().with(DiskState.LOST), nowNs);
             }
-            beforeImport = BeforeImport.NOTHING;
         }
         offersToAccept = accepts && mayGiveUpAbsent(survivors);
         if (canGoOn || !survivors.anyAcceptsLoss() || !survivors.areAMajority()) {
@@ -267,7 +279,19 @@ final class LossAcceptance {
             LOG.warn("Waiting a moment for nodes {}, which may have a longer copy", absent(survivors.nonces()));
         }
         stuckSinceNs = Math.min(stuckSinceNs, nowNs);
-        boolean isTime = survivors.areEveryone() || nowNs - stuckSinceNs >= WAIT_FOR_ABSENT_NS;
+        long waitNs = mode.imports()
+                ? waitAfterImportNs
+                : WAIT_FOR_ABSENT_NS - (survivors.areBehindTheStore() ? waitAfterImportNs : 0);
+        boolean isTime = survivors.areEveryone() || nowNs - stuckSinceNs >= waitNs;
+        if (survivors.areBehindTheStore()) {
+            if (isTime && survivors.seesMoreInStore(announcement(nowNs))) {
+                LOG.warn(
+                        "No node within reach has all that the cold tier has, so node {} starts again to copy it",
+                        node.id());
+                throw new ImportNeeded();
+            }
+            return;
+        }
         Announcement longest = survivors.longest();
         Announcement damaged = survivors.damagedCopy().orElse(null);
         if (isTime && damaged != null && accepts) {
@@ -323,8 +347,7 @@ final class LossAcceptance {
         peers.enter(next);
         founding = how;
         awaitsStanding = isFounder;
-        admission = 0;
-        beforeImport = BeforeImport.NOTHING;
+        stored = LogEnd.EMPTY;
         offersToAccept = false;
         hasLostBallot = false;
         knownEnd = 0;
@@ -371,13 +394,14 @@ final class LossAcceptance {
     private KestrelException refusalOf(Announcement damaged) {
         long segment = node.geometry().segmentStart(damaged.cut().position());
         return new KestrelException("The only copy of the stream is damaged in " + Segments.name(segment) + " of node "
-                + damaged.node() + ", and is sound after that; put back a sound copy of that file, or, to give up what"
+                + damaged.node()
+                + ", and is sound after that; put back a sound copy of that file, or, to give up what"
                 + " follows, cut the file to " + (damaged.cut().position() - segment) + " bytes and move all later"
                 + " segments aside. Then start that node again, and accept the loss again.");
     }
 
     private boolean holdsNothing() {
-        return replica.logEnd().equals(LogEnd.EMPTY) && replica.cut().equals(Cut.NONE);
+        return replica.logEnd().equals(LogEnd.EMPTY) && !replica.cut().hasRemains();
     }
 
     private boolean hasForgottenItsHistory() {
@@ -389,7 +413,7 @@ final class LossAcceptance {
         List<Integer> absent = absent(how.founders().subList(0, node.cluster().size()));
         LOG.warn(
                 "The loss is accepted. The longest copy within reach{} has {} messages that are known to be committed, up to position {}.{} Whatever else was"
-                        + " sequenced after that is lost, revocations of keys included: {}.{} A new history goes on from"
+                        + " sequenced after that is lost, as is any revocation of which no other record is left: {}.{} A new history goes on from"
                         + " position {}",
                 how.fromStore() ? ", the cold tier's," : "",
                 next.jumps().getLast().messages(),

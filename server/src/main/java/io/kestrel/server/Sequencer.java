@@ -136,6 +136,22 @@ final class Sequencer {
         return true;
     }
 
+    /** Appends a revocation that the log has lost, if there is one and it fits. Its key is kept out meanwhile. */
+    int restoreRevocation() {
+        long[] unlogged = ledger.revokedKeys().unlogged();
+        if (unlogged.length == 0
+                || !ledger.hasRoomForRevocation(true)
+                || appender.position() >= Math.min(bufferLimit(), replica.commit() + maxUncommittedBytes)) {
+            return 0;
+        }
+        long keyId = unlogged[0];
+        ledger.onRevocation(keyId, appender.claim(Frame.REVOCATION, 0, keyId, 0));
+        appender.flush();
+        unstatedEnd = replica.end();
+        replica.onAppended();
+        return 1;
+    }
+
     /** Takes what the lanes have, as one batch. Returns 0 if there is no reason to call again at once. */
     int sequence(long nowNs) {
         if (nowNs < restUntilNs) {
@@ -293,6 +309,7 @@ final class Sequencer {
 
     private void flushLanes() {
         for (int lane = 0; lane < handoffs.length; lane++) {
+            tellOfTakeOvers(lane);
             handoffs[lane].sequencer.flush(0);
             if (hasReplied[lane]) {
                 hasReplied[lane] = false;
@@ -300,6 +317,25 @@ final class Sequencer {
                     handoffs[lane].laneNetwork.wake();
                 }
             }
+        }
+    }
+
+    /**
+     * A replaced publisher that is idle would otherwise not know, and an accepted loss may take the fence away. Its session
+     * could be with any lane.
+     */
+    private void tellOfTakeOvers(int lane) {
+        Pipe pipe = handoffs[lane].sequencer;
+        for (int i = 0; i < registrar.takenOver().size() && pipe.writable() >= Handoff.REPLY_BYTES; i++) {
+            long fence = registrar.takenOver().getLong(i);
+            long at = pipe.written();
+            Envelope.putAddress(pipe.out(), at, Handoff.EVERY_SLOT, 0, epoch);
+            Answer.TAKEN_OVER.put(
+                    pipe.out(), Handoff.answer(at), (int) (fence >>> Integer.SIZE), fence & Integer.MAX_VALUE);
+            Handoff.putHold(pipe.out(), at, appender.position());
+            pipe.write(Handoff.REPLY_BYTES);
+            holds[lane] = appender.position();
+            hasReplied[lane] = true;
         }
     }
 
@@ -342,7 +378,7 @@ final class Sequencer {
         long at = envelope + Envelope.HEADER_BYTES;
         while (at < end && run != Answer.AGAIN && !(run == Answer.DONE && isRevoked(in, envelope))) {
             int payloadBytes = Request.payloadBytes(in, at);
-            Answer answer = registrar.answer(in, at, payloadBytes);
+            Answer answer = registrar.answer(in, at, payloadBytes, Envelope.keyId(in, envelope));
             long value = registrar.value();
             if (answer != run || value != runEnd || !mayShareReply(answer)) {
                 reply(pipe, in, envelope, run, count, runValue);
