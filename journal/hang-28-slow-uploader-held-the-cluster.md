@@ -11,6 +11,6 @@ does better keeps it. The new holder takes the lease before the old one lets go,
 
 Letting the lease go round for as long as room stays short was tried first. With a store that is slow for all, each change repeated the uploads under way, and `SlowStoreScenarioTest` showed stalls of over a second.
 
-**Test.** `UploadLeaseTest.otherFollowerTriesOnceWhenAShortageHasHalvedThePace`.
+**Test.** `UploadLeaseTest.otherFollowerTriesOnceWhenAShortageHasHalvedThePace`. `SlowStoreScenarioTest` took the node that had uploaded most for the uploader, and now asks who holds the lease.
 
 **Cost.** When the store becomes slow for all, the lease changes hands once for each other follower. A slow path that costs less than half of the pace is not noticed.

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.log.Counter;
 import io.kestrel.sim.world.Bucket.Sharing;
 import io.kestrel.sim.world.Mark;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
@@ -72,7 +71,7 @@ class SlowStoreScenarioTest {
     @Test
     void uploaderThatBeginsWithABacklogKeepsBothDirectionsBusy() {
         fillDisks(Sharing.EACH_DIRECTION, 1);
-        busiestUploader().kill();
+        leaseHolder().kill();
         stage.world.runFor(20 * SECOND);
 
         Watched watched = watch(60);
@@ -85,7 +84,7 @@ class SlowStoreScenarioTest {
     @EnumSource
     void changeOfLeaderOrUploaderCausesNoSilenceOfASecond(Change change) {
         fillDisks(Sharing.ALL_CALLS, 0.5);
-        Member uploader = busiestUploader();
+        Member uploader = leaseHolder();
         Member leader = stage.leader();
         Member other = stage.followers().stream()
                 .filter(member -> member != uploader)
@@ -129,7 +128,7 @@ class SlowStoreScenarioTest {
     @Test
     void leaderGivesTheUploadsToAFollowerOnceTheStoreKeepsUp() {
         fillDisks(Sharing.ALL_CALLS, 2);
-        Member leader = busiestUploader();
+        Member leader = leaseHolder();
         handOverTo(leader);
         stage.await("the uploader leads", leader::leads);
 
@@ -171,7 +170,7 @@ class SlowStoreScenarioTest {
             double bandwidthSegments, double failures, long slownessSeconds, int seconds) {
         fillDisks(Sharing.ALL_CALLS, bandwidthSegments);
         Member leader = stage.leader();
-        Member uploader = busiestUploader();
+        Member uploader = leaseHolder();
         stage.followers().stream().filter(member -> member != uploader).forEach(Member::kill);
         stage.faults.troubleStore(List.of(leader.machine), failures, slownessSeconds * SECOND, 3600 * SECOND);
 
@@ -249,9 +248,10 @@ class SlowStoreScenarioTest {
         Operator.start(stage.venue, stage.venue.clientHosts.getFirst(), OptionalInt.of(successor.id));
     }
 
-    private Member busiestUploader() {
+    private Member leaseHolder() {
         return stage.venue.members.stream()
-                .max(Comparator.comparingLong(SlowStoreScenarioTest::uploads))
+                .filter(member -> member.count(Counter.UPLOAD_LEASE_HELD) > 0)
+                .findAny()
                 .orElseThrow();
     }
 
