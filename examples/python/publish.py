@@ -49,6 +49,7 @@ def exchange(packet):
 
 
 def publish(line):
+    """Returns the message's number and position."""
     global link, incoming, session, seq, unsettled
     for attempt in range(30):
         try:
@@ -59,18 +60,22 @@ def publish(line):
                 # Under this name, unlike the client ID, a later login cannot fence a standby that has taken over.
                 session, seq = accepted[:10].decode(), int(accepted[10:])
             unsettled = True
-            print(*struct.unpack(">qq", exchange(b"U" + struct.pack(">q", seq) + line)), flush=True)
+            answer = exchange(b"U" + struct.pack(">q", seq) + line)
             seq, unsettled = seq + 1, False
-            break
+            return struct.unpack(">qq", answer)
         except OSError as error:  # The message may have got in. Under the same number, it cannot get in twice.
             print(f"Retrying after: {error}", file=sys.stderr)
             link = None
             time.sleep(1)
-    else:
-        give_up("Gave up.")
+    give_up("Gave up.")
 
 
 threading.Thread(target=keep_alive, daemon=True).start()
 for line in filter(None, (line.rstrip(b"\n") for line in sys.stdin.buffer)):
     with sending:
-        publish(line)
+        number, position = publish(line)
+    try:
+        print(number, position, flush=True)
+    except OSError as error:
+        print(f"Cannot write the output: {error}. Message {number} is at position {position}.", file=sys.stderr)
+        os._exit(1)  # An ordinary exit would try to write it again.

@@ -14,7 +14,7 @@
   </types>
 
   <!-- The handshake, with a lane or a feed. No answer is longer than the Hello that caused it. -->
-  <sbe:message name="Hello" id="1">
+  <sbe:message name="Hello" id="1" description="To a relay, followed by a ticket">
     <field name="clusterId" id="1" type="int64"/>
     <field name="session" id="2" type="int64"/>
     <field name="cookie" id="3" type="int64"/>
@@ -25,6 +25,7 @@
     <field name="attempt" id="8" type="int32"/>
     <field name="shared" id="9" type="int8"/>
     <field name="datagramBytes" id="10" type="int32" description="The longest that the client sends or takes"/>
+    <field name="pass" id="11" type="int64" description="From a Welcome or a Ticket of any node; 0 if it has had none"/>
   </sbe:message>
   <sbe:message name="Challenge" id="2">
     <field name="session" id="1" type="int64"/>
@@ -39,6 +40,7 @@
     <field name="attempt" id="3" type="int32"/>
     <field name="shared" id="4" type="int8"/>
     <field name="datagramBytes" id="5" type="int32" description="The lesser of the two ends'"/>
+    <field name="pass" id="6" type="int64" description="From a node's feed; otherwise 0"/>
   </sbe:message>
   <sbe:message name="Reject" id="4" description="A hint for an error message; only a revocation is sealed and believed">
     <field name="session" id="1" type="int64"/>
@@ -46,6 +48,43 @@
   </sbe:message>
   <sbe:message name="Bye" id="5">
     <field name="session" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- How a reader gets in at a relay. Relays forward all but the first unchanged, and route answers by the session. -->
+  <sbe:message name="Referral" id="6" description="Not sealed: the Hello lacks a ticket for this relay, or has one though this is a node">
+    <field name="session" id="1" type="int64"/>
+    <field name="relayKeyId" id="2" type="int64"/>
+    <field name="relayFirstClient" id="3" type="int32"/>
+    <field name="relayLastClient" id="4" type="int32"/>
+    <field name="isRelay" id="5" type="int8"/>
+  </sbe:message>
+  <sbe:message name="TicketRequest" id="7" blockLength="80" description="As long as its answer">
+    <field name="session" id="1" type="int64"/>
+    <field name="timeNs" id="2" type="int64"/>
+    <field name="relayKeyId" id="3" type="int64"/>
+    <field name="relayFirstClient" id="4" type="int32"/>
+    <field name="relayLastClient" id="5" type="int32"/>
+    <field name="clusterId" id="6" type="int64"/>
+    <field name="keyId" id="7" type="int64"/>
+    <field name="role" id="8" type="int32"/>
+    <field name="firstClient" id="9" type="int32"/>
+    <field name="lastClient" id="10" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Ticket" id="8" description="Followed by the ticket">
+    <field name="session" id="1" type="int64"/>
+    <field name="echoNs" id="2" type="int64"/>
+    <field name="relayKeyId" id="3" type="int64"/>
+    <field name="relayFirstClient" id="4" type="int32"/>
+    <field name="relayLastClient" id="5" type="int32"/>
+    <field name="pass" id="6" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Receipt" id="9" blockLength="80" description="From a relay to a node, and back with the proof; as long as a TicketRequest">
+    <field name="session" id="1" type="int64"/>
+    <field name="revokedKeyId" id="2" type="int64"/>
+    <field name="proof" id="3" type="int64"/>
+    <field name="relayKeyId" id="4" type="int64"/>
+    <field name="relayFirstClient" id="5" type="int32"/>
+    <field name="relayLastClient" id="6" type="int32"/>
   </sbe:message>
 
   <!-- Between a connection and a lane, both ways. -->
@@ -210,6 +249,7 @@
     <field name="disk" id="9" type="int8"/>
     <field name="wallTimeNs" id="10" type="int64"/>
     <field name="admissions" id="11" type="perNode"/>
+    <field name="owesComparison" id="20" type="int8" description="As in the last Heartbeat that the sender knows of"/>
   </sbe:message>
   <sbe:message name="TakeOver" id="37">
     <field name="sender" id="1" type="int32"/>
@@ -234,8 +274,14 @@
     <field name="commit" id="16" type="int64"/>
     <field name="commitEpoch" id="17" type="int32"/>
     <field name="cutAt" id="18" type="int64" description="Where the sender's log breaks off, if it has a statedCommit"/>
-    <field name="statedCommit" id="19" type="int64" description="How far sound batches beyond that break say the stream was committed; or 0"/>
-    <field name="beforeImport" id="20" type="int8" description="If it has just copied from the cold tier: 1 if its disk was intact until then, 2 if it also had standing"/>
+    <field name="statedCommit" id="19" type="int64" description="How far its disk says the stream was committed, if that is beyond the break; or 0"/>
+    <field name="hasRemains" id="21" type="int8" description="Whether batches follow the break"/>
+    <field name="storedEnd" id="22" type="int64" description="Where the cold tier ends, if the sender may accept a loss and its log lacks some of that; or 0"/>
+    <field name="storedEpoch" id="23" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Revocations" id="42" description="Under the same key as an Announcement. Followed by IDs of revoked keys">
+    <field name="sender" id="1" type="int32"/>
+    <field name="epoch" id="2" type="int32"/>
   </sbe:message>
 
   <!-- With a node's first port, without a session. The Inquiry is padded to the size of its answer. -->

@@ -13,6 +13,7 @@ import io.kestrel.client.Settings;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.server.ImportNeeded;
 import io.kestrel.server.Node;
 import io.kestrel.server.Relay;
 import io.kestrel.server.StartMode;
@@ -54,6 +55,7 @@ final class Disaster {
     final List<Site> sites;
     final Machine outside;
     final Cluster cluster;
+    final Program relay;
 
     private final Key nodeKey;
     private final Machine relayHost;
@@ -89,7 +91,7 @@ final class Disaster {
                 42, addresses, List.of(relayHost.address(8000)), settings(hasColdTier, retentionNs, SEGMENT_BYTES));
         sites.forEach(Site::format);
         sites.forEach(Site::start);
-        Program relay = relayHost.start("relay");
+        relay = relayHost.start("relay");
         new Relay(
                         relay.host(),
                         cluster,
@@ -136,7 +138,11 @@ final class Disaster {
             lastWords = null;
             program = host.start("node " + id);
             program.mayDieOf(failure -> {
-                lastWords = failure.getMessage();
+                if (failure instanceof ImportNeeded) {
+                    world.after(0, () -> start(file, mode.importing()));
+                } else {
+                    lastWords = failure.getMessage();
+                }
                 return failure instanceof KestrelException;
             });
             program.execute(() -> {

@@ -8,6 +8,8 @@ import io.kestrel.log.History;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.AnnouncementDecoder;
 import io.kestrel.transport.wire.AnnouncementEncoder;
+import io.kestrel.transport.wire.RevocationsDecoder;
+import io.kestrel.transport.wire.RevocationsEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,6 +46,11 @@ final class Announcer {
         return sentNs <= nowNs - (hasLeader ? TIMEOUTS_APART_WITH_LEADER : 1) * timeoutNs;
     }
 
+    /** How long a peer may be silent and still count as present. */
+    long absentAfterNs() {
+        return TIMEOUTS_UNTIL_ABSENT * timeoutNs;
+    }
+
     void announceSoon() {
         sentNs = Long.MIN_VALUE;
     }
@@ -60,9 +67,11 @@ final class Announcer {
                 .commit(own.commit().position())
                 .commitEpoch(own.commit().epoch())
                 .knownEnd(own.knownEnd())
-                .beforeImport((byte) own.beforeImport().ordinal())
+                .storedEnd(own.stored().position())
+                .storedEpoch(own.stored().epoch())
                 .cutAt(own.cut().position())
                 .statedCommit(own.cut().statedCommit())
+                .hasRemains(Wire.flag(own.cut().hasRemains()))
                 .wallTimeNs(own.wallTimeNs())
                 .disk((byte) own.disk().ordinal())
                 .standing(Wire.flag(own.standing()))
@@ -74,11 +83,40 @@ final class Announcer {
             out.founders(peer, own.founding().founder(peer));
         }
         own.history().write(wire.out(), wire.extend(own.history().bytes()));
+        sendToPeers();
+    }
+
+    private void sendToPeers() {
         for (int peer = 0; peer < heard.length; peer++) {
             if (peer != node.id()) {
                 peers.send(node.cluster().peerAddress(peer), peers.announcementSeal, peers.challenges.of(peer));
             }
         }
+    }
+
+    /** Tells the peers of keys that are revoked, and that their logs may lack. */
+    void announceRevoked(long[] keyIds) {
+        Wire wire = peers.wire;
+        for (int next = 0; next < keyIds.length; ) {
+            wire.begin(new RevocationsEncoder()).sender(node.id()).epoch(0);
+            int end = Math.min(
+                    keyIds.length,
+                    next
+                            + (wire.roomWithin(wire.agreeOn(Wire.USUAL_DATAGRAM_BYTES)) - Wire.TRAILER_BYTES)
+                                    / Long.BYTES);
+            for (; next < end; next++) {
+                wire.out().putLong(wire.extend(Long.BYTES), keyIds[next]);
+            }
+            sendToPeers();
+        }
+    }
+
+    /** The keys in the open datagram, which is a peer's and fresh. */
+    long[] readRevoked() {
+        Wire wire = peers.wire;
+        long[] keyIds = new long[wire.read(new RevocationsDecoder()) ? wire.restBytes() / Long.BYTES : 0];
+        Arrays.setAll(keyIds, i -> wire.in().getLong(wire.restOffset() + i * Long.BYTES));
+        return keyIds;
     }
 
     /** Takes the open datagram, which is a peer's and fresh. Returns false if it is malformed. */
@@ -130,7 +168,7 @@ final class Announcer {
     }
 
     private boolean isRecent(Heard peer, long nowNs) {
-        return peer != null && nowNs - peer.atNs < TIMEOUTS_UNTIL_ABSENT * timeoutNs;
+        return peer != null && nowNs - peer.atNs < absentAfterNs();
     }
 
     private Announcement decode(History history) {
@@ -142,7 +180,7 @@ final class Announcer {
                 new LogEnd(in.lastEpoch(), in.logEnd()),
                 new LogEnd(in.commitEpoch(), in.commit()),
                 in.knownEnd(),
-                new Cut(in.cutAt(), in.statedCommit(), false),
+                new Cut(in.cutAt(), in.statedCommit(), false, in.hasRemains() != 0),
                 in.wallTimeNs(),
                 DiskState.of(in.disk()),
                 in.standing() != 0,
@@ -150,6 +188,6 @@ final class Announcer {
                 in.acceptsLoss() != 0,
                 history,
                 new Announcement.Founding(founders, in.fromStore() != 0),
-                Announcement.BeforeImport.of(in.beforeImport()));
+                new LogEnd(in.storedEpoch(), in.storedEnd()));
     }
 }
