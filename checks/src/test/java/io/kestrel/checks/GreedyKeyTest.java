@@ -158,7 +158,8 @@ class GreedyKeyTest {
                     .window(1 << 20)
                     .flow(1000)
                     .history(0);
-            forger.wire.out().putLong(forger.wire.extend(Long.BYTES), 8);
+            // Not the first gap, of which less is sent each time that it is asked for.
+            forger.wire.out().putLong(forger.wire.extend(Long.BYTES), 16);
             forger.wire.out().putLong(forger.wire.extend(Long.BYTES), 200_000);
             forger.send(session.client(), session.server(), session.seal());
             rig.world.runFor(MS);

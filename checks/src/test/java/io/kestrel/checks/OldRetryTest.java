@@ -74,6 +74,17 @@ class OldRetryTest {
     }
 
     @Test
+    void retriesOfOneNumberAfterAnotherHaveTheNextRunReadAhead() {
+        sender.publishAs(1).publishAs(2);
+        rig.world.runFor(100 * World.MS);
+        holdArchiveReaders(3600 * World.SECOND);
+
+        sender.publishAs(Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES + 5);
+
+        assertThat(sender.failures).isEmpty();
+    }
+
+    @Test
     void whatALeaderLookedUpIsForgottenWithItsEpoch() {
         int leader = rig.leader();
         sender.publishAs(1);

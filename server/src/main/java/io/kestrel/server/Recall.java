@@ -28,6 +28,9 @@ final class Recall {
     private static final int DISTANCE = 8;
     private static final int TWIN = 12;
 
+    /** The last message of a run, from which a search for the next can read on. */
+    record Last(long position, long twin) {}
+
     private enum Step {
         FIRST_CHECKPOINT,
         BISECT,
@@ -51,6 +54,8 @@ final class Recall {
     private int count;
     private int bytes;
 
+    /** For {@link Recalls}: the next run has been asked for. */
+    boolean isFollowed;
     /** For {@link Recalls}: that the peers lack a number too is believed only until then. */
     long staleNs = Long.MAX_VALUE;
 
@@ -63,6 +68,8 @@ final class Recall {
     private long middle;
     /** The token of the twin whose copies are being collected, or 0. */
     private long twin;
+    /** An earlier search has dealt with the frames up to this position. */
+    private long seenThrough = -1;
 
     /** Begins a search from the segment at {@code oldest} to that position. */
     Recall(RecallBuffers pool, int client, long firstSeq, long oldest, long end) {
@@ -75,12 +82,21 @@ final class Recall {
         this.high = end - 1;
     }
 
-    static Recall search(RecallBuffers pool, StreamReader reader, UnsafeBuffer stride, int client, long seq) {
-        Recall recall = new Recall(pool, client, seq, reader.oldest(), reader.commit());
-        while (recall.wanted != DONE) {
-            recall.onStride(stride, reader.read(recall.wanted, stride));
+    /** @param before the client's previous message, or null if that is not known */
+    static Recall search(
+            RecallBuffers pool, StreamReader reader, UnsafeBuffer stride, int client, long seq, Last before) {
+        if (before != null) {
+            Recall recall = new Recall(pool, client, seq, 0, 0);
+            recall.step = Step.COLLECT;
+            recall.low = pool.geometry.segmentStart(before.position);
+            recall.wanted = pool.geometry.strideStart(before.position);
+            recall.seenThrough = before.position;
+            recall.twin = before.twin;
+            if (recall.readFrom(reader, stride).count > 0) {
+                return recall;
+            }
         }
-        return recall;
+        return new Recall(pool, client, seq, reader.oldest(), reader.commit()).readFrom(reader, stride);
     }
 
     /** The stride that the search needs next, or {@link #DONE}. */
@@ -126,11 +142,19 @@ final class Recall {
         return seq <= lastSeqBefore;
     }
 
-    /** A new recall that lacks the same numbers, and has none. */
-    Recall lackingAsMuch() {
-        Recall other = new Recall(pool, client, firstSeq, oldest, oldest);
-        other.lastSeqBefore = lastSeqBefore;
-        return other;
+    /** Whether it has that number, and the one before. */
+    boolean hasRunUpTo(long seq) {
+        return seq > firstSeq && seq < nextSeq();
+    }
+
+    /** The number after its last. */
+    long nextSeq() {
+        return firstSeq + count;
+    }
+
+    /** Null unless its last message is the one before that. */
+    Last lastBefore(int id, long seq) {
+        return id == client && count > 0 && seq == nextSeq() ? new Last(positionOf(seq - 1), twinOf(seq - 1)) : null;
     }
 
     long lastSeqBefore() {
@@ -180,6 +204,13 @@ final class Recall {
         return buffer != null && indexAt < to && indexAt + keptBytes() > from;
     }
 
+    private Recall readFrom(StreamReader reader, UnsafeBuffer stride) {
+        while (wanted != DONE) {
+            onStride(stride, reader.read(wanted, stride));
+        }
+        return this;
+    }
+
     private int entryOf(long seq) {
         return indexAt + (int) (seq - firstSeq) * ENTRY_BYTES;
     }
@@ -195,7 +226,7 @@ final class Recall {
         for (int offset = 0; offset < strideBytes; offset += batch.length()) {
             batch.wrap(stride, offset);
             while (batch.nextFrame() && bytes < pool.runBytes) {
-                if (batch.client() != client) {
+                if (batch.client() != client || batch.framePosition() <= seenThrough) {
                     continue;
                 }
                 if (batch.type() == Frame.TWIN || batch.type() == Frame.FENCE) {

@@ -32,9 +32,7 @@ final class Recalls {
     /** @param coldThrough once it has gone to the cold tier, the client's last number that is only there */
     private record Search(int client, AtomicLong coldThrough, ReadRequest<Recall> lookup, int forgotten) {}
 
-    /** @param own what this node's own archive gave */
-    private record PeerSearch(
-            int client, long seq, Recall own, long askedNs, CompletableFuture<Recall> result, int forgotten) {}
+    private record PeerSearch(int client, long seq, CompletableFuture<Recall> result, int forgotten) {}
 
     private final ArchiveReader archive;
     private final PeerRecalls peers;
@@ -52,6 +50,11 @@ final class Recalls {
     private final Long2LongHashMap wanted = new Long2LongHashMap(NO_SEQ);
 
     private PeerSearch atPeers;
+    private long peersFailedUntilNs = Long.MIN_VALUE;
+    /** The stream before this was lacked though it had not expired; and when that has lasted long enough to be believed. */
+    private long lackedEnd;
+
+    private long missingFromNs;
     /** Where in the ring the next recall goes. */
     private int ringAt;
 
@@ -72,38 +75,38 @@ final class Recalls {
         kept.clear();
     }
 
-    /** Null if the answer is not at hand; the caller asks again later. */
-    Recall find(int client, long seq, long nowNs) {
+    /**
+     * Null if the answer is not at hand; the caller asks again later. A client that retries one number after another, as a
+     * twin that lags does, has its next run read ahead, up to its {@code lastSeq}.
+     */
+    Recall find(int client, long seq, long lastSeq, long nowNs) {
         keepFinished(nowNs);
-        long oldest = archive.oldest();
-        for (int i = kept.size() - 1; i >= 0; i--) {
-            Recall recall = kept.get(i);
-            if (recall.covers(client, seq, oldest) && nowNs < recall.staleNs) {
-                return recall;
+        Recall recall = keptFor(client, seq, nowNs);
+        if (recall == null) {
+            want(client, seq);
+        } else if (!recall.isFollowed && recall.hasRunUpTo(seq)) {
+            recall.isFollowed = true;
+            if (recall.nextSeq() <= lastSeq && keptFor(client, recall.nextSeq(), nowNs) == null) {
+                want(client, recall.nextSeq());
             }
         }
-        if (!isPending(client, seq) && wanted.put(client, seq) == NO_SEQ) {
-            waiting.addInt(client);
-        }
-        while (!waiting.isEmpty() && pendingOnDisk() < MAX_PENDING) {
-            int next = waiting.pollInt();
-            counters.increment(Counter.ARCHIVE_LOOKUPS);
-            long nextSeq = wanted.remove(next);
-            AtomicLong coldThrough = new AtomicLong();
-            ReadRequest<Recall> lookup =
-                    archive.lookUp(context -> search(context, next, nextSeq, coldThrough), Recall.NOTHING, null);
-            pending.add(new Search(next, coldThrough, lookup, forgotten));
-        }
-        return null;
+        return recall;
     }
 
-    /** For a number that the recall lacks, though it has not expired: whether it is too soon to call it missing. */
-    boolean awaitsPeers(Recall recall, int client, long seq, long nowNs) {
-        boolean isOwn = recall.staleNs == Long.MAX_VALUE;
-        if (isOwn && atPeers == null && peers.isFree()) {
-            atPeers = new PeerSearch(client, seq, recall, nowNs, peers.search(client, seq, recall.oldest()), forgotten);
+    /** For a number that the recall lacks, though it is past {@code expiredEnd}: whether it is too soon to call it missing. */
+    boolean awaitsPeers(Recall recall, int client, long seq, long expiredEnd, long nowNs) {
+        if (recall.staleNs == Long.MAX_VALUE && nowNs >= peersFailedUntilNs) {
+            if (atPeers == null && peers.isFree()) {
+                atPeers = new PeerSearch(client, seq, peers.search(client, seq, recall.oldest()), forgotten);
+            }
+            return true;
         }
-        return isOwn || nowNs < recall.staleNs - ASK_AGAIN_NS;
+        // One wait for all, as each holds up a whole connection.
+        if (lackedEnd <= expiredEnd) {
+            lackedEnd = recall.oldest();
+            missingFromNs = nowNs + PEERS_NS;
+        }
+        return nowNs < missingFromNs;
     }
 
     /** Of what a search lacked, only what is before this has expired. Negative while this node cannot tell. */
@@ -111,9 +114,44 @@ final class Recalls {
         return archive.expiredEnd();
     }
 
+    private Recall keptFor(int client, long seq, long nowNs) {
+        long oldest = archive.oldest();
+        for (int i = kept.size() - 1; i >= 0; i--) {
+            Recall recall = kept.get(i);
+            if (recall.covers(client, seq, oldest) && nowNs < recall.staleNs) {
+                return recall;
+            }
+        }
+        return null;
+    }
+
+    private void want(int client, long seq) {
+        if (!isPending(client, seq) && wanted.put(client, seq) == NO_SEQ) {
+            waiting.addInt(client);
+        }
+        while (!waiting.isEmpty() && pendingOnDisk() < MAX_PENDING) {
+            int next = waiting.pollInt();
+            counters.increment(Counter.ARCHIVE_LOOKUPS);
+            long nextSeq = wanted.remove(next);
+            Recall.Last before = lastBefore(next, nextSeq);
+            AtomicLong coldThrough = new AtomicLong();
+            ReadRequest<Recall> lookup = archive.lookUp(
+                    context -> search(context, next, nextSeq, before, coldThrough), Recall.NOTHING, null);
+            pending.add(new Search(next, coldThrough, lookup, forgotten));
+        }
+    }
+
+    private Recall.Last lastBefore(int client, long seq) {
+        Recall.Last before = null;
+        for (int i = kept.size() - 1; i >= 0 && before == null; i--) {
+            before = kept.get(i).lastBefore(client, seq);
+        }
+        return before;
+    }
+
     /** On a reader's thread. Returns null if the answer lies in the cold tier. */
-    private Recall search(ReadContext context, int client, long seq, AtomicLong coldThrough) {
-        Recall recall = Recall.search(pool, context.reader(), context.stride(), client, seq);
+    private Recall search(ReadContext context, int client, long seq, Recall.Last before, AtomicLong coldThrough) {
+        Recall recall = Recall.search(pool, context.reader(), context.stride(), client, seq, before);
         if (recall.lacks(seq) && context.coldTierHasMore()) {
             coldThrough.set(recall.lastSeqBefore());
             return null;
@@ -124,9 +162,10 @@ final class Recalls {
     private void keepFinished(long nowNs) {
         if (atPeers != null && atPeers.result.isDone()) {
             Recall found = atPeers.result.join();
-            found = found.covers(atPeers.client, atPeers.seq, Long.MAX_VALUE) ? found : atPeers.own.lackingAsMuch();
-            if (found.lacks(atPeers.seq)) {
-                found.staleNs = Math.max(nowNs, atPeers.askedNs + PEERS_NS) + ASK_AGAIN_NS;
+            if (!found.covers(atPeers.client, atPeers.seq, Long.MAX_VALUE)) {
+                peersFailedUntilNs = nowNs + ASK_AGAIN_NS;
+            } else if (found.lacks(atPeers.seq)) {
+                found.staleNs = nowNs + ASK_AGAIN_NS;
             }
             keep(found, atPeers.forgotten);
             atPeers = null;

@@ -169,10 +169,12 @@ final class Registrar {
         int offset = buffers.ring().offset(value);
         long twin = client.twinOf(seq);
         if (value < buffers.floor()) {
-            Recall recall = recalls.find(id, seq, nowNs);
+            Recall recall = recalls.find(id, seq, client.lastSeq(), nowNs);
             long expiredEnd = recall != null && recall.lacks(seq) ? recalls.expiredEnd() : 0;
             boolean isMissing = recall != null && recall.lacks(seq) && recall.oldest() > expiredEnd;
-            if (recall == null || expiredEnd < 0 || (isMissing && recalls.awaitsPeers(recall, id, seq, nowNs))) {
+            if (recall == null
+                    || expiredEnd < 0
+                    || (isMissing && recalls.awaitsPeers(recall, id, seq, expiredEnd, nowNs))) {
                 value = client.lastSeq();
                 return Answer.AGAIN;
             }

@@ -52,7 +52,7 @@ class RecallTest {
             }
         };
 
-        Recall recall = Recall.search(pool, reader, racing, CLIENT, 1);
+        Recall recall = Recall.search(pool, reader, racing, CLIENT, 1, null);
 
         assertThat(terms.commit()).isEqualTo(ends.getLast());
         assertThat(recall.covers(CLIENT, committed, 0)).isTrue();
@@ -66,11 +66,36 @@ class RecallTest {
         appendUntil(6L * GEOMETRY.segmentBytes());
         terms.publish(ends.getLast());
 
-        Recall recall = Recall.search(pool, reader, new UnsafeBuffer(new byte[GEOMETRY.strideBytes()]), CLIENT, 1);
+        Recall recall =
+                Recall.search(pool, reader, new UnsafeBuffer(new byte[GEOMETRY.strideBytes()]), CLIENT, 1, null);
 
         assertThat(recall.lacks(1)).isTrue();
         assertThat(recall.covers(CLIENT, 1, reader.oldest())).isTrue();
         assertThat(recall.covers(CLIENT, 1, 0)).isFalse();
+    }
+
+    @Test
+    void searchThatGoesOnFromTheLastReadsNothingBeforeThat() {
+        appendUntil(3L * GEOMETRY.segmentBytes());
+        terms.publish(ends.getLast());
+        int seq = (int) positions.stream()
+                .filter(at -> at < 7L * GEOMETRY.strideBytes() + 500)
+                .count();
+        int[] reads = {0};
+        UnsafeBuffer stride = new UnsafeBuffer(new byte[GEOMETRY.strideBytes()]) {
+            @Override
+            public void putBytes(int index, DirectBuffer from, int fromIndex, int length) {
+                super.putBytes(index, from, fromIndex, length);
+                reads[0]++;
+            }
+        };
+
+        Recall recall =
+                Recall.search(pool, reader, stride, CLIENT, seq + 1, new Recall.Last(positions.get(seq - 1), 5));
+
+        assertThat(reads[0]).isOne();
+        assertThat(recall.positionOf(seq + 1)).isEqualTo(positions.get(seq));
+        assertThat(recall.twinOf(seq + 1)).isEqualTo(5);
     }
 
     @Test
@@ -80,10 +105,10 @@ class RecallTest {
         UnsafeBuffer stride = new UnsafeBuffer(new byte[GEOMETRY.strideBytes()]);
         UnsafeBuffer kept = new UnsafeBuffer(new byte[2 * GEOMETRY.segmentBytes()]);
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        Recall.search(pool, reader, stride, CLIENT, 1).moveTo(kept, 0);
+        Recall.search(pool, reader, stride, CLIENT, 1, null).moveTo(kept, 0);
 
         long before = threads.getCurrentThreadAllocatedBytes();
-        Recall recall = Recall.search(pool, reader, stride, CLIENT, 1);
+        Recall recall = Recall.search(pool, reader, stride, CLIENT, 1, null);
         recall.moveTo(kept, 8);
         long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - before;
 
