@@ -11,3 +11,7 @@
 **Test.** `RecallTest.searchLeavesNoCopiesOfMessagesOnTheHeap`.
 
 **Cost.** 8 MiB outside the heap, and half a MiB for each search that has been under way at once.
+
+**A twin that never caught up.** The same check paused one of two twins for 300 ms at 200,000 messages a second, and it fell behind for good. Each look-up read its segment from the start for 256 KiB of messages,
+while the connection waited. A search now reads on from the last one's end, and the next run is read ahead once a client has retried two numbers of this one. The twin is level again within two seconds.
+Tests: `RecallTest.searchThatGoesOnFromTheLastReadsNothingBeforeThat`, `OldRetryTest.retriesOfOneNumberAfterAnotherHaveTheNextRunReadAhead`. One run may be read in vain.

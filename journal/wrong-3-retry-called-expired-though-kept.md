@@ -19,3 +19,6 @@ for its peers before it says so (`MissingOrExpiredTest.retryIsNotCalledMissingFo
 **The rest.** The leader now searches its peers' archives for what it lacks, by reading strides from their feeds (`PeerRecalls`). The search is the same code as its own, turned into steps that each ask for a stride.
 `MISSING` is left for when no peer supplies it either. A node has one more thread, and does one such search at a time, which reads up to a segment and a stride for each step of the bisection.
 Tests: `MissingOrExpiredTest.leaderThatKeepsLessThanItsPeersComparesARetryWithTheirCopy`. The test that demanded `MISSING` there now demands it while the peers' reads hang.
+
+An independent check of 20dc3a8 also saw the waits of 2 s add up, one for each client of a connection, until its other messages timed out. There is now one wait for all, and peers that have failed are left alone for
+3 s (`MissingOrExpiredTest.waitsBeforeRetriesAreCalledMissingDoNotAddUp`).

@@ -188,6 +188,25 @@ class MissingOrExpiredTest {
     }
 
     @Test
+    void waitsBeforeRetriesAreCalledMissingDoNotAddUp() {
+        cluster = new Disaster(1, 3, false);
+        cluster.sites.forEach(site -> restart(site, (site.id == 0 ? 12L : 1000L) * SEGMENT, true));
+        List<Integer> clients = List.of(2, 3, 4, 5);
+        clients.forEach(client -> cluster.writer(client).publish(1));
+        publish();
+        letTheFirstNodeLead();
+        cluster.sites.forEach(site -> site.hold("disk-reader", site.id == 0 ? 0 : 3600 * SECOND));
+        assertThat(retryOfTheFirstNumber()).containsExactly(Failure.MISSING);
+        long startedNs = cluster.world.nowNs();
+
+        assertThat(clients)
+                .allMatch(client ->
+                        cluster.writer(client).retry(1, "other").failures.contains(Failure.MISSING));
+
+        assertThat(cluster.world.nowNs() - startedNs).isLessThan(3 * SECOND);
+    }
+
+    @Test
     void holeInTheStoreFailsOnlyTheRetriesWhoseFirstCopyIsInIt() {
         publishWithColdTier();
         long middle = acknowledged.lastKey() / SEGMENT / 2 * SEGMENT;
@@ -240,6 +259,10 @@ class MissingOrExpiredTest {
 
     private void leadWithTheSmallestArchive() {
         publishWithBudgets(12, 1000, 1000);
+        letTheFirstNodeLead();
+    }
+
+    private void letTheFirstNodeLead() {
         while (!cluster.sites.getFirst().is(NodeState.Role.LEADER)) {
             cluster.sites.stream()
                     .filter(site -> site.is(NodeState.Role.LEADER))
