@@ -161,9 +161,9 @@ public final class Ledger implements Appender.Checkpoints {
     public void clear(long start) {
         byId.clear();
         clients.clear();
+        revokedKeys.onDropped(revoked.toLongArray());
         freed.clear();
         unused = 0;
-        revokedKeys.onDropped(revoked.toLongArray());
         revoked.clear();
         uncommittedRevocations.clear();
         epochs.clear();
