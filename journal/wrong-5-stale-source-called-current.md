@@ -15,4 +15,16 @@ from the offer's time, so waiting in a socket uses it up. A relay's offers also 
 **Test.** `CurrentSourceTest`.
 
 **Cost.** 16 more bytes in a `Heartbeat`, 2 in an `Offer`, and 32 more in a relay's. A source that trails by more than the lease is no longer current, however few bytes that is, though each relay
-is allowed the time between two offers: an independent check found that five hops used up a lease of 120 ms. `From.LIVE` can still be as old as the lease and those allowances. A ring of more than eight relays is broken only when its lease runs out, again and again.
+is allowed the time between two offers: an independent check found that five hops used up a lease of 120 ms. A ring of more than eight relays is broken only when its lease runs out, again and again.
+
+## The rest of it: a lease is no proof
+
+**How it showed.** A follower, relay or leader that had just been cut off stayed current until its lease ended, so `From.LIVE` and `messageCount` could still be four election timeouts in the past.
+
+**Fix.** Raft's read index. The lease now only says which source is worth reading. Each source publishes a time by its own clock, and a position that covers all that was committed before
+that time. A live start, through a feed or shared memory, waits until that time is later than its question. On the leader the time is that of the last heartbeat which a majority answered. Each hop
+turns it into the time of its own last report or demand that had been answered by then (`CausalClock`), so no clock's rate matters. It rides on the messages that are sent anyway, so a crowd that starts costs the leader nothing.
+
+**Test.** The four tests of `CurrentSourceTest` with a source that has just been cut off or deposed. The simulator holds every live reader of every run to it.
+
+**Cost.** A live start and `messageCount` take about three heartbeats, and 40 ms for each relay. Heartbeats are at most 50 ms apart. 16 more bytes in a `Heartbeat`, and 2 in an `Offer`.

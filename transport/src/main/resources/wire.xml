@@ -99,6 +99,7 @@
     <!-- Narrow, as a crowd's offers take much of a thin link. -->
     <field name="expiredSegments" id="12" type="int32"/>
     <field name="currentForMs" id="13" type="int16"/>
+    <field name="confirmedAgoMs" id="14" type="int16" description="The commit covers all that was committed until so long before timeNs; negative if that is not known"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>
@@ -145,6 +146,8 @@
     <field name="owesComparison" id="11" type="int8" description="The log has yet to be compared with the cold tier, so no client's request is taken"/>
     <field name="receiversTimeNs" id="20" type="int64" description="The least that the receiver's clock can show when this is sent"/>
     <field name="currentForNs" id="21" type="int64"/>
+    <field name="reportEchoNs" id="30" type="int64" description="The time in the receiver's last report"/>
+    <field name="confirmedNs" id="31" type="int64" description="The time in the latest heartbeat that a majority has answered"/>
   </sbe:message>
   <sbe:message name="Report" id="32" description="To the core: what is synced">
     <field name="sender" id="1" type="int32"/>

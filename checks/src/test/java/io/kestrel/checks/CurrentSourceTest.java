@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Message;
+import io.kestrel.client.NodeState;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Upstream;
 import io.kestrel.client.Via;
@@ -26,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source that is stale does not pass for current, and readers do not stay with one that supplies nothing. All times are virtual. */
@@ -71,7 +73,6 @@ class CurrentSourceTest implements Subscriber.Handler {
         requireStartsAtTheEnd(subscriber);
     }
 
-    @KnownIssue("wrong-5")
     @Test
     void liveStartAtAFollowerThatHasJustBeenCutOffIsNotInThePast() {
         rig.world.runFor(SECOND);
@@ -81,6 +82,50 @@ class CurrentSourceTest implements Subscriber.Handler {
         sender.publish(3);
 
         requireStartsAtTheEnd(subscribe(followerHost, From.LIVE, Via.SHM, rig.cluster.feedAddress(follower)));
+    }
+
+    @Test
+    void norIsOneOverUdp() {
+        rig.world.runFor(SECOND);
+        Machine leader = rig.hosts.get(rig.leader());
+        rig.fabric.cut(leader, followerHost);
+        rig.world.after(50 * MS, () -> rig.fabric.mend(leader, followerHost));
+        sender.publish(3);
+
+        requireStartsAtTheEnd(subscribe(rig.outside, From.LIVE, Via.UDP, rig.cluster.feedAddress(follower)));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SHM", "UDP"})
+    void liveStartBehindARelayThatHasJustBeenCutOffIsNotInThePast(Via via) {
+        Machine parent = rig.fabric.addMachine();
+        Machine child = rig.fabric.addMachine();
+        rig.await("the parent is current", startRelay(parent)::isCurrent);
+        startRelay(child, parent.address(RELAY_PORT));
+        rig.world.runFor(2 * SECOND);
+        rig.hosts.forEach(node -> rig.fabric.cut(node, parent));
+        rig.world.after(60 * MS, () -> rig.hosts.forEach(node -> rig.fabric.mend(node, parent)));
+        sender.publish(3);
+
+        requireStartsAtTheEnd(subscribe(child, From.LIVE, via, child.address(RELAY_PORT)));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SHM", "UDP"})
+    void liveStartAtALeaderThatHasJustBeenDeposedIsNotInThePast(Via via) {
+        rig.world.runFor(SECOND);
+        int old = rig.leader();
+        Machine host = rig.hosts.get(old);
+        rig.hosts.forEach(other -> rig.fabric.cut(other, host));
+        rig.hosts.forEach(other -> rig.fabric.cut(host, other));
+        sender.publish(3);
+        assertThat(rig.nodes[old].state().role()).isEqualTo(NodeState.Role.LEADER);
+        rig.world.after(SECOND, () -> {
+            rig.hosts.forEach(other -> rig.fabric.mend(other, host));
+            rig.hosts.forEach(other -> rig.fabric.mend(host, other));
+        });
+
+        requireStartsAtTheEnd(subscribe(host, From.LIVE, via, rig.cluster.feedAddress(old)));
     }
 
     @Test
@@ -153,6 +198,8 @@ class CurrentSourceTest implements Subscriber.Handler {
                         .mapToLong(node -> node.counters().get(Counter.SUBSCRIBERS))
                         .sum())
                 .isEqualTo(1);
+        Subscriber subscriber = subscribe(parent, From.LIVE, Via.SHM, parent.address(RELAY_PORT));
+        assertThat(rig.world.runUntil(subscriber::isLocated, 500 * MS)).isTrue();
     }
 
     @ParameterizedTest

@@ -38,7 +38,10 @@ final class Rig {
 
     private static final long PATIENCE_NS = 20 * World.SECOND;
 
-    final World world = new World(1, Boolean.getBoolean("sim.trace") ? System.err::println : null);
+    /** A test should hold for any seed, which {@code -Dsim.seed} lets one try. */
+    final World world =
+            new World(Long.getLong("sim.seed", 1), Boolean.getBoolean("sim.trace") ? System.err::println : null);
+
     final Fabric fabric = new Fabric(world, 50 * World.US);
     final Key nodeKey = Key.found(42, world.random());
     final List<Machine> hosts =

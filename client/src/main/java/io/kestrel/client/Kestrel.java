@@ -122,7 +122,7 @@ public final class Kestrel implements AutoCloseable {
     }
 
     /**
-     * How many messages the stream has had, as a node or relay that is in touch with the leader knows it. {@link
+     * How many messages the stream has had, counting all that were acknowledged or delivered before this call. {@link
      * From#number} of one more is then the next to come.
      *
      * @throws KestrelException if nothing answers within the timeout

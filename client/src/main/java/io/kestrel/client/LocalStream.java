@@ -135,6 +135,12 @@ final class LocalStream implements AutoCloseable {
         return nowNs - tendedNs;
     }
 
+    /** Leaves the reader time to ask over UDP before it looks here again. */
+    void closeForAWhile(long nowNs) {
+        close();
+        retryDueNs = nowNs + RETRY_NS;
+    }
+
     @Override
     public void close() {
         if (region != null) {

@@ -59,6 +59,9 @@ final class Source {
     /** What was left of its lease then. */
     long currentForNs;
 
+    /** All that the cluster had committed before this time, by this host's clock, is before {@link #commit}. */
+    long confirmedNs = Long.MIN_VALUE;
+
     /** The reader is a relay, and this source takes the stream from it. */
     boolean isDownstream;
     /** Its last offer was of another history than the reader's. */
@@ -75,6 +78,8 @@ final class Source {
 
     /** Its last answer to the present search was that the place is missing. */
     boolean missesPlace;
+
+    private final CausalClock exchanges = new CausalClock();
 
     /** Since when an answer has been owed; {@link Long#MAX_VALUE} if none is. */
     private long askedSinceNs = Long.MAX_VALUE;
@@ -111,6 +116,7 @@ final class Source {
     void onSession(Session opened, long nowNs) {
         session = opened;
         serial = 0;
+        exchanges.forget();
         onAnswer();
         askSoon(nowNs);
     }
@@ -157,6 +163,10 @@ final class Source {
         clock.onAnswer(offer.echoNs(), offer.timeNs(), nowNs);
         offeredNs = clock.toLocalNs(offer.timeNs());
         currentForNs = TimeUnit.MILLISECONDS.toNanos(offer.currentForMs());
+        exchanges.onAnswer(offer.echoNs(), offer.timeNs());
+        confirmedNs = offer.confirmedAgoMs() < 0
+                ? Long.MIN_VALUE
+                : exchanges.localNsBefore(offer.timeNs() - TimeUnit.MILLISECONDS.toNanos(offer.confirmedAgoMs()));
     }
 
     /** Tells it to forget this reader. */

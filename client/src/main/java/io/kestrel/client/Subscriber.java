@@ -75,6 +75,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private final NanoClock clock;
+    private final long createdNs;
     private final long standstillNs;
     private final From from;
     private final Via via;
@@ -108,7 +109,9 @@ public final class Subscriber implements AutoCloseable {
         Geometry geometry = cluster.settings().geometry();
         this.standstillNs = 4 * cluster.settings().electionTimeoutNs();
         this.from = from;
-        this.polledNs = clock.nanoTime();
+        this.createdNs = clock.nanoTime();
+        this.polledNs = createdNs;
+        this.busyNs = createdNs;
         this.via = options.via();
         this.upstreams = () -> new Upstream(
                 host,
@@ -307,16 +310,8 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private int locate(long nowNs) {
-        if (from.kind() == From.Kind.LIVE && local.tryAttach(-1, false, nowNs)) {
-            enter(local.laterHistory(nowNs));
-            long commit = local.terms().commit();
-            if (local.terms().isCurrent(nowNs) && local.isOfOwnHistory()) {
-                start(Place.at(commit));
-                stopUpstream();
-            } else {
-                local.close();
-            }
-            return 1;
+        if (from.kind() == From.Kind.LIVE && (local.terms() != null || local.tryAttach(-1, false, nowNs))) {
+            return locateInMemory(nowNs);
         }
         if (from.kind() == From.Kind.LIVE && via == Via.SHM) {
             return 0;
@@ -327,6 +322,25 @@ public final class Subscriber implements AutoCloseable {
         }
         start(place);
         upstream.follow(ring, place.batch(), nowNs);
+        return 1;
+    }
+
+    /** Waits for a confirmation that is later than this subscriber, as a feed does for one that asks it. */
+    private int locateInMemory(long nowNs) {
+        enter(local.laterHistory(nowNs));
+        TermBuffers terms = local.terms();
+        long confirmedNs = terms.confirmedNs();
+        long end = terms.confirmedEnd();
+        boolean isByAnotherClock = confirmedNs > clock.nanoTime();
+        if (isByAnotherClock || !terms.isCurrent(nowNs) || !local.isOfOwnHistory()) {
+            local.closeForAWhile(nowNs);
+            return 1;
+        }
+        if (confirmedNs <= createdNs) {
+            return 0;
+        }
+        start(Place.at(end));
+        stopUpstream();
         return 1;
     }
 

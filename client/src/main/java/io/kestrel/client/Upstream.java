@@ -208,6 +208,11 @@ public final class Upstream implements AutoCloseable {
         return source.offeredNs + Math.min(leaseNs, source.currentForNs + allowanceNs);
     }
 
+    /** All that the cluster had committed before this time, by this host's clock, is before {@link #commit}. */
+    public long confirmedNs() {
+        return scout.active().confirmedNs;
+    }
+
     /** Whether the source is answering, and has what is needed or may yet get it. */
     public boolean isServed() {
         return judge().fitness().compareTo(Source.Fitness.STALE) >= 0;

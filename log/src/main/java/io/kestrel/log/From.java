@@ -8,7 +8,7 @@ public record From(Kind kind, long value) {
     /** The oldest message that is kept. */
     public static final From START = new From(Kind.START, 0);
 
-    /** Whatever is committed next. */
+    /** Whatever is committed next. Nothing that was acknowledged or delivered before the subscriber was made is delivered, so it waits for a majority to confirm the leader. */
     public static final From LIVE = new From(Kind.LIVE, 0);
 
     /** The order is part of the wire format. */

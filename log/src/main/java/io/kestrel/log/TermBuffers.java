@@ -18,6 +18,8 @@ public final class TermBuffers {
     private static final int COMMIT = 256;
     private static final int CURRENT_UNTIL = 384;
     private static final int SERVED_UNTIL = 392;
+    private static final int CONFIRMED_TIME = 400;
+    private static final int CONFIRMED_END = 408;
     private static final int HISTORY_ID = 512;
     private static final int HISTORY = 520;
     private static final int COMMIT_TIMES = 960;
@@ -46,6 +48,7 @@ public final class TermBuffers {
         TermBuffers buffers = new TermBuffers(region, termBytes);
         buffers.markCurrentUntil(Long.MIN_VALUE);
         buffers.markServedUntil(Long.MIN_VALUE);
+        buffers.forgetConfirmation();
         region.putInt(TERM_BYTES, termBytes);
         region.putLongRelease(MAGIC, MAGIC_AND_VERSION);
         return buffers;
@@ -107,6 +110,18 @@ public final class TermBuffers {
         return Math.max(nowNs, header.getLongVolatile(CURRENT_UNTIL)) - nowNs;
     }
 
+    /**
+     * All that the cluster had committed before this time, by the writer's monotonic clock, is before {@link #confirmedEnd},
+     * which must be read after this. A majority has confirmed the leader since then.
+     */
+    public long confirmedNs() {
+        return header.getLongVolatile(CONFIRMED_TIME);
+    }
+
+    public long confirmedEnd() {
+        return header.getLongVolatile(CONFIRMED_END);
+    }
+
     /** Whether the writer is a relay that is alive and has a source, however far it trails. */
     public boolean isServed(long nowNs) {
         return nowNs < header.getLongVolatile(SERVED_UNTIL);
@@ -126,6 +141,7 @@ public final class TermBuffers {
     }
 
     public void setHistory(History history) {
+        forgetConfirmation();
         header.putLongVolatile(HISTORY_ID, BEING_CHANGED);
         VarHandle.storeStoreFence();
         history.write(header, HISTORY);
@@ -161,6 +177,7 @@ public final class TermBuffers {
     /** Forgets the contents. Nothing is deliverable until the next {@link #publish}. */
     public void restartAt(long position) {
         markCurrentUntil(Long.MIN_VALUE);
+        forgetConfirmation();
         header.putLongVolatile(COMMIT, 0);
         header.putLongVolatile(FLOOR, position);
         VarHandle.storeStoreFence();
@@ -176,5 +193,17 @@ public final class TermBuffers {
 
     public void markCurrentUntil(long deadlineNs) {
         header.putLongRelease(CURRENT_UNTIL, deadlineNs);
+    }
+
+    /** What has been published is all that the cluster had committed before that time, or more. */
+    public void markConfirmed(long timeNs) {
+        if (timeNs > header.getLong(CONFIRMED_TIME)) {
+            header.putLongRelease(CONFIRMED_END, commit());
+            header.putLongRelease(CONFIRMED_TIME, timeNs);
+        }
+    }
+
+    private void forgetConfirmation() {
+        header.putLongVolatile(CONFIRMED_TIME, Long.MIN_VALUE);
     }
 }

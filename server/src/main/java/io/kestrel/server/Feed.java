@@ -49,6 +49,7 @@ final class Feed implements Worker {
     /** About a quarter of what the thread can send. */
     private static final long BUSY_BYTES_PER_SWEEP = 20 << 20;
 
+    private static final long MILLISECOND_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MOVING_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long BUDGET_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -209,7 +210,7 @@ final class Feed implements Worker {
         if (gathers()) {
             return Math.min(outlets.gatherNs(), BUDGET_WAIT_NS);
         }
-        return outlets.anyIsWaiting(terms.commit()) ? BUDGET_WAIT_NS : SWEEP_NS;
+        return searches.awaitsConfirmation() || outlets.anyIsWaiting(terms.commit()) ? BUDGET_WAIT_NS : SWEEP_NS;
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
@@ -238,7 +239,7 @@ final class Feed implements Worker {
             outlets.close(outlet);
             return true;
         }
-        return type == SeekDecoder.TEMPLATE_ID && searches.onSeek(outlet, nowNs);
+        return type == SeekDecoder.TEMPLATE_ID && searches.onSeek(outlet, clock.nanoTime());
     }
 
     /** Whether what is sent to that reader is scheduled on the node's link. */
@@ -265,10 +266,15 @@ final class Feed implements Worker {
         if (history == null) {
             return;
         }
-        // In this order, so that the known position was committed by that time, and the lease is for no later a commit.
+        // In this order, so that the known position was committed by that time, and neither the lease nor the
+        // confirmation is for a later commit.
         long knownCommit = terms.commitTimes().end();
+        long confirmedNs = terms.confirmedNs();
+        long confirmedEnd = terms.confirmedEnd();
         long timeNs = clock.nanoTime();
         long currentForNs = terms.currentForNs(timeNs);
+        long commit = terms.commit();
+        boolean isConfirmed = commit >= confirmedEnd && confirmedNs > timeNs - Short.MAX_VALUE * MILLISECOND_NS;
         int flags = (currentForNs > 0 ? Feeds.CURRENT : 0)
                 | (leads() ? Feeds.LEADING : 0)
                 | (outlet.isStuck() ? Feeds.STUCK : 0)
@@ -279,7 +285,7 @@ final class Feed implements Worker {
         wire.begin(offer)
                 .session(outlet.session.id())
                 .oldest(oldestFor(outlet.session))
-                .commit(terms.commit())
+                .commit(commit)
                 .sent(outlet.sent())
                 .serial(++serial)
                 .flow(outlet.flow)
@@ -288,6 +294,7 @@ final class Feed implements Worker {
                 .knownCommit(knownCommit)
                 .timeNs(timeNs)
                 .currentForMs((short) Math.min(Short.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(currentForNs)))
+                .confirmedAgoMs((short) (isConfirmed ? Math.ceilDiv(timeNs - confirmedNs, MILLISECOND_NS) : -1))
                 .echoNs(echoNs)
                 .expiredSegments((int)
                         Math.floorDiv(archive.expiredEnd(), reader.geometry().segmentBytes()));

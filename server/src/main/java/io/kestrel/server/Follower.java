@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.Retention;
+import io.kestrel.client.CausalClock;
 import io.kestrel.client.RemoteClock;
 import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Election;
@@ -58,6 +59,7 @@ final class Follower {
     private final WantEncoder want = new WantEncoder();
     private final BaseDelay heartbeatDelay = new BaseDelay();
     private final RemoteClock leadersClock = new RemoteClock();
+    private final CausalClock exchanges = new CausalClock();
     private final ReadLease lease = new ReadLease();
     private final CommitAges commitAges;
     private final long replicatorAddress;
@@ -161,7 +163,11 @@ final class Follower {
         if (heartbeat.incarnation() == election.incarnation()) {
             leadersClock.onAnswer(heartbeat.receiversTimeNs(), heartbeat.timeNs(), sentNs);
             sentNs = leadersClock.toLocalNs(heartbeat.timeNs());
-            lease.offer(heartbeat.commit(), heartbeat.receiversTimeNs() + heartbeat.currentForNs());
+            exchanges.onAnswer(heartbeat.reportEchoNs(), heartbeat.timeNs());
+            lease.offer(
+                    heartbeat.commit(),
+                    heartbeat.receiversTimeNs() + heartbeat.currentForNs(),
+                    exchanges.localNsBefore(heartbeat.confirmedNs()));
         }
         if (heartbeat.commit() > replica.terms.commitTimes().end()) {
             replica.terms.commitTimes().record(heartbeat.commit(), sentNs);
@@ -215,9 +221,8 @@ final class Follower {
         if (stage != Stage.MATCHING) {
             replica.commitTo(leaderCommit);
             seekStanding();
-            long currentUntilNs = lease.reach(replica.terms.commit(), nowNs);
-            if (currentUntilNs > nowNs && replica.hasStanding()) {
-                replica.terms.markCurrentUntil(currentUntilNs);
+            if (replica.hasStanding()) {
+                lease.passOn(replica.terms, nowNs);
             }
         }
         boolean synced = stage != Stage.MATCHING && replica.durable() != toldDurable;

@@ -29,6 +29,8 @@ final class Leader {
     private static final int TIMEOUTS_WITHOUT_MAJORITY = 4;
     private static final int TIMEOUTS_WITHOUT_ADMISSION = 20;
     private static final long MIN_HEARTBEAT_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** A live subscriber's start waits for about three heartbeats, however long the election timeout is. */
+    private static final long MAX_HEARTBEAT_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final long STAMP_GAP_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(1);
@@ -61,6 +63,9 @@ final class Leader {
     /** Each follower's monotonic clock less this node's, or less than that by the delay of its last report. */
     private final long[] clockOffsetsNs;
 
+    /** The time in each follower's last report, by its own clock. */
+    private final long[] reportTimesNs;
+
     private final CommitAges commitAges;
     private final Retention retention;
 
@@ -88,6 +93,7 @@ final class Leader {
         this.node = node;
         this.replica = parts.replica();
         this.clockOffsetsNs = new long[node.cluster().size()];
+        this.reportTimesNs = new long[node.cluster().size()];
         this.commitAges = new CommitAges(replica.terms.commitTimes());
         this.retention = parts.retention();
         this.custody = parts.custody();
@@ -163,6 +169,7 @@ final class Leader {
         quorum.onSaved(sender, report.incarnation(), report.admissionsSaved());
         if (report.incarnation() == quorum.incarnation(sender)) {
             clockOffsetsNs[sender] = report.timeNs() - nowNs;
+            reportTimesNs[sender] = report.timeNs();
         }
         numberVouched(sender, report.incarnation(), Vouching.of(report.vouching()), report.admission());
         numberAdmission(sender);
@@ -295,7 +302,7 @@ final class Leader {
 
     private void beat(long nowNs) {
         heartbeatNs = nowNs;
-        heartbeatDueNs = nowNs + timeoutNs / HEARTBEATS_PER_TIMEOUT;
+        heartbeatDueNs = nowNs + Math.min(MAX_HEARTBEAT_GAP_NS, timeoutNs / HEARTBEATS_PER_TIMEOUT);
         if (quorum.heardNs(nowNs) < nowNs - TIMEOUTS_WITHOUT_MAJORITY * timeoutNs) {
             LOG.warn("Node {} gives up epoch {}: no majority in good standing answers", node.id(), reign.epoch);
             node.counters().increment(Counter.QUORUMS_LOST);
@@ -308,8 +315,10 @@ final class Leader {
             return;
         }
 
-        long currentForNs = Math.max(nowNs, confirmedNs(nowNs) + SharedStream.leaseNs(node.settings())) - nowNs;
+        long confirmedNs = confirmedNs(nowNs);
+        long currentForNs = Math.max(nowNs, confirmedNs + SharedStream.leaseNs(node.settings())) - nowNs;
         if (currentForNs > 0 && replica.hasStanding()) {
+            replica.terms.markConfirmed(replica.terms.commit() >= replica.commit() ? confirmedNs : Long.MIN_VALUE);
             replica.terms.markCurrentUntil(nowNs + currentForNs);
         }
         compareClocks();
@@ -331,6 +340,8 @@ final class Leader {
                         .reportQueueNs(reportQueuesNs[peer])
                         .receiversTimeNs(nowNs + clockOffsetsNs[peer])
                         .currentForNs(currentForNs)
+                        .reportEchoNs(reportTimesNs[peer])
+                        .confirmedNs(confirmedNs)
                         .mayOverdraw(Wire.flag(room.mustOverdraw(peer, replica.end())))
                         .owesComparison(Wire.flag(coldTierCheck.isOwed()));
                 reportQueuesNs[peer] = -1;

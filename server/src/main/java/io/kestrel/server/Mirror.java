@@ -166,12 +166,9 @@ final class Mirror implements Worker {
         } else if (upstream.goneBefore() >= 0) {
             locateAgain();
         } else if (upstream.isCurrent()) {
-            lease.offer(upstream.commit(), upstream.currentUntilNs(leaseNs));
+            lease.offer(upstream.commit(), upstream.currentUntilNs(leaseNs), upstream.confirmedNs());
         }
-        long currentUntilNs = lease.reach(terms.commit(), nowNs);
-        if (currentUntilNs > nowNs) {
-            terms.markCurrentUntil(currentUntilNs);
-        }
+        lease.passOn(terms, nowNs);
         feed.absence.setSourceIsInTouch(upstream.isInTouch());
         // A source that has more and supplies none of it serves nobody, and the readers on this host may do better.
         boolean getsOn = work > 0 || upstream.commit() <= chain.position();

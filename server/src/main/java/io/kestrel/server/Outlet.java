@@ -33,6 +33,8 @@ final class Outlet implements Outflow.Source {
     final Session session;
     long heardNs;
     int flow;
+    /** It has asked where the stream ends, and has had no answer yet. */
+    boolean awaitsEnd;
 
     private final Feed feed;
     private final Outflow outflow = new Outflow();

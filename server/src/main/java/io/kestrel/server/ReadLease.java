@@ -1,32 +1,50 @@
 package io.kestrel.server;
 
+import io.kestrel.log.TermBuffers;
+
 /**
- * Until when a follower or a relay may call itself current. A leader's lease runs from when a majority last confirmed it,
+ * What a follower or a relay may say about the end of the stream. A leader's lease runs from when a majority last confirmed it,
  * and is passed on with the commit position of that moment. It holds here once that position has been reached. Nobody
  * on the way renews it, so it ages in every queue. A relay adds only the time between two offers.
+ *
+ * <p>The lease only says which source is worth reading. Where the stream ends rests on the confirmation itself, which is
+ * passed on with it, as Raft's read index is.
  */
 final class ReadLease {
-    private long latestCommit;
-    private long latestUntilNs = Long.MIN_VALUE;
-    /** An earlier offer, which is kept until it is reached. On a busy stream the latest never is. */
-    private long awaitedCommit;
+    private static final class Offer {
+        long commit;
+        long untilNs = Long.MIN_VALUE;
+        long confirmedNs = Long.MIN_VALUE;
 
-    private long awaitedUntilNs = Long.MIN_VALUE;
-
-    /** Whoever has the stream up to that position is current until that time, by this host's clock. */
-    void offer(long commit, long untilNs) {
-        latestCommit = commit;
-        latestUntilNs = untilNs;
+        void set(long newCommit, long newUntilNs, long newConfirmedNs) {
+            commit = newCommit;
+            untilNs = newUntilNs;
+            confirmedNs = newConfirmedNs;
+        }
     }
 
-    /** Returns until when a copy that reaches that position is current, or {@link Long#MIN_VALUE} if there is no news. */
-    long reach(long position, long nowNs) {
-        long untilNs =
-                position >= latestCommit ? latestUntilNs : position >= awaitedCommit ? awaitedUntilNs : Long.MIN_VALUE;
-        if (position >= awaitedCommit || awaitedUntilNs <= nowNs) {
-            awaitedCommit = latestCommit;
-            awaitedUntilNs = latestUntilNs;
+    private final Offer latest = new Offer();
+    /** An earlier offer, which is kept until it is reached. On a busy stream the latest never is. */
+    private final Offer awaited = new Offer();
+
+    /**
+     * Whoever has the stream up to that position is current until {@code untilNs}, and has all that was committed before
+     * {@code confirmedNs}. Both are by this host's clock.
+     */
+    void offer(long commit, long untilNs, long confirmedNs) {
+        latest.set(commit, untilNs, confirmedNs);
+    }
+
+    /** Tells the readers of those buffers what holds, now that they reach as far as they do. */
+    void passOn(TermBuffers terms, long nowNs) {
+        long position = terms.commit();
+        Offer reached = position >= latest.commit ? latest : awaited;
+        if (position >= reached.commit && reached.untilNs > nowNs) {
+            terms.markConfirmed(reached.confirmedNs);
+            terms.markCurrentUntil(reached.untilNs);
         }
-        return untilNs > nowNs ? untilNs : Long.MIN_VALUE;
+        if (position >= awaited.commit || awaited.untilNs <= nowNs) {
+            awaited.set(latest.commit, latest.untilNs, latest.confirmedNs);
+        }
     }
 }

@@ -6,8 +6,10 @@ import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.replay.ReadRequest;
 import io.kestrel.transport.wire.FoundEncoder;
 import io.kestrel.transport.wire.SeekDecoder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
 /** Tells a feed's readers where to start. Each has one search at a time, and asks again if it gets no answer. */
 final class Searches {
@@ -15,28 +17,36 @@ final class Searches {
 
     private record Search(Outlet outlet, int request, From from, ReadRequest<Place> lookup) {}
 
+    private record LiveStart(Outlet outlet, int request, long history, long askedNs) {}
+
     private final Feed feed;
     private final ArchiveReader archive;
     private final List<Search> pending = new ArrayList<>();
+    private final Queue<LiveStart> liveStarts = new ArrayDeque<>();
 
     Searches(Feed feed, ArchiveReader archive) {
         this.feed = feed;
         this.archive = archive;
     }
 
-    /** Takes the open datagram. Returns false if it is malformed. */
+    /** Takes the open datagram, which came no later than that time. Returns false if it is malformed. */
     boolean onSeek(Outlet outlet, long nowNs) {
         SeekDecoder seek = new SeekDecoder();
         From.Kind[] kinds = From.Kind.values();
         if (!feed.wire.read(seek) || seek.kind() < 0 || seek.kind() >= kinds.length) {
             return false;
         }
-        if (hasRoomFor(outlet) && seek.history() == feed.terms.historyId()) {
-            From from = new From(kinds[seek.kind()], seek.value());
-            ReadRequest<Place> lookup = from.kind() == From.Kind.LIVE
-                    ? ReadRequest.done(Place.at(feed.terms.commit()))
-                    : archive.find(from, feed.network());
-            Search search = new Search(outlet, seek.request(), from, lookup);
+        if (seek.history() != feed.terms.historyId()) {
+            return true;
+        }
+        From from = new From(kinds[seek.kind()], seek.value());
+        if (from.kind() == From.Kind.LIVE) {
+            if (!outlet.awaitsEnd) {
+                outlet.awaitsEnd = true;
+                liveStarts.add(new LiveStart(outlet, seek.request(), seek.history(), nowNs));
+            }
+        } else if (hasRoomFor(outlet)) {
+            Search search = new Search(outlet, seek.request(), from, archive.find(from, feed.network()));
             if (!answer(search, nowNs)) {
                 pending.add(search);
             }
@@ -44,7 +54,15 @@ final class Searches {
         return true;
     }
 
+    /** Nothing wakes the feed when a confirmation comes. */
+    boolean awaitsConfirmation() {
+        return !liveStarts.isEmpty();
+    }
+
     void poll(long nowNs) {
+        while (!liveStarts.isEmpty() && answer(liveStarts.element(), nowNs)) {
+            liveStarts.remove().outlet.awaitsEnd = false;
+        }
         for (int i = 0; i < pending.size(); ) {
             if (answer(pending.get(i), nowNs)) {
                 pending.remove(i);
@@ -59,26 +77,46 @@ final class Searches {
                 && pending.stream().filter(search -> !search.lookup.isCold()).count() < MAX_PENDING;
     }
 
-    /** Only a current source knows where the stream ends. A time that has not come yet is found there. */
+    /**
+     * As with Raft's read index, the end of the stream is told only once a majority has confirmed the leader after the
+     * question came. A source that has just been cut off gets no confirmation, and declines when its lease ends.
+     */
+    private boolean answer(LiveStart start, long nowNs) {
+        boolean isConfirmed = feed.terms.confirmedNs() > start.askedNs;
+        long end = feed.terms.confirmedEnd();
+        boolean mayKnow = feed.terms.isCurrent(nowNs) && feed.terms.historyId() == start.history;
+        if (mayKnow && !isConfirmed) {
+            return false;
+        }
+        send(start.outlet, start.request, mayKnow ? Place.at(end) : Place.failure(Place.Result.UNAVAILABLE, 0));
+        return true;
+    }
+
+    /** A time that has not come yet is found at the end of a current source. That may be early, as the reader goes by the stamps. */
     private boolean answer(Search search, long nowNs) {
         if (!search.lookup.isDone()) {
             return false;
         }
         Place place = search.lookup.result();
-        From.Kind kind = search.from.kind();
-        boolean aboutEnd = kind == From.Kind.LIVE || place.result() == Place.Result.AHEAD;
+        if (place.result() == Place.Result.AHEAD) {
+            if (!feed.terms.isCurrent(nowNs) || feed.terms.commit() == 0) {
+                place = Place.failure(Place.Result.UNAVAILABLE, 0);
+            } else if (search.from.kind() == From.Kind.TIME) {
+                place = Place.at(place.position());
+            }
+        }
+        send(search.outlet, search.request, place);
+        return true;
+    }
 
-        boolean knowsEnd = feed.terms.isCurrent(nowNs) && feed.terms.commit() != 0;
-        boolean unfit = aboutEnd && !knowsEnd;
-        place = aboutEnd && kind == From.Kind.TIME ? Place.at(place.position()) : place;
+    private void send(Outlet outlet, int request, Place place) {
         feed.wire
                 .begin(new FoundEncoder())
-                .session(search.outlet.session.id())
+                .session(outlet.session.id())
                 .batch(place.batch())
                 .position(place.position())
-                .request(search.request)
-                .result((unfit ? Place.Result.UNAVAILABLE : place.result()).ordinal());
-        search.outlet.session.send(feed.wire, feed.socket);
-        return true;
+                .request(request)
+                .result(place.result().ordinal());
+        outlet.session.send(feed.wire, feed.socket);
     }
 }

@@ -16,6 +16,8 @@ public final class Reading implements Subscriber.Handler {
     private final Chronicle chronicle;
     private final From from;
     private final String name;
+    /** How many messages were known to be committed when the subscriber was made. */
+    private final int past;
 
     /** The index of the entry that must come next; negative until the start is known. */
     private int next = -1;
@@ -27,6 +29,7 @@ public final class Reading implements Subscriber.Handler {
         this.chronicle = chronicle;
         this.from = from;
         this.name = name;
+        this.past = chronicle.entries().size();
     }
 
     public boolean hasReachedTheEnd() {
@@ -97,6 +100,11 @@ public final class Reading implements Subscriber.Handler {
     /** Only a reader from the start, or from a time, may begin later than it asked, and only past what has expired. */
     private void start(long position) {
         int found = chronicle.firstEntry(entry -> entry.position() >= position);
+        if (from.kind() == From.Kind.LIVE && found < past) {
+            throw new Violation(
+                    "%s starts at %d, before %s",
+                    this, position, chronicle.entries().get(past - 1));
+        }
         next = switch (from.kind()) {
             case LIVE -> found;
             case POSITION, NUMBER -> firstWanted();
