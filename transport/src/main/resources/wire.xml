@@ -83,6 +83,7 @@
     <field name="borrows" id="6" type="int8"/>
     <field name="history" id="7" type="int64"/>
     <field name="timeNs" id="8" type="int64"/>
+    <field name="wasAway" id="9" type="int8" description="What this acknowledges may have waited for the reader, so it times no round trip"/>
   </sbe:message>
   <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its path, if it is a relay, and its history">
     <field name="session" id="1" type="int64"/>

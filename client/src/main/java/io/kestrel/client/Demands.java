@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 final class Demands {
     private static final long MIN_STATUS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int STATUS_BYTES = 64 << 10;
+    private static final long AWAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Wire wire;
@@ -24,6 +25,9 @@ final class Demands {
     private long toldReceived;
     private long toldLimit;
     private long toldNs;
+    private long lookedNs;
+    private boolean wasAway;
+    private boolean isDrained;
 
     /** {@code borrower} may be null. */
     Demands(Wire wire, Socket socket, Inflow inflow, Borrower borrower) {
@@ -35,6 +39,18 @@ final class Demands {
 
     void onNewFlow() {
         toldLimit = -1;
+    }
+
+    /**
+     * The reader has looked at its socket. A node must not take the time that it spent on other work for a queue on the link.
+     *
+     * @param awakeNs a clock that stands still while the reader sleeps, as a datagram would wake it
+     */
+    void onLook(boolean wasEmpty, long awakeNs) {
+        wasAway |= awakeNs - lookedNs > AWAY_NS;
+        wasAway &= !wasEmpty || inflow.received() != toldReceived;
+        lookedNs = awakeNs;
+        isDrained = wasEmpty;
     }
 
     /** Tells the active source of progress and gaps when it is time, and returns when that is next. */
@@ -60,6 +76,7 @@ final class Demands {
         toldReceived = inflow.received();
         toldLimit = limit;
         toldNs = nowNs;
+        wasAway &= !isDrained;
         active.session.send(wire, socket);
     }
 
@@ -75,6 +92,7 @@ final class Demands {
                 .flow(flow)
                 .history(history)
                 .wantsOffer(Wire.flag(wantsOffer))
+                .wasAway(Wire.flag(wasAway))
                 .timeNs(nowNs);
     }
 }

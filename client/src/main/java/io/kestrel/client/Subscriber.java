@@ -246,7 +246,7 @@ public final class Subscriber implements AutoCloseable {
 
     /** How the stream is being read at present. */
     public Via via() {
-        return local.terms() != null ? Via.SHM : Via.UDP;
+        return located && local.terms() != null ? Via.SHM : Via.UDP;
     }
 
     /** What a source has claimed to be wrong with this subscriber, if any has: a hint for an error message. */

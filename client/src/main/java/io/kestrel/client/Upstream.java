@@ -43,6 +43,7 @@ public final class Upstream implements AutoCloseable {
     private final Progress progress;
     private final boolean keepsCopy;
     private final int segmentBytes;
+    private final Network network;
     private final Socket socket;
     private final Wire wire;
     private final Scout scout;
@@ -92,6 +93,7 @@ public final class Upstream implements AutoCloseable {
         this.segmentBytes = settings.segmentBytes();
         this.progress = new Progress(random);
         this.keepsCopy = key.grant().keepsCopy();
+        this.network = network;
         this.socket = network.open(0);
         this.wire = new Wire(settings.datagramBytes());
         Source[] sources = addresses.stream()
@@ -245,6 +247,7 @@ public final class Upstream implements AutoCloseable {
         limit = newLimit;
         long before = inflow.received();
         int datagrams = socket.receive(receiver);
+        demands.onLook(datagrams == 0, atNs - network.sleptNs());
         if (datagrams == 0) {
             scout.lag.onIdle(limit - before, atNs);
         } else if (inflow.received() > before) {

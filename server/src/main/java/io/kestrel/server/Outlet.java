@@ -142,7 +142,9 @@ final class Outlet implements Outflow.Source {
                 timedPosition = -1;
                 // A reader that is gathered for is slow to answer on purpose.
                 long gatheredNs = trafficClass() == TrafficClass.BULK ? 0 : 2 * feed.outlets.gatherNs();
-                feed.link.onReaderRoundTrip(path, showsLink() ? atNs - timedSinceNs : 0, gatheredNs, atNs);
+                if (demand.wasAway() == 0) {
+                    feed.link.onReaderRoundTrip(path, showsLink() ? atNs - timedSinceNs : 0, gatheredNs, atNs);
+                }
             }
             if (feed.wire.restBytes() > 0) {
                 feed.counters.increment(Counter.NAKS_RECEIVED);

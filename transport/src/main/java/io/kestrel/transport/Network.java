@@ -18,6 +18,11 @@ public interface Network extends AutoCloseable {
     /** Sleeps until a datagram is waiting, {@link #wake} has been called since the last sleep, or the time is up. */
     void await(long timeoutNs);
 
+    /** For how long the owner has slept in all. At any other time, a datagram may have been kept waiting. */
+    default long sleptNs() {
+        return 0;
+    }
+
     /**
      * For a thread that spins, or computes for long, to call many times a millisecond: lets whatever waits for this core run. The
      * kernel may otherwise leave a thread that has just woken, such as the disk's writer, behind it until its next tick.

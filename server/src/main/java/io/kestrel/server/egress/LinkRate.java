@@ -36,23 +36,36 @@ final class LinkRate {
     private static final long MAX_REST_NS = TimeUnit.SECONDS.toNanos(16);
     private static final int REST_FACTOR = 8;
     private static final int MAX_CORRECTIONS = 2;
+    /** If a queue comes back so many times in a row while the rate rests, ever lower, then the rate is not its cause. */
+    private static final int MAX_UNPROVOKED = 3;
     /** How long the link counts as narrow after a queue that said nothing of its capacity, and after the rest of one that did. */
     private static final long DOUBTFUL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long REMEMBERED_NS = TimeUnit.SECONDS.toNanos(4);
+
+    /** Cuts that leave less than this share to the traffic that can wait, and still leave a queue, may be of no use. */
+    private static final double DOUBTED_SHARE = 1.0 / 4;
 
     private final Jitter jitter;
     private double bytesPerNs = FIRST_BYTES_PER_NS;
     private double firstBytesPerNs = FIRST_BYTES_PER_NS;
     private double capacityBytesPerNs;
     private double bestBytesPerNs;
+    /** The most that was carried when a queue showed, since the cuts were last put to the test. */
+    private double uncutBytesPerNs;
+
+    private boolean doubtsItsCuts;
     private long restNs;
     private int corrections;
+    private int unprovoked;
     private long restUntilNs = Long.MIN_VALUE;
     private long narrowUntilNs;
     private boolean isNarrow;
     private boolean isQueued;
     private boolean hasJustCut;
+    /** The rate has got back to the plateau since the last queue. */
+    private boolean hasRegained;
+
     private boolean limitsLive;
     private long lastQueueNs;
     private long lastLatestQueueNs;
@@ -97,14 +110,14 @@ final class LinkRate {
      */
     void onRound(long queueNs, long latestQueueNs, double sent, double urgent, boolean wasLimited, long nowNs) {
         if (isNarrow && nowNs >= narrowUntilNs) {
-            isNarrow = false;
-            limitsLive = false;
-            capacityBytesPerNs = 0;
-            bytesPerNs = Math.max(firstBytesPerNs, bytesPerNs - urgent);
+            widen(bytesPerNs - urgent);
         }
+        doubtsItsCuts = false;
         if (queueNs <= jitter.toleratedNs()) {
             isQueued = false;
-            if (wasLimited) {
+            if (unprovoked >= MAX_UNPROVOKED) {
+                undoCuts();
+            } else if (wasLimited) {
                 grow(sent, urgent, latestQueueNs > jitter.toleratedNs(), nowNs);
             } else if (!isNarrow) {
                 bytesPerNs = Math.max(firstBytesPerNs, bytesPerNs * UNUSED_DECAY);
@@ -125,14 +138,49 @@ final class LinkRate {
         bestBytesPerNs = Math.max(capacityBytesPerNs, bestBytesPerNs * BEST_DECAY);
     }
 
+    /** Whether the last round ended in one more cut, though the earlier ones have left little to cut. */
+    boolean doubtsItsCuts() {
+        return doubtsItsCuts;
+    }
+
+    /** The queue was this node's own. */
+    void keepCuts() {
+        uncutBytesPerNs = 0;
+    }
+
+    /** The delay had another cause, so nothing that it taught is true. */
+    void undoCuts() {
+        widen(uncutBytesPerNs);
+        isQueued = false;
+        lastQueueNs = 0;
+        restUntilNs = Long.MIN_VALUE;
+    }
+
+    private void widen(double startBytesPerNs) {
+        isNarrow = false;
+        limitsLive = false;
+        capacityBytesPerNs = 0;
+        uncutBytesPerNs = 0;
+        unprovoked = 0;
+        bytesPerNs = Math.max(firstBytesPerNs, startBytesPerNs);
+    }
+
     private long longQueueNs() {
         return jitter.toleratedNs() + LONG_EXCESS_NS;
     }
 
     private void backOff(long queueNs, double carried, double urgent, boolean wasLimited, long nowNs) {
+        if (hasRegained) {
+            unprovoked = bytesPerNs < capacityBytesPerNs ? unprovoked + 1 : 0;
+            hasRegained = false;
+        }
         // A cut takes a round to show, and a queue that is already draining needs no further one.
         hasJustCut = !isQueued || (!hasJustCut && queueNs > lastQueueNs - jitter.toleratedNs() / 2);
         if (hasJustCut) {
+            uncutBytesPerNs = Math.max(uncutBytesPerNs, carried);
+            doubtsItsCuts = wasLimited
+                    && isNarrow
+                    && bytesPerNs - urgent <= Math.max(MIN_BYTES_PER_NS, DOUBTED_SHARE * (uncutBytesPerNs - urgent));
             double cut = queueNs > longQueueNs() ? SEVERE_CUT : MILD_CUT;
             bytesPerNs = Math.max(Math.max(MIN_BYTES_PER_NS, urgent / 2), carried * cut);
         }
@@ -159,8 +207,13 @@ final class LinkRate {
         narrowUntilNs = Math.max(nowNs, restUntilNs) + (capacityBytesPerNs > 0 ? REMEMBERED_NS : DOUBTFUL_NS);
     }
 
+    private double plateau(double urgent) {
+        return capacityBytesPerNs - HEADROOM * Math.max(0, capacityBytesPerNs - urgent);
+    }
+
     private void grow(double sent, double urgent, boolean isWarned, long nowNs) {
-        double plateau = capacityBytesPerNs - HEADROOM * Math.max(0, capacityBytesPerNs - urgent);
+        double plateau = plateau(urgent);
+        hasRegained |= bytesPerNs >= plateau;
         if (bytesPerNs < plateau) {
             bytesPerNs = Math.min(plateau, bytesPerNs + Math.max(plateau - bytesPerNs, plateau / 16) / 4);
         } else if (nowNs >= restUntilNs && sent > bytesPerNs / 2) {

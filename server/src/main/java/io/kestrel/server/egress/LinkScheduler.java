@@ -11,6 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * that fills at the {@link LinkRate}. Urgent traffic is sent whatever the bucket holds, and a {@link TrafficClass} gets
  * tokens only while none before it is waiting. Each
  * also has a small floor, so that none stops.
+ *
+ * <p>Cuts that do not shorten the delay are undone: see {@link ForeignDelay}.
  */
 public final class LinkScheduler {
     /** Of a datagram's Ethernet, IP and UDP headers. */
@@ -30,6 +32,8 @@ public final class LinkScheduler {
 
     private static final double FLOOR_SHARE = 1.0 / 64;
     private static final double MIN_FLOOR_BYTES_PER_NS = (16 << 10) / 1e9;
+    /** All that a class gets during a trial: enough to go on timing round trips. */
+    private static final double TRIAL_BYTES_PER_NS = (64 << 10) / 1e9;
     /** A copy that gets less than the stream's own rate never ends. */
     private static final double FAVOURED_CATCH_UP_SHARE = 1.0 / 2;
 
@@ -49,6 +53,8 @@ public final class LinkScheduler {
     private final Jitter jitter = new Jitter();
     private final LinkRate rate = new LinkRate(jitter);
     private final ReaderDelay readers = new ReaderDelay(jitter);
+    private final ForeignDelay toPeers = new ForeignDelay();
+    private final ForeignDelay toReaders = new ForeignDelay();
     private final AtomicLong sentBytes = new AtomicLong();
     private final Counters counters;
     private final int datagramBytes;
@@ -57,6 +63,9 @@ public final class LinkScheduler {
     private final double[] floorBytes = new double[CLASSES];
     private final long[] waitingUntilNs = new long[CLASSES];
     private volatile long fullUntilNs = Long.MIN_VALUE;
+    /** The delay whose cause is being sought; null unless a trial is under way. */
+    private ForeignDelay onTrial;
+
     private double tokens;
     private long paidBytes;
     private long refilledNs;
@@ -98,7 +107,7 @@ public final class LinkScheduler {
         for (int i = 0; i < traffic.ordinal(); i++) {
             isOutranked |= nowNs < waitingUntilNs[i];
         }
-        double bytes = Math.max(isOutranked ? 0 : tokens, floorBytes[traffic.ordinal()]);
+        double bytes = Math.max(isOutranked || onTrial != null ? 0 : tokens, floorBytes[traffic.ordinal()]);
         return bytes < datagramBytes ? 0 : (int) bytes;
     }
 
@@ -183,7 +192,8 @@ public final class LinkScheduler {
         for (int i = 0; i < CLASSES; i++) {
             double share =
                     i == TrafficClass.CATCH_UP.ordinal() && favoursCatchUp ? FAVOURED_CATCH_UP_SHARE : FLOOR_SHARE;
-            double floorBytesPerNs = Math.max(MIN_FLOOR_BYTES_PER_NS, rate.bytesPerNs() * share);
+            double floorBytesPerNs =
+                    onTrial != null ? TRIAL_BYTES_PER_NS : Math.max(MIN_FLOOR_BYTES_PER_NS, rate.bytesPerNs() * share);
             floorBytes[i] = Math.min(burstBytes, floorBytes[i] + elapsedNs * floorBytesPerNs);
         }
         if (nowNs - roundStartNs >= ROUND_NS
@@ -194,24 +204,45 @@ public final class LinkScheduler {
 
     private void endRound(long sent, long nowNs) {
         double roundNs = (double) (nowNs - roundStartNs);
-        long latestQueueNs = Math.max(peerQueueNs == NONE ? 0 : latestPeerQueueNs, readers.latestQueueNs());
-        long queueNs = Math.max(peerQueueNs == NONE ? 0 : peerQueueNs, readers.endRound(roundPacedBytes, nowNs));
         long roundBytes = sent - roundStartBytes;
+        if (arePublishersHeld) {
+            // Replication may be filling the link, and no pause of the rest would then shorten the queue.
+            onTrial = null;
+            toPeers.forget();
+            toReaders.forget();
+        }
+        long peersDelayNs = peerQueueNs == NONE ? 0 : peerQueueNs;
+        long readersDelayNs = readers.queueNs();
+        long peersQueueNs = toPeers.ownNs(peersDelayNs, nowNs);
+        long readersQueueNs = toReaders.ownNs(readersDelayNs, nowNs);
+        long latestQueueNs = Math.max(
+                toPeers.ownNs(peerQueueNs == NONE ? 0 : latestPeerQueueNs, nowNs),
+                toReaders.ownNs(readers.latestQueueNs(), nowNs));
+        long delayNs = Math.max(peersQueueNs, readersQueueNs);
+        long queueNs = Math.max(delayNs, readers.endRound(roundPacedBytes, nowNs));
 
-        rate.onRound(
-                queueNs,
-                latestQueueNs,
-                roundBytes / roundNs,
-                (roundBytes - roundPacedBytes) / roundNs,
-                wasLimited,
-                nowNs);
-        queuedRounds = peerQueueNs != NONE && peerQueueNs > jitter.toleratedNs() ? queuedRounds + 1 : 0;
+        if (onTrial != null) {
+            continueTrial(onTrial == toPeers ? peersDelayNs : readersDelayNs, nowNs);
+        } else {
+            rate.onRound(
+                    queueNs,
+                    latestQueueNs,
+                    roundBytes / roundNs,
+                    (roundBytes - roundPacedBytes) / roundNs,
+                    wasLimited,
+                    nowNs);
+            jitter.setDatagramNs(datagramBytes / Math.max(rate.bytesPerNs(), roundBytes / roundNs));
+            if (!arePublishersHeld && !(wasLimited && rate.isNearItsBest())) {
+                jitter.onSample(queueNs);
+            }
+            if (rate.doubtsItsCuts() && queueNs == delayNs && !arePublishersHeld) {
+                onTrial = peersQueueNs >= readersQueueNs ? toPeers : toReaders;
+                onTrial.beginTrial(onTrial == toPeers ? peersDelayNs : readersDelayNs, nowNs);
+            }
+        }
+        queuedRounds = peersQueueNs > jitter.toleratedNs() ? queuedRounds + 1 : 0;
         peersSawQueueUntilNs = queuedRounds > 1 ? nowNs + PEERS_WORD_NS : peersSawQueueUntilNs;
         fullUntilNs = queuedRounds >= FULL_ROUNDS && 2 * roundPacedBytes < roundBytes ? nowNs + FULL_NS : fullUntilNs;
-        jitter.setDatagramNs(datagramBytes / Math.max(rate.bytesPerNs(), roundBytes / roundNs));
-        if (!arePublishersHeld && !(wasLimited && rate.isNearItsBest())) {
-            jitter.onSample(queueNs);
-        }
         isNarrow = rate.isNarrow();
         counters.set(Counter.LINK_BYTES_PER_SECOND, isNarrow ? (long) (rate.bytesPerNs() * 1e9) : 0);
         counters.set(Counter.LINK_QUEUE_MICROSECONDS, TimeUnit.NANOSECONDS.toMicros(queueNs));
@@ -222,5 +253,15 @@ public final class LinkScheduler {
         roundPacedBytes = 0;
         wasLimited = false;
         peerQueueNs = NONE;
+    }
+
+    private void continueTrial(long delayNs, long nowNs) {
+        ForeignDelay.Verdict verdict = onTrial.onTrialRound(delayNs, jitter.toleratedNs(), nowNs);
+        switch (verdict) {
+            case PENDING -> readers.believeAnyInNextRound();
+            case OWN -> rate.keepCuts();
+            case FOREIGN -> rate.undoCuts();
+        }
+        onTrial = verdict == ForeignDelay.Verdict.PENDING ? onTrial : null;
     }
 }

@@ -62,17 +62,26 @@ public final class ReaderDelay {
         return latestQueueNs;
     }
 
+    /** So little is sent during a trial that the reference may have no turn. */
+    void believeAnyInNextRound() {
+        isQueued = true;
+    }
+
+    /** The least of the round so far, or 0. */
+    long queueNs() {
+        return Math.max(0, leastQueueNs);
+    }
+
     boolean hasSample() {
         return leastQueueNs >= 0 || lostBytes > LOSS_SPAN_BYTES;
     }
 
-    /** Returns the queue of the round in which that much was sent to readers, or 0 if none of them has shown any. */
+    /** Returns the queue that the losses stand for, if any, of the round in which that much was sent to readers. */
     long endRound(long sentBytes, long nowNs) {
         spanBytes += sentBytes;
         boolean isLossy = lostBytes > FULL_LOSS * Math.max(LOSS_SPAN_BYTES, spanBytes);
-        long queueNs = Math.max(
-                leastQueueNs,
-                isLossy && reference.trouble > FULL_LOSS && nowNs < reference.losesUntilNs ? LOSS_AS_QUEUE_NS : 0);
+        long queueNs =
+                isLossy && reference.trouble > FULL_LOSS && nowNs < reference.losesUntilNs ? LOSS_AS_QUEUE_NS : 0;
         if (isLossy || spanBytes >= LOSS_SPAN_BYTES) {
             spanBytes = 0;
             lostBytes = 0;

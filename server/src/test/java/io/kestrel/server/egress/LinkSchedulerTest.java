@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,36 @@ class LinkSchedulerTest {
         }
 
         assertThat(uploadedBytes / 5).as("bytes a second, of 20 MB wanted").isGreaterThan(10_000_000);
+    }
+
+    @Test
+    void jitterDoesNotThrottleUploads() {
+        SplittableRandom random = new SplittableRandom(1);
+        long uploadedBytes = 0;
+        for (; nowNs < 100 * SECOND; nowNs += MS / 10) {
+            if (nowNs % (50 * MS) == 0) {
+                link.onPeerQueue(random.nextLong(25 * MS), nowNs);
+            }
+            uploadedBytes += link.acquireForUpload(2000, nowNs);
+        }
+
+        assertThat(uploadedBytes / 100).as("bytes a second, of 20 MB wanted").isGreaterThan(15_000_000);
+    }
+
+    @Test
+    void queueThatDrainsSlowlyIsNotTakenForAnotherHosts() {
+        long longestNs = 0;
+        for (; nowNs < 20 * SECOND; nowNs += MS / 10) {
+            // Urgent traffic takes nine tenths of the link, and once a burst adds a long queue.
+            int urgentBytes = nowNs == 5 * SECOND ? 5_000_000 : 8700;
+            link.onSent(6, urgentBytes);
+            link.onPeerQueue(Math.max(0, busyUntilNs - nowNs), nowNs);
+            int bytes = urgentBytes + 300 + takeAll(link, TrafficClass.BULK);
+            busyUntilNs = Math.max(busyUntilNs, nowNs) + bytes * SECOND / LINK_BYTES_PER_SECOND;
+            longestNs = nowNs < 7 * SECOND ? 0 : Math.max(longestNs, busyUntilNs - nowNs);
+        }
+
+        assertThat(longestNs).isLessThan(10 * MS);
     }
 
     @Test

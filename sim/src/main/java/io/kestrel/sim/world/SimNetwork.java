@@ -16,6 +16,9 @@ final class SimNetwork implements Network {
     boolean selects;
 
     private boolean asleep;
+    private long sleptNs;
+    /** Negative unless the owner sleeps and no datagram has come since. */
+    private long sleepsSinceNs = -1;
 
     SimNetwork(Program program) {
         this.program = program;
@@ -49,6 +52,11 @@ final class SimNetwork implements Network {
     }
 
     @Override
+    public long sleptNs() {
+        return sleptNs;
+    }
+
+    @Override
     public void wake() {
         if (task != null) {
             task.wake();
@@ -62,10 +70,17 @@ final class SimNetwork implements Network {
 
     void sleep() {
         asleep = true;
+        sleepsSinceNs = hasInput() ? -1 : program.world.nowNs();
+    }
+
+    void endSleep() {
+        sleptNs += sleepsSinceNs < 0 ? 0 : program.world.nowNs() - sleepsSinceNs;
+        sleepsSinceNs = -1;
     }
 
     void onArrival(SimSocket socket) {
         socket.ready |= asleep;
+        endSleep();
         wake();
     }
 

@@ -156,6 +156,7 @@ public final class Task {
 
     private void work() {
         woken = false;
+        network.endSleep();
         if (worker.doWork() > 0) {
             sleeplessCycles = 0;
             runWithin(WAKE_NS);

@@ -28,6 +28,11 @@ public record ForwardingNetwork(Network network, LongFunction<Socket> opener) im
     }
 
     @Override
+    public long sleptNs() {
+        return network.sleptNs();
+    }
+
+    @Override
     public void giveWay() {
         network.giveWay();
     }

@@ -64,6 +64,11 @@ public final class ImpairedNetwork implements Network {
     }
 
     @Override
+    public long sleptNs() {
+        return network.sleptNs();
+    }
+
+    @Override
     public void giveWay() {
         network.giveWay();
     }

@@ -20,6 +20,7 @@ public final class UdpNetwork implements Network {
     private SendBatch sendBatch;
     private Epoll epoll;
     private long givesWayFromNs = Long.MIN_VALUE;
+    private long sleptNs;
     private boolean closed;
 
     public UdpNetwork() {}
@@ -56,6 +57,7 @@ public final class UdpNetwork implements Network {
     public void await(long timeoutNs) {
         requireOpen();
         flush();
+        long beganNs = System.nanoTime();
         boolean isVirtual = Thread.currentThread().isVirtual();
         if (isVirtual) {
             // A native call would keep its carrier from all other virtual threads. If it is interrupted it cannot park.
@@ -65,6 +67,12 @@ public final class UdpNetwork implements Network {
         if (doorbell.sleep(isVirtual ? 0 : timeoutNs) && epoll != null) {
             epoll.markReadySockets();
         }
+        sleptNs += System.nanoTime() - beganNs;
+    }
+
+    @Override
+    public long sleptNs() {
+        return sleptNs;
     }
 
     /** It then keeps the core for as long as it went without, so that it does not starve on a busy host. */

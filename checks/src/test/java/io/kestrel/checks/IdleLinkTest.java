@@ -1,0 +1,173 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Message;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Network;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No node's link is full, so no delay that arises elsewhere may starve a reader. The stream is 1 MB/s, and all times are virtual. */
+class IdleLinkTest implements Subscriber.Handler {
+    private final Rig rig = new Rig(Rig.realisticSettings(Map.of()));
+    private final Machine audience = rig.fabric.addMachine();
+    private final Flow.Socket socket = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 1, 9));
+    private final List<Subscriber> subscribers = new ArrayList<>();
+    private final int leader = rig.leader();
+    private final int follower = rig.follower();
+
+    private int timesBehind;
+
+    IdleLinkTest() {
+        socket.steady(1, 1000, MS);
+    }
+
+    @ParameterizedTest(name = "{0} ms for each batch")
+    @ValueSource(ints = {5, 20, 100})
+    void subscribersThatWorkInBatchesAreNeverHeldBack(int workMs) {
+        for (int i = 0; i < 4; i++) {
+            Program program = audience.start("subscriber");
+            Network network = program.host().networks().get();
+            Subscriber subscriber = new Subscriber(
+                    program.host(), network, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0), From.LIVE, at(follower));
+            subscribers.add(subscriber);
+            Rig.run(program, network, () -> {
+                boolean hasWork = false;
+                while (subscriber.poll(this) > 0) {
+                    hasWork = true;
+                }
+                long workNs = hasWork && rig.world.chance(0.9) ? workMs * MS : 0;
+                program.tasks().forEach(task -> task.hold(workNs));
+            });
+        }
+
+        requireAllKeepUp(8);
+
+        assertThat(rig.nodes[follower].counters().get(Counter.LINK_BYTES_PER_SECOND))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void liveSubscribersKeepUpThoughTheNodesJitter(boolean ofLeader) {
+        jitterBetweenNodes();
+        subscribe(ofLeader ? leader : follower, 3);
+
+        requireAllKeepUp(8);
+    }
+
+    @Test
+    void soDoTheyWhenTheirOwnNetworkDoes() {
+        delay(audience, rig.hosts.get(follower), () -> rig.world.random().nextLong(25 * MS));
+        subscribe(follower, 3);
+
+        requireAllKeepUp(8);
+    }
+
+    @Test
+    void queueOnTheWayIntoTheLeaderStarvesNoReaderOfAFollower() {
+        subscribe(follower, 1);
+        rig.world.runFor(SECOND);
+        delay(
+                rig.hosts.get(follower),
+                rig.hosts.get(leader),
+                () -> rig.world.nowNs() % (3 * SECOND) < 50 * MS ? 0 : 40 * MS);
+
+        requireAllKeepUp(40);
+    }
+
+    @ParameterizedTest(name = "every {0} ms")
+    @ValueSource(ints = {100, 300, 700})
+    void norDoesOneThatComesAndGoes(int periodMs) {
+        subscribe(follower, 3);
+        delay(
+                rig.hosts.get(follower),
+                rig.hosts.get(leader),
+                () -> rig.world.nowNs() % (periodMs * MS) < 50 * MS ? 20 * MS : 0);
+
+        requireAllKeepUp(20);
+    }
+
+    @Test
+    void nodeCatchesUpThoughTheNodesJitter() {
+        rig.programs[follower].kill();
+        rig.world.runFor(20 * SECOND);
+        jitterBetweenNodes();
+
+        rig.start(follower);
+
+        assertThat(rig.world.runUntil(() -> rig.nodes[follower].state().commit() > end() - 200_000, 15 * SECOND))
+                .isTrue();
+    }
+
+    @Override
+    public void onMessage(Message message) {}
+
+    @Override
+    public void onFellBehind(long position) {
+        timesBehind++;
+    }
+
+    private void requireAllKeepUp(int seconds) {
+        long before = end();
+        rig.world.runFor(seconds * SECOND);
+
+        assertThat(end() - before).isGreaterThan(seconds * 900_000L);
+        assertThat(subscribers.stream().map(subscriber -> end() - subscriber.position()))
+                .allMatch(bytes -> bytes < 1_000_000);
+        assertThat(timesBehind).isZero();
+    }
+
+    private long end() {
+        return rig.nodes[leader].state().commit();
+    }
+
+    private void subscribe(int node, int count) {
+        for (int i = 0; i < count; i++) {
+            subscribers.add(rig.subscribe(audience.start("subscriber"), From.LIVE, at(node), this));
+        }
+    }
+
+    private Subscriber.Options at(int node) {
+        return new Subscriber.Options(Via.UDP, List.of(rig.cluster.feedAddress(node)));
+    }
+
+    private void jitterBetweenNodes() {
+        for (Machine from : rig.hosts) {
+            rig.hosts.stream()
+                    .filter(to -> to != from)
+                    .forEach(to -> delay(from, to, () -> rig.world.random().nextLong(20 * MS)));
+        }
+    }
+
+    /** However little is sent. The datagrams from one socket keep their order. */
+    private void delay(Machine from, Machine to, LongSupplier delayNs) {
+        Map<Long, Long> arrivalsNs = new HashMap<>();
+        rig.fabric.cut(from, to);
+        rig.tap(datagram -> {
+            if (Address.ip(datagram.from()) == Address.ip(from.address(0))
+                    && Address.ip(datagram.to()) == Address.ip(to.address(0))) {
+                long nowNs = rig.world.nowNs();
+                rig.fabric.deliver(
+                        datagram,
+                        arrivalsNs.merge(datagram.from(), nowNs + 50_000 + delayNs.getAsLong(), Math::max) - nowNs);
+            }
+        });
+    }
+}

@@ -1,0 +1,69 @@
+package io.kestrel.server.egress;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The part of a delay that is not this node's doing, such as a network's jitter or a queue on another host. It is found by
+ * trial, as in BBR's ProbeRTT: what can wait is paused, and a queue of the node's own then gets shorter. Delay that does not is
+ * ignored for a while.
+ */
+final class ForeignDelay {
+    enum Verdict {
+        PENDING,
+        OWN,
+        FOREIGN
+    }
+
+    private static final long MIN_SPAN_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MAX_SPAN_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** Delay that comes and goes may be absent from one span by chance. */
+    private static final int CLEAR_SPANS = 3;
+    /** A trial sees few samples, and so misses the longest. */
+    private static final int MARGIN = 2;
+    /** While it is ignored, so is a queue of the node's own that is no longer, so it must be shown again. */
+    private static final long LIFETIME_NS = TimeUnit.SECONDS.toNanos(30);
+
+    private long ignoredNs;
+    private long ignoredUntilNs = Long.MIN_VALUE;
+
+    private long spanNs;
+    private long spanEndNs;
+    private long peakNs;
+    private long earlierPeakNs;
+    private int clearSpans;
+
+    /** What is left of that delay. */
+    long ownNs(long delayNs, long nowNs) {
+        return nowNs < ignoredUntilNs ? Math.max(0, delayNs - ignoredNs) : delayNs;
+    }
+
+    void forget() {
+        ignoredUntilNs = Long.MIN_VALUE;
+    }
+
+    /** A sample is as old as its delay, so the first span must be longer than that to see the queue at its longest. */
+    void beginTrial(long delayNs, long nowNs) {
+        spanNs = Math.clamp(2 * delayNs, MIN_SPAN_NS, MAX_SPAN_NS);
+        spanEndNs = nowNs + spanNs;
+        peakNs = delayNs;
+        earlierPeakNs = Long.MAX_VALUE;
+        clearSpans = 0;
+    }
+
+    /** The delay is foreign if it gets about as long in one span as it was in the span before. */
+    Verdict onTrialRound(long delayNs, long toleratedNs, long nowNs) {
+        if (nowNs >= spanEndNs) {
+            clearSpans += ownNs(peakNs, nowNs) <= toleratedNs ? 1 : 0;
+            spanEndNs = nowNs + spanNs;
+            earlierPeakNs = peakNs;
+            peakNs = 0;
+        }
+        peakNs = Math.max(peakNs, delayNs);
+        if (ownNs(delayNs, nowNs) > toleratedNs && delayNs >= earlierPeakNs - toleratedNs) {
+            ignoredNs = MARGIN * delayNs;
+            ignoredUntilNs = nowNs + LIFETIME_NS;
+            return Verdict.FOREIGN;
+        }
+        return clearSpans >= CLEAR_SPANS ? Verdict.OWN : Verdict.PENDING;
+    }
+}
