@@ -165,11 +165,15 @@ final class Leader {
         int sender = report.sender();
         boolean standing = report.standing() != 0
                 && report.admission() >= election.state().admissions().of(sender);
+        long earlierIncarnation = quorum.incarnation(sender);
         quorum.onReport(sender, report.incarnation(), standing, report.durable(), report.echoNs(), nowNs);
         quorum.onSaved(sender, report.incarnation(), report.admissionsSaved());
+        if (quorum.incarnation(sender) != earlierIncarnation) {
+            // The node may be on another host now, with another clock.
+            reportDelays[sender] = new BaseDelay();
+        }
         if (report.incarnation() == quorum.incarnation(sender)) {
-            clockOffsetsNs[sender] = report.timeNs() - nowNs;
-            reportTimesNs[sender] = report.timeNs();
+            noteTimeOfReport(sender, report.timeNs(), nowNs);
         }
         numberVouched(sender, report.incarnation(), Vouching.of(report.vouching()), report.admission());
         numberAdmission(sender);
@@ -179,11 +183,16 @@ final class Leader {
         handover.onRoom(sender, report.roomEnd());
         room.onReport(sender, report.roomEnd(), replica.end(), nowNs);
         clock.onPeerTime(sender, report.wallTimeNs(), Math.max(leadsSinceNs, report.echoNs()));
-        long queueNs = reportDelays[sender].queueNs(nowNs - report.timeNs(), nowNs);
-        reportQueuesNs[sender] = reportQueuesNs[sender] < 0 ? queueNs : Math.min(reportQueuesNs[sender], queueNs);
         if (report.heartbeatQueueNs() >= 0) {
             node.onQueueTo(sender, report.heartbeatQueueNs(), nowNs);
         }
+    }
+
+    private void noteTimeOfReport(int sender, long timeNs, long nowNs) {
+        clockOffsetsNs[sender] = timeNs - nowNs;
+        reportTimesNs[sender] = timeNs;
+        long queueNs = reportDelays[sender].queueNs(nowNs - timeNs, nowNs);
+        reportQueuesNs[sender] = reportQueuesNs[sender] < 0 ? queueNs : Math.min(reportQueuesNs[sender], queueNs);
     }
 
     /** The oldest segment is the next to be recycled, so a fresh copy skips a few that the cold tier holds. */

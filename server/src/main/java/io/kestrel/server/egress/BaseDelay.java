@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 public final class BaseDelay {
     private static final long ERA_NS = TimeUnit.SECONDS.toNanos(3);
 
-    /** No queue grows by so much between two datagrams, but a clock does when its host restarts. */
+    /** No queue grows by so much between two datagrams, but a delay does when a process is paused or a clock is set. */
     private static final long CLOCK_STEP_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private long lastNs;

@@ -16,8 +16,8 @@ final class ForeignDelay {
 
     private static final long MIN_SPAN_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_SPAN_NS = TimeUnit.MILLISECONDS.toNanos(500);
-    /** Delay that comes and goes may be absent from one span by chance. */
-    private static final int CLEAR_SPANS = 3;
+    /** Jitter may be absent from one sample by chance, and heartbeats can be 50 ms apart. */
+    private static final long CLEAR_NS = TimeUnit.MILLISECONDS.toNanos(70);
     /** A trial sees few samples, and so misses the longest. */
     private static final int MARGIN = 2;
     /** While it is ignored, so is a queue of the node's own that is no longer, so it must be shown again. */
@@ -30,7 +30,7 @@ final class ForeignDelay {
     private long spanEndNs;
     private long peakNs;
     private long earlierPeakNs;
-    private int clearSpans;
+    private long delayedNs;
 
     /** What is left of that delay. */
     long ownNs(long delayNs, long nowNs) {
@@ -47,23 +47,26 @@ final class ForeignDelay {
         spanEndNs = nowNs + spanNs;
         peakNs = delayNs;
         earlierPeakNs = Long.MAX_VALUE;
-        clearSpans = 0;
+        delayedNs = nowNs;
     }
 
     /** The delay is foreign if it gets about as long in one span as it was in the span before. */
     Verdict onTrialRound(long delayNs, long toleratedNs, long nowNs) {
         if (nowNs >= spanEndNs) {
-            clearSpans += ownNs(peakNs, nowNs) <= toleratedNs ? 1 : 0;
             spanEndNs = nowNs + spanNs;
             earlierPeakNs = peakNs;
             peakNs = 0;
         }
         peakNs = Math.max(peakNs, delayNs);
-        if (ownNs(delayNs, nowNs) > toleratedNs && delayNs >= earlierPeakNs - toleratedNs) {
+        if (ownNs(delayNs, nowNs) <= toleratedNs) {
+            return nowNs - delayedNs >= CLEAR_NS ? Verdict.OWN : Verdict.PENDING;
+        }
+        delayedNs = nowNs;
+        if (delayNs >= earlierPeakNs - toleratedNs) {
             ignoredNs = MARGIN * delayNs;
             ignoredUntilNs = nowNs + LIFETIME_NS;
             return Verdict.FOREIGN;
         }
-        return clearSpans >= CLEAR_SPANS ? Verdict.OWN : Verdict.PENDING;
+        return Verdict.PENDING;
     }
 }

@@ -92,6 +92,11 @@ final class LinkRate {
         return bytesPerNs > (isQueued ? NEAR_BEST / 4 : NEAR_BEST) * bestBytesPerNs;
     }
 
+    /** A rate that has been cut says too little of how fast the link sends a datagram. */
+    double lineBytesPerNs() {
+        return Math.max(bytesPerNs, FIRST_BYTES_PER_NS);
+    }
+
     void onStreamRate(double streamBytesPerNs) {
         firstBytesPerNs = Math.max(FIRST_BYTES_PER_NS, streamBytesPerNs);
     }
@@ -131,6 +136,9 @@ final class LinkRate {
             double growth =
                     Math.clamp((double) (latestQueueNs - lastLatestQueueNs) / (nowNs - lastRoundNs), 0, MAX_OVERSHOOT);
             backOff(queueNs, offered / (1 + growth), urgent, wasLimited, nowNs);
+        } else if (wasLimited && !isNarrow) {
+            // If this queue is real, the slow start has overshot, and must not go on so while it waits for a second round.
+            bytesPerNs = Math.max(firstBytesPerNs, bytesPerNs / (1 + MAX_OVERSHOOT));
         }
         lastQueueNs = queueNs;
         lastLatestQueueNs = latestQueueNs;

@@ -231,7 +231,7 @@ public final class LinkScheduler {
                     (roundBytes - roundPacedBytes) / roundNs,
                     wasLimited,
                     nowNs);
-            jitter.setDatagramNs(datagramBytes / Math.max(rate.bytesPerNs(), roundBytes / roundNs));
+            jitter.setDatagramNs(datagramBytes / Math.max(rate.lineBytesPerNs(), roundBytes / roundNs));
             if (!arePublishersHeld && !(wasLimited && rate.isNearItsBest())) {
                 jitter.onSample(queueNs);
             }
