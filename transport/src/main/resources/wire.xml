@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Every datagram is the header, one of these blocks, any trailing bytes, and a 16-byte tag. See docs/wire.md. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.kestrel.transport.wire"
-                   id="19283" version="5" byteOrder="littleEndian">
+                   id="19283" version="6" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -147,8 +147,10 @@
     <field name="owesComparison" id="11" type="int8" description="The log has yet to be compared with the cold tier, so no client's request is taken"/>
     <field name="receiversTimeNs" id="20" type="int64" description="The least that the receiver's clock can show when this is sent"/>
     <field name="currentForNs" id="21" type="int64"/>
-    <field name="reportEchoNs" id="30" type="int64" description="The time in the receiver's last report"/>
-    <field name="confirmedNs" id="31" type="int64" description="The time in the latest heartbeat that a majority has answered"/>
+    <field name="reportEchoNs" id="40" type="int64" description="The time in the receiver's last report"/>
+    <field name="confirmedNs" id="41" type="int64" description="The time in the latest heartbeat that a majority has answered"/>
+    <field name="end" id="30" type="int64" description="Of the sender's log"/>
+    <field name="keysInTouch" id="31" type="int8" description="About how many publishers' keys get through to the sender, and hear it"/>
   </sbe:message>
   <sbe:message name="Report" id="32" description="To the core: what is synced">
     <field name="sender" id="1" type="int32"/>
