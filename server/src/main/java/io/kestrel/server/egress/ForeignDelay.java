@@ -18,6 +18,8 @@ final class ForeignDelay {
     private static final long MAX_SPAN_NS = TimeUnit.MILLISECONDS.toNanos(500);
     /** Jitter may be absent from one sample by chance, and heartbeats can be 50 ms apart. */
     private static final long CLEAR_NS = TimeUnit.MILLISECONDS.toNanos(70);
+    /** Delay that has been coming and going is waited for. */
+    private static final long CLEAR_AFTER_RELAPSE_NS = TimeUnit.MILLISECONDS.toNanos(350);
     /** A trial sees few samples, and so misses the longest. */
     private static final int MARGIN = 2;
     /** While it is ignored, so is a queue of the node's own that is no longer, so it must be shown again. */
@@ -26,6 +28,7 @@ final class ForeignDelay {
     private long ignoredNs;
     private long ignoredUntilNs = Long.MIN_VALUE;
 
+    private long clearNs;
     private long spanNs;
     private long spanEndNs;
     private long peakNs;
@@ -42,7 +45,8 @@ final class ForeignDelay {
     }
 
     /** A sample is as old as its delay, so the first span must be longer than that to see the queue at its longest. */
-    void beginTrial(long delayNs, long nowNs) {
+    void beginTrial(long delayNs, boolean hasRelapsed, long nowNs) {
+        clearNs = hasRelapsed ? CLEAR_AFTER_RELAPSE_NS : CLEAR_NS;
         spanNs = Math.clamp(2 * delayNs, MIN_SPAN_NS, MAX_SPAN_NS);
         spanEndNs = nowNs + spanNs;
         peakNs = delayNs;
@@ -59,7 +63,7 @@ final class ForeignDelay {
         }
         peakNs = Math.max(peakNs, delayNs);
         if (ownNs(delayNs, nowNs) <= toleratedNs) {
-            return nowNs - delayedNs >= CLEAR_NS ? Verdict.OWN : Verdict.PENDING;
+            return nowNs - delayedNs >= clearNs ? Verdict.OWN : Verdict.PENDING;
         }
         delayedNs = nowNs;
         if (delayNs >= earlierPeakNs - toleratedNs) {

@@ -22,6 +22,9 @@ final class LinkRate {
     private static final double HEADROOM = 0.13;
 
     private static final double MIN_GROWTH = 1.0 / 256;
+    /** Until a second probe has found the same capacity. One queue may have had any cause. */
+    private static final double FIRST_GROWTH = 1.0 / 64;
+
     private static final double MAX_GROWTH = 1.0 / 8;
     /** A queue that seems to grow faster than two rounds of growth can make it is a matter of noisy samples. */
     private static final double MAX_OVERSHOOT = 2 * MAX_GROWTH;
@@ -36,8 +39,10 @@ final class LinkRate {
     private static final long MAX_REST_NS = TimeUnit.SECONDS.toNanos(16);
     private static final int REST_FACTOR = 8;
     private static final int MAX_CORRECTIONS = 2;
-    /** If a queue comes back so many times in a row while the rate rests, ever lower, then the rate is not its cause. */
-    private static final int MAX_UNPROVOKED = 3;
+    /** If a queue comes back so often, each time at a lower rate and with no quiet between, then the rate is not its cause. */
+    private static final int MAX_RELAPSES = 3;
+
+    private static final long QUIET_NS = REST_FACTOR * MIN_REST_NS;
     /** How long the link counts as narrow after a queue that said nothing of its capacity, and after the rest of one that did. */
     private static final long DOUBTFUL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -48,6 +53,7 @@ final class LinkRate {
 
     private final Jitter jitter;
     private double bytesPerNs = FIRST_BYTES_PER_NS;
+    private double withheldBytesPerNs;
     private double firstBytesPerNs = FIRST_BYTES_PER_NS;
     private double capacityBytesPerNs;
     private double bestBytesPerNs;
@@ -57,7 +63,8 @@ final class LinkRate {
     private boolean doubtsItsCuts;
     private long restNs;
     private int corrections;
-    private int unprovoked;
+    private int relapses;
+    private long queuedNs;
     private long restUntilNs = Long.MIN_VALUE;
     private long narrowUntilNs;
     private boolean isNarrow;
@@ -76,7 +83,7 @@ final class LinkRate {
     }
 
     double bytesPerNs() {
-        return bytesPerNs;
+        return bytesPerNs - withheldBytesPerNs;
     }
 
     /**
@@ -118,9 +125,10 @@ final class LinkRate {
             widen(bytesPerNs - urgent);
         }
         doubtsItsCuts = false;
+        withheldBytesPerNs = 0;
         if (queueNs <= jitter.toleratedNs()) {
             isQueued = false;
-            if (unprovoked >= MAX_UNPROVOKED) {
+            if (relapses >= MAX_RELAPSES) {
                 undoCuts();
             } else if (wasLimited) {
                 grow(sent, urgent, latestQueueNs > jitter.toleratedNs(), nowNs);
@@ -133,12 +141,14 @@ final class LinkRate {
                     isNarrow && sent * SAME_CAPACITY > bytesPerNs ? Math.min(bytesPerNs, sent * SAME_CAPACITY) : sent;
             // While a queue stands, the link is busy all the time, so the queue's growth shows how much of that it
             // carried.
-            double growth =
-                    Math.clamp((double) (latestQueueNs - lastLatestQueueNs) / (nowNs - lastRoundNs), 0, MAX_OVERSHOOT);
+            long grownNs = latestQueueNs - lastLatestQueueNs;
+            // A probe overshoots by little, and one late sample must not set the plateau too low for a whole rest.
+            grownNs = isNarrow && queueNs <= longQueueNs() ? Math.min(grownNs, queueNs - lastQueueNs) : grownNs;
+            double growth = Math.clamp((double) grownNs / (nowNs - lastRoundNs), 0, MAX_OVERSHOOT);
             backOff(queueNs, offered / (1 + growth), urgent, wasLimited, nowNs);
         } else if (wasLimited && !isNarrow) {
             // If this queue is real, the slow start has overshot, and must not go on so while it waits for a second round.
-            bytesPerNs = Math.max(firstBytesPerNs, bytesPerNs / (1 + MAX_OVERSHOOT));
+            withheldBytesPerNs = bytesPerNs * MAX_OVERSHOOT / (1 + MAX_OVERSHOOT);
         }
         lastQueueNs = queueNs;
         lastLatestQueueNs = latestQueueNs;
@@ -149,6 +159,11 @@ final class LinkRate {
     /** Whether the last round ended in one more cut, though the earlier ones have left little to cut. */
     boolean doubtsItsCuts() {
         return doubtsItsCuts;
+    }
+
+    /** Whether a queue has lately come back, at a lower rate than before. */
+    boolean hasRelapsed() {
+        return relapses > 0;
     }
 
     /** The queue was this node's own. */
@@ -169,7 +184,7 @@ final class LinkRate {
         limitsLive = false;
         capacityBytesPerNs = 0;
         uncutBytesPerNs = 0;
-        unprovoked = 0;
+        relapses = 0;
         bytesPerNs = Math.max(firstBytesPerNs, startBytesPerNs);
     }
 
@@ -178,10 +193,9 @@ final class LinkRate {
     }
 
     private void backOff(long queueNs, double carried, double urgent, boolean wasLimited, long nowNs) {
-        if (hasRegained) {
-            unprovoked = bytesPerNs < capacityBytesPerNs ? unprovoked + 1 : 0;
-            hasRegained = false;
-        }
+        relapses = nowNs - queuedNs > QUIET_NS ? 0 : relapses + (hasRegained && carried < capacityBytesPerNs ? 1 : 0);
+        hasRegained = false;
+        queuedNs = nowNs;
         // A cut takes a round to show, and a queue that is already draining needs no further one.
         hasJustCut = !isQueued || (!hasJustCut && queueNs > lastQueueNs - jitter.toleratedNs() / 2);
         if (hasJustCut) {
@@ -226,7 +240,7 @@ final class LinkRate {
             bytesPerNs = Math.min(plateau, bytesPerNs + Math.max(plateau - bytesPerNs, plateau / 16) / 4);
         } else if (nowNs >= restUntilNs && sent > bytesPerNs / 2) {
             double beyond = Math.max(0, 1 - capacityBytesPerNs / bytesPerNs);
-            double growth = Math.clamp(beyond * beyond, MIN_GROWTH, MAX_GROWTH);
+            double growth = Math.clamp(beyond * beyond, restNs > MIN_REST_NS ? MIN_GROWTH : FIRST_GROWTH, MAX_GROWTH);
             bytesPerNs *= 1 + (isWarned ? MIN_GROWTH : isNarrow && capacityBytesPerNs == 0 ? MAX_GROWTH / 2 : growth);
         }
     }

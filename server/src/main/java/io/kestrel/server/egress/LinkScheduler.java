@@ -237,7 +237,7 @@ public final class LinkScheduler {
             }
             if (rate.doubtsItsCuts() && queueNs == delayNs && !arePublishersHeld) {
                 onTrial = peersQueueNs >= readersQueueNs ? toPeers : toReaders;
-                onTrial.beginTrial(onTrial == toPeers ? peersDelayNs : readersDelayNs, nowNs);
+                onTrial.beginTrial(onTrial == toPeers ? peersDelayNs : readersDelayNs, rate.hasRelapsed(), nowNs);
             }
         }
         queuedRounds = peersQueueNs > jitter.toleratedNs() ? queuedRounds + 1 : 0;
