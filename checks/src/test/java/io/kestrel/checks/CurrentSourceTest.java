@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
@@ -22,9 +23,14 @@ import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.os.ForwardingNetwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -140,7 +146,7 @@ class CurrentSourceTest implements Subscriber.Handler {
         rig.hosts.forEach(other -> rig.fabric.cut(host, other));
         sender.publish(3);
         assertThat(rig.nodes[old].state().role()).isEqualTo(NodeState.Role.LEADER);
-        rig.world.after(SECOND, () -> {
+        rig.world.after(300 * MS, () -> {
             rig.hosts.forEach(other -> rig.fabric.mend(other, host));
             rig.hosts.forEach(other -> rig.fabric.mend(host, other));
         });
@@ -314,6 +320,34 @@ class CurrentSourceTest implements Subscriber.Handler {
             }
             assertThat(delivered).hasSize(round);
         }
+    }
+
+    @Test
+    void subscriberThatIsShortOfDescriptorsSaysSoAndThenGoesOn() {
+        Host host = followerHost.start("subscriber").host();
+        Network network = host.networks().get();
+        AtomicBoolean isShort = new AtomicBoolean();
+        Network scarce = new ForwardingNetwork(network, address -> {
+            if (isShort.get()) {
+                throw new UncheckedIOException(new IOException("Too many open files"));
+            }
+            return network.open(address);
+        });
+        Subscriber subscriber = new Subscriber(
+                host, scarce, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0), From.LIVE, Subscriber.Options.DEFAULTS);
+        rig.world.runFor(SECOND);
+        rig.await("it has found its place", () -> subscriber.poll(this) == 0 && subscriber.isLocated());
+        isShort.set(true);
+        rig.programs[follower].kill();
+        rig.world.runFor(SECOND);
+
+        assertThatThrownBy(() -> subscriber.poll(this))
+                .isInstanceOf(KestrelException.class)
+                .hasMessageContaining("Too many open files");
+
+        isShort.set(false);
+        sender.publish(1);
+        rig.await("it gets the message", () -> subscriber.poll(this) == 0 && delivered.size() == 1);
     }
 
     @Test

@@ -116,6 +116,20 @@ class IdleLinkTest implements Subscriber.Handler {
                 .isTrue();
     }
 
+    @Test
+    void followerThatComesBackWithAnotherClockSeesNoQueue() {
+        rig.world.runFor(SECOND);
+        Machine host = rig.hosts.get(follower);
+        rig.programs[follower].kill();
+        host.resume(new Machine.Uptime(Map.of(), host.uptime().clockOffsetNs() - 200 * MS));
+
+        rig.start(follower);
+
+        assertThat(rig.world.runUntil(
+                        () -> rig.nodes[follower].counters().get(Counter.LINK_QUEUE_MICROSECONDS) > 100_000, SECOND))
+                .isFalse();
+    }
+
     @Override
     public void onMessage(Message message) {}
 

@@ -33,7 +33,7 @@ final class Borrower implements AutoCloseable {
         if (source.session != session) {
             close();
             session = source.session;
-            try (Memory.Region stream = memory.open(Cluster.streamName(source.address), false)) {
+            try (Memory.Region stream = LocalStream.tryOpen(memory, Cluster.streamName(source.address))) {
                 isLocal = stream != null;
             }
         }
@@ -66,7 +66,7 @@ final class Borrower implements AutoCloseable {
 
     private boolean isMapped() {
         if (loans == null && session != null) {
-            region = memory.open(Cluster.loansName(session.address()), false);
+            region = LocalStream.tryOpen(memory, Cluster.loansName(session.address()));
             boolean fits = region != null && region.buffer().capacity() == Loans.regionBytes(geometry);
             loans = fits ? new Loans(region.buffer(), geometry) : null;
         }

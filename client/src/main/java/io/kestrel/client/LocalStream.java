@@ -5,6 +5,7 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +47,15 @@ final class LocalStream implements AutoCloseable {
         this.marginBytes = 2 * geometry.segmentBytes();
     }
 
+    /** Null if there is no such region, or it cannot be mapped just now, as for want of descriptors. A reader can do without it. */
+    static Memory.Region tryOpen(Memory memory, String name) {
+        try {
+            return memory.open(name, false);
+        } catch (UncheckedIOException e) {
+            return null;
+        }
+    }
+
     /** Null unless attached. */
     TermBuffers terms() {
         return terms;
@@ -76,7 +86,7 @@ final class LocalStream implements AutoCloseable {
         }
         retryDueNs = nowNs + RETRY_NS;
         for (String name : names) {
-            region = memory.open(name, false);
+            region = tryOpen(memory, name);
             terms = region == null ? null : TermBuffers.attach(region.buffer());
             boolean serves =
                     terms != null && (position < 0 ? terms.isCurrent(nowNs) : canServe(position, isDesperate, nowNs));

@@ -14,6 +14,7 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -152,7 +153,7 @@ public final class Subscriber implements AutoCloseable {
         } finally {
             polling = false;
             // The source may have changed, and the lag may be asked for before the next poll.
-            if (located && !cursor.isClosed()) {
+            if (located && !cursor.isClosed() && hasSource()) {
                 backlog.readFrom(local.terms() != null ? local.terms().commitTimes() : upstream.commitTimes());
             }
         }
@@ -167,6 +168,9 @@ public final class Subscriber implements AutoCloseable {
             work = locate(nowNs);
         } else if (cursor.isInBatch()) {
             cursor.deliver(handler);
+            work = 1;
+        } else if (!hasSource()) {
+            leaveMemory(nowNs);
             work = 1;
         } else {
             work = local.terms() != null ? pollMemory(handler, nowNs) : pollUpstream(handler, nowNs);
@@ -413,6 +417,11 @@ public final class Subscriber implements AutoCloseable {
         return true;
     }
 
+    /** It has none if it left shared memory and could not open a socket. */
+    private boolean hasSource() {
+        return local.terms() != null || upstream != null;
+    }
+
     private void leaveMemory(long nowNs) {
         backlog.leaveSource(cursor.offset());
         local.close();
@@ -470,7 +479,14 @@ public final class Subscriber implements AutoCloseable {
 
     private Upstream upstream() {
         if (upstream == null) {
-            upstream = upstreams.get();
+            try {
+                upstream = upstreams.get();
+            } catch (UncheckedIOException e) {
+                throw new KestrelException(
+                        "This subscriber has no socket (" + e.getCause().getMessage()
+                                + "); mend that, and it goes on when it is next polled.",
+                        e);
+            }
             upstream.keepTo(cursor.history().id());
         }
         return upstream;

@@ -147,7 +147,8 @@ final class LinkRate {
             double growth = Math.clamp((double) grownNs / (nowNs - lastRoundNs), 0, MAX_OVERSHOOT);
             backOff(queueNs, offered / (1 + growth), urgent, wasLimited, nowNs);
         } else if (wasLimited && !isNarrow) {
-            // If this queue is real, the slow start has overshot, and must not go on so while it waits for a second round.
+            // If this queue is real, the slow start has overshot, and must not go on so while it waits for a second
+            // round.
             withheldBytesPerNs = bytesPerNs * MAX_OVERSHOOT / (1 + MAX_OVERSHOOT);
         }
         lastQueueNs = queueNs;

@@ -32,6 +32,11 @@ public final class StrideCache implements AutoCloseable {
     /** Among thousands of readers, one may not get to the stride that it waited for within a slice. */
     private static final long FIRST_USE_NS = 5 * SLICE_NS;
 
+    /** A reader that the link holds back may keep its slot so long, or less if the queue would take too long to go round. */
+    private static final long MAX_KEPT_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long QUEUE_ROUND_NS = TimeUnit.SECONDS.toNanos(4);
+
     private static final long NONE = Long.MAX_VALUE;
 
     /** One stride, loading or loaded. */
@@ -46,6 +51,7 @@ public final class StrideCache implements AutoCloseable {
         private boolean wasUsed;
         private long touchedNs;
         private long sliceEndsNs;
+        private long firstUsedNs;
 
         private Slot(int index, UnsafeBuffer bytes) {
             this.index = index;
@@ -80,6 +86,7 @@ public final class StrideCache implements AutoCloseable {
         private long received;
         private long askedNs = NONE;
         private Slot last;
+        private Partition lastPartition;
 
         private Ticket(Partition home) {
             this.home = home;
@@ -94,6 +101,7 @@ public final class StrideCache implements AutoCloseable {
             askedNs = nowNs;
             Slot slot = partition.find(stride);
             last = slot;
+            lastPartition = partition;
             if (slot == null) {
                 awaitSlot(partition, stride);
                 return null;
@@ -105,6 +113,7 @@ public final class StrideCache implements AutoCloseable {
             }
             if (!slot.wasUsed) {
                 slot.wasUsed = true;
+                slot.firstUsedNs = nowNs;
                 slot.isAwaited = false;
                 slot.sliceEndsNs = nowNs + SLICE_NS;
                 partition.readAhead(stride, this, nowNs);
@@ -120,11 +129,11 @@ public final class StrideCache implements AutoCloseable {
             received = position;
         }
 
-        /** The reader would have taken more at that position, but was held back: that wait is not part of its slice. */
+        /** The reader would have taken more at that position, but was held back: that wait is not part of its slice, up to a point. */
         public void keep(long position, long nowNs) {
             if (last != null && last.stride == geometry.strideStart(position) && last.wasUsed && !last.hasFailed()) {
                 askedNs = nowNs;
-                last.sliceEndsNs = nowNs + SLICE_NS;
+                last.sliceEndsNs = Math.min(nowNs + SLICE_NS, last.firstUsedNs + lastPartition.keptNs());
             }
         }
 
@@ -214,6 +223,10 @@ public final class StrideCache implements AutoCloseable {
     private final class Partition {
         private final List<Slot> slots = new ArrayList<>();
         private final Queue<Ticket> queue = new ArrayDeque<>();
+
+        long keptNs() {
+            return Math.clamp(QUEUE_ROUND_NS * Loans.SLOTS / Math.max(1, queue.size()), SLICE_NS, MAX_KEPT_NS);
+        }
 
         Slot find(long stride) {
             for (int i = 0; i < slots.size(); i++) {

@@ -1,0 +1,24 @@
+# hang-4: the link's controller starved readers on idle links
+
+**Found by** an independent check of 9013643.
+
+**How it showed.** Subscribers that work in batches, a catch-up or uploads under 25 ms of jitter, and a follower's subscribers while gateways filled the way *into* the leader, all got a trickle for good.
+
+**Cause.** The controller took any delay of over 5 ms for a queue on its own link, and cut its rate again and again, whether or not that helped.
+
+**Fix.** A cut that does not shorten the delay is undone.
+
+- Once cuts have taken three quarters of what the waiting traffic had, and the queue is still there, that traffic is paused. A queue of the node's own then drains. Delay that does not is ignored for 30 s,
+  and the cuts are undone (`ForeignDelay`). Delay that comes and goes would pass that trial, so cuts are also undone when a queue has come back three times, each at a lower rate.
+- A capacity that was found only once is probed again four times as fast, as one queue may have had any cause.
+- A reader says when it has been away from its socket, and such an answer times no round trip, as in Karn's algorithm.
+- The time that a datagram takes to send is no longer worked out from a rate that has been cut. At the floor that came to 30 ms, and hid the delay from the trial.
+
+Raising the tolerance by learning alone had been [tried](link-scheduler.md), and learned the node's own queue. Floors at a multiple of the stream's rate would fill a link that really is narrow.
+
+Two changes make the tests of full links hold across seeds. A slow start steps back at its first queue, without waiting for the second round. One late sample no longer sets the plateau too low.
+
+**Test.** `IdleLinkTest`, and `jitterDoesNotThrottleUploads` in `LinkSchedulerTest`. `queueThatDrainsSlowlyIsNotTakenForAnotherHosts` guards the other side.
+
+**Cost.** One byte in a `Demand`. Under lasting jitter, readers get little for about half a second in every 30 s, while the trial is repeated. While a delay is ignored, so is a queue of the node's own of up to twice that length, so
+publishers can wait in it. A leader that is holding publishers back for slow commits makes no trial, as replication may be what fills its link, so its own readers still get only their floor under jitter.
