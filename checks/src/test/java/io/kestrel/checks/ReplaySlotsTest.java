@@ -14,19 +14,20 @@ import org.junit.jupiter.api.Test;
 /** More replays than a feed has slots, each in a stride of its own, over a full link. All times are virtual. */
 class ReplaySlotsTest {
     private static final int REPLAYS = 2 * Loans.SLOTS;
-    private static final int STRIDE_BYTES = 256 << 10;
+    private static final int STRIDE_BYTES = 1 << 20;
     private static final int MESSAGES_PER_STRIDE = STRIDE_BYTES / Sender.PAYLOAD_BYTES;
 
     @Test
     void replaysThatTheLinkHoldsBackTakeTurnsWithTheSlots() {
         Rig rig = new Rig(Long.MAX_VALUE, 2 * REPLAYS, 4 * STRIDE_BYTES);
         Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
-        for (int stride = 0; stride < REPLAYS + 20; stride++) {
-            sender.publish(MESSAGES_PER_STRIDE);
+        // A few at a time, as only a whole batch is delivered.
+        for (int count = 0; count < (REPLAYS + 20) * MESSAGES_PER_STRIDE; count += 4) {
+            sender.publish(4);
         }
         int node = rig.follower();
         Machine audience = rig.fabric.addMachine();
-        rig.fabric.throttle(rig.hosts.get(node), audience, 500_000, 50_000);
+        rig.fabric.throttle(rig.hosts.get(node), audience, 2_000_000, 100_000);
         int[] messages = new int[REPLAYS];
 
         for (int i = 0; i < REPLAYS; i++) {
