@@ -431,6 +431,25 @@ class CurrentSourceTest implements Subscriber.Handler {
     }
 
     @Test
+    void catchUpLeavesAFollowerWhoseDiskIsSlowerThanTheStream() {
+        int away = (follower + 1) % Rig.NODES;
+        rig.programs[away].kill();
+        sender.publish(3000);
+        rig.drives.get(follower).slowReadsBy(200 * MS);
+        for (int i = 0; i < 20_000; i++) {
+            rig.world.after(MS * i, sender::offer);
+        }
+
+        rig.start(away);
+
+        assertThat(rig.world.runUntil(
+                        () -> rig.nodes[away].state().commit()
+                                > rig.nodes[rig.leader()].state().commit() - 50_000,
+                        15 * SECOND))
+                .isTrue();
+    }
+
+    @Test
     void startPastTheEndIsRefusedThoughTheSourceTrailsAMovingStream() {
         Machine far = rig.fabric.addMachine();
         rig.hosts.forEach(node -> {

@@ -75,6 +75,14 @@ final class Scout {
         active.crowdedUntilNs = avoidsCrowds && lag.isStranded() ? NEVER : Long.MIN_VALUE;
     }
 
+    /** The active source is too slow. Any other is tried, unless it has been found to be no faster. */
+    void onTooSlow(long bytesPerSecond) {
+        for (Source source : sources) {
+            boolean wasFaster = source.slowBytesPerSecond > bytesPerSecond + bytesPerSecond / 4;
+            source.slowBytesPerSecond = source == active ? bytesPerSecond : wasFaster ? -1 : source.slowBytesPerSecond;
+        }
+    }
+
     /** A source could not answer the search. Returns true if every node that might has long said that the place is missing. */
     boolean onDeclined(Source declining, boolean isMissing) {
         declining.onStuck(needed, nowNs);

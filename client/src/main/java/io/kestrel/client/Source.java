@@ -19,7 +19,7 @@ final class Source {
         STALE,
         /** It has more, but has lately supplied none of it. */
         STALLED,
-        /** It has lost touch with the leader, but has more. */
+        /** It has lost touch with the leader, but has more; or it is too slow for a catch-up. */
         USEFUL,
         LEADER,
         /** It has lately left this reader behind. */
@@ -72,6 +72,9 @@ final class Source {
     long missingUntilNs = Long.MIN_VALUE;
 
     long crowdedUntilNs = Long.MIN_VALUE;
+
+    /** What it supplied in a second, when that was too little to gain on the stream; negative unless it has been found so. */
+    long slowBytesPerSecond = -1;
 
     /** It could not answer the present search, and is not asked again until the others have failed too. */
     boolean hasDeclined;
@@ -220,6 +223,9 @@ final class Source {
                 return Fitness.TRAILING_RELAY;
             }
             return commit > Math.max(needed, 0) ? Fitness.USEFUL : Fitness.STALE;
+        }
+        if (slowBytesPerSecond >= 0) {
+            return Fitness.USEFUL;
         }
         Fitness asFollower = nowNs < crowdedUntilNs ? Fitness.CROWDED_FOLLOWER : Fitness.FOLLOWER;
         return has(Feeds.RELAY) ? Fitness.RELAY : has(Feeds.LEADING) ? Fitness.LEADER : asFollower;

@@ -165,6 +165,11 @@ public final class Upstream implements AutoCloseable {
         follow(ring, position, atNs);
     }
 
+    /** What the present source supplies is too little: tries another, even the leader, and stays with the faster. */
+    public void seekFasterSource(long bytesPerSecond) {
+        scout.onTooSlow(bytesPerSecond);
+    }
+
     /** The ring holds everything from the start of the flow to here. */
     public long received() {
         return inflow.received();

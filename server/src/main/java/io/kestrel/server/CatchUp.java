@@ -15,6 +15,12 @@ final class CatchUp {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
     private static final long SAMPLE_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** So many samples in a row, as a source needs time to learn what its disk and its link can give. */
+    private static final int SLOW_SAMPLES = 4;
+
+    /** A source is too slow unless this share of what it supplies is a gain on the stream. */
+    private static final double LEAST_GAIN = 1.0 / 8;
+
     /** Two rounds of accounts, so that a node which has just started or woken hears from every peer that runs. */
     private static final int TIMEOUTS_TO_HEAR_PEERS = 6;
 
@@ -36,6 +42,11 @@ final class CatchUp {
     private long startedAt;
     private long sampledNs;
     private long sampledBehindBytes;
+    private long sampledEnd;
+    /** This node has had no room for more since the last sample, so its source is not what holds it back. */
+    private boolean wasFull;
+
+    private int slowSamples;
     private long timeLeftNs;
     private long listeningSinceNs = NEVER;
     private long progressNs;
@@ -74,6 +85,7 @@ final class CatchUp {
         startedAt = replica.end();
         sampledNs = nowNs;
         sampledBehindBytes = 0;
+        slowSamples = 0;
     }
 
     /** Returns false if what came does not join the log. */
@@ -93,9 +105,11 @@ final class CatchUp {
         } else if (nowNs - progressNs >= STALLED_NS) {
             stalledAt = before;
         }
+        wasFull |= upstream.received() >= limit;
         if (sampledBehindBytes == 0 || nowNs - sampledNs >= SAMPLE_NS) {
             long gained = sampledBehindBytes - behindBytes;
             timeLeftNs = gained > 0 ? (long) ((double) behindBytes / gained * (nowNs - sampledNs)) : 0;
+            judgeSource(gained, nowNs);
             sampledBehindBytes = behindBytes;
             sampledNs = nowNs;
             if (gained <= 0) {
@@ -103,6 +117,19 @@ final class CatchUp {
             }
         }
         return joins;
+    }
+
+    /** The other source may be the leader, whose publishers go first unless a catch-up has priority. */
+    private void judgeSource(long gainedBytes, long nowNs) {
+        long copiedBytes = replica.end() - sampledEnd;
+        boolean isSlow = sampledBehindBytes > 0 && !wasFull && gainedBytes < LEAST_GAIN * copiedBytes;
+        slowSamples = isSlow ? slowSamples + 1 : 0;
+        if (slowSamples == SLOW_SAMPLES && node.settings().catchUpPriority()) {
+            slowSamples = 0;
+            upstream.seekFasterSource((long) (1e9 * copiedBytes / (nowNs - sampledNs)));
+        }
+        sampledEnd = replica.end();
+        wasFull = false;
     }
 
     /** 0 if it is not catching up, or not gaining. */
