@@ -11,3 +11,6 @@
 **Test.** `subscriberThatIsDrainedOnlyNowAndThenGetsWhatIsWaiting`.
 
 **Cost.** `next(Duration.ZERO)` may then take that long.
+
+**Later.** A subscriber that was drained every 3 to 4.5 s still took five rounds to leave a dead source, so a gap of 2 s now counts as long
+(`subscriberThatIsDrainedEveryFewSecondsOutlivesItsSource`). After such a gap, `next(Duration.ZERO)` takes a round trip, and up to a second if no source answers.

@@ -20,3 +20,5 @@ Another found that a reader which left a stopped node was told that it had caugh
 **Tests.** `CurrentSourceTest`, `aSubscriptionThatHasReadEveryMessageHasNoLag`, `aReaderThatStallsIsToldThatItFellBehind`.
 
 **Cost.** A heartbeat to a follower that trails is up to 672 bytes longer. A SoupBinTCP client that takes every Debug packet for an error must learn these two. `lag` may throw as `next` does.
+
+**Later.** An independent check once saw `isBehind()` false while `lag()` said 2.8 s, just after a change of source. Only the lag used what the earlier source had known. Both now do (`BacklogTest`).

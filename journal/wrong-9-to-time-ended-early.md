@@ -9,6 +9,6 @@
 **Fix.** Stamps never go back, so a time is over once a later stamp is committed. An `Inquiry` can name a time, and a confirmed leader answers with the end once that is so. On a
 quiet stream it appends a marker for the purpose, as soon as its clock has got there. The subscriber's clock decides nothing.
 
-**Test.** `StampedEndTest`, which needs the new question and so cannot run on the old build. The three scripts of the check failed there, and pass.
+**Test.** `StampedEndTest`, which needs the new question and so cannot run on the old build. Both its tests fail if the leader answers with its commit position, as it did there. The three scripts of the check failed there, and pass.
 
 **Cost.** 8 bytes in `State`. A subscriber's key can make the leader append up to five markers a second, but not beyond a stride past the end of its room. With a stream that is full and beyond that, `--to TIME` waits.

@@ -322,6 +322,33 @@ class CurrentSourceTest implements Subscriber.Handler {
         }
     }
 
+    @ParameterizedTest(name = "every {0} ms")
+    @ValueSource(ints = {3000, 4500})
+    void subscriberThatIsDrainedEveryFewSecondsOutlivesItsSource(int periodMs) {
+        Host host = rig.outside.start("periodic job").host();
+        List<Long> feeds = List.of(rig.cluster.feedAddress(follower), rig.cluster.feedAddress(rig.leader()));
+        Subscriber subscriber = new Subscriber(
+                host,
+                host.networks().get(),
+                rig.cluster,
+                rig.key(Grant.Role.SUBSCRIBE, 0),
+                From.LIVE,
+                new Subscriber.Options(Via.UDP, feeds));
+        rig.await("it has found its place", () -> subscriber.poll(this) == 0 && subscriber.isLocated());
+
+        for (int round = 1; round <= 20; round++) {
+            if (round == 12) {
+                rig.programs[follower].kill();
+            }
+            sender.publish(1);
+            rig.world.runFor(periodMs * MS);
+            while (subscriber.poll(this) > 0) {
+                rig.world.runFor(MS);
+            }
+            assertThat(delivered).hasSize(round);
+        }
+    }
+
     @Test
     void subscriberThatIsShortOfDescriptorsSaysSoAndThenGoesOn() {
         Host host = followerHost.start("subscriber").host();

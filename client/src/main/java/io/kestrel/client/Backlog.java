@@ -21,9 +21,9 @@ final class Backlog {
     private final long limitNs;
     private final CommitTimes.Sample sample = new CommitTimes.Sample();
     /** What an earlier source knew, for as long as there is no other. */
-    private final CommitTimes remembered = new CommitTimes();
+    private final CommitTimes remembered;
 
-    private CommitTimes times = remembered;
+    private CommitTimes times;
     private long lookupDueNs = Long.MIN_VALUE;
     private CommitTimes lookedUpIn;
     private long lookedUpGeneration;
@@ -38,8 +38,19 @@ final class Backlog {
     private long movedNs;
 
     Backlog(NanoClock clock, long limitNs) {
+        this(clock, limitNs, new CommitTimes());
+    }
+
+    private Backlog(NanoClock clock, long limitNs, CommitTimes remembered) {
         this.clock = clock;
         this.limitNs = limitNs;
+        this.remembered = remembered;
+        this.times = remembered;
+    }
+
+    /** For a reader further down, which takes the same messages later. It knows what this one remembers. */
+    Backlog downstream() {
+        return new Backlog(clock, limitNs, remembered);
     }
 
     /** The reader takes its bytes from the owner of these times. */
@@ -77,8 +88,7 @@ final class Backlog {
 
     /** For how long the bytes at that position have been committed, or 0 if they are not known to be. */
     long ageNs(long position) {
-        long nowNs = clock.nanoTime();
-        return Math.max(ageNs(times, position, nowNs), ageNs(remembered, position, nowNs));
+        return ageNs(position, clock.nanoTime());
     }
 
     /** For each message of a live reader, in order: whether it has waited too long. */
@@ -95,7 +105,7 @@ final class Backlog {
         lookedUpGeneration = times.generation();
         // By the same samples, later messages are no older than this one, so none can be stale before this one would
         // be.
-        long leftNs = limitNs - ageNs(times, position, nowNs);
+        long leftNs = limitNs - ageNs(position, nowNs);
         lookupDueNs = nowNs + Math.min(leftNs, limitNs / LOOKUPS_PER_LIMIT);
         return leftNs < 0;
     }
@@ -115,6 +125,10 @@ final class Backlog {
     boolean isRecent(long position) {
         // A new source may at first know only that all was committed by now.
         return times.find(position, sample) && ageNs(position) < limitNs / 2;
+    }
+
+    private long ageNs(long position, long nowNs) {
+        return Math.max(ageNs(times, position, nowNs), ageNs(remembered, position, nowNs));
     }
 
     private long ageNs(CommitTimes known, long position, long nowNs) {

@@ -9,7 +9,6 @@ import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
-import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -40,8 +39,8 @@ public final class Subscriber implements AutoCloseable {
     /** A node that is not current but still moves is given this long, as all its readers would otherwise cross the network for a hiccup. */
     private static final long TRAILING_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
-    /** After such a gap between polls its sessions may have timed out, and nothing would be waiting in its socket. */
-    private static final long LONG_GAP_NS = Feeds.SESSION_TIMEOUT_NS / 2;
+    /** A reader that comes back after such a gap must be able to change its source at once, or it would take a poll for each step. */
+    private static final long LONG_GAP_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long RETURN_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long NOT_RETURNING = Long.MIN_VALUE;

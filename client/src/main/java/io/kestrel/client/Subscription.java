@@ -58,7 +58,6 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     Subscription(Host host, Cluster cluster, Key key, From from, Kestrel.Options options) {
         this.clock = host.clock();
         this.timeoutNs = options.timeoutNs();
-        this.backlog = new Backlog(clock, cluster.settings().behindAfterNs());
         this.live = from.kind() == From.Kind.LIVE;
         this.network = host.networks().get();
         this.memory = new LentMemory(host.memory());
@@ -69,6 +68,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
             network.close();
             throw e;
         }
+        this.backlog = subscriber.backlog().downstream();
     }
 
     /**

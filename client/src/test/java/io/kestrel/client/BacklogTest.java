@@ -35,6 +35,8 @@ class BacklogTest {
         moving.readFrom(firstOffer);
 
         assertThat(moving.isLevel(500, 10 * secondNs)).isFalse();
+        assertThat(moving.isStale(500)).isTrue();
+        assertThat(moving.downstream().isStale(500)).isTrue();
     }
 
     @Test
