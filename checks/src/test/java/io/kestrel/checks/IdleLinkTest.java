@@ -42,25 +42,25 @@ class IdleLinkTest implements Subscriber.Handler {
     @ValueSource(ints = {5, 20, 100})
     void subscribersThatWorkInBatchesAreNeverHeldBack(int workMs) {
         for (int i = 0; i < 4; i++) {
-            Program program = audience.start("subscriber");
-            Network network = program.host().networks().get();
-            Subscriber subscriber = new Subscriber(
-                    program.host(), network, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0), From.LIVE, at(follower));
-            subscribers.add(subscriber);
-            Rig.run(program, network, () -> {
-                boolean hasWork = false;
-                while (subscriber.poll(this) > 0) {
-                    hasWork = true;
-                }
-                long workNs = hasWork && rig.world.chance(0.9) ? workMs * MS : 0;
-                program.tasks().forEach(task -> task.hold(workNs));
-            });
+            subscribeInBatches(From.LIVE, workMs, 0.9);
         }
 
         requireAllKeepUp(8);
 
         assertThat(rig.nodes[follower].counters().get(Counter.LINK_BYTES_PER_SECOND))
                 .isZero();
+    }
+
+    @Test
+    void norIsOneThatReplaysFromANodeWhichHearsNoPeer() {
+        rig.world.runFor(20 * SECOND);
+        long end = rig.nodes[follower].state().commit();
+        rig.hosts.forEach(other -> rig.fabric.cut(other, rig.hosts.get(follower)));
+
+        subscribeInBatches(From.START, 5, 1);
+
+        assertThat(rig.world.runUntil(() -> subscribers.getFirst().position() >= end, 3 * SECOND))
+                .isTrue();
     }
 
     @ParameterizedTest
@@ -156,6 +156,22 @@ class IdleLinkTest implements Subscriber.Handler {
         for (int i = 0; i < count; i++) {
             subscribers.add(rig.subscribe(audience.start("subscriber"), From.LIVE, at(node), this));
         }
+    }
+
+    private void subscribeInBatches(From from, int workMs, double share) {
+        Program program = audience.start("subscriber");
+        Network network = program.host().networks().get();
+        Subscriber subscriber = new Subscriber(
+                program.host(), network, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0), from, at(follower));
+        subscribers.add(subscriber);
+        Rig.run(program, network, () -> {
+            boolean hasWork = false;
+            while (subscriber.poll(this) > 0) {
+                hasWork = true;
+            }
+            long workNs = hasWork && rig.world.chance(share) ? workMs * MS : 0;
+            program.tasks().forEach(task -> task.hold(workNs));
+        });
     }
 
     private Subscriber.Options at(int node) {

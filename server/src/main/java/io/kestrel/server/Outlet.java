@@ -144,6 +144,8 @@ final class Outlet implements Outflow.Source {
                 long gatheredNs = trafficClass() == TrafficClass.BULK ? 0 : 2 * feed.outlets.gatherNs();
                 if (demand.wasAway() == 0) {
                     feed.link.onReaderRoundTrip(path, showsLink() ? atNs - timedSinceNs : 0, gatheredNs, atNs);
+                } else {
+                    feed.link.onUntimedAnswer();
                 }
             }
             if (feed.wire.restBytes() > 0) {

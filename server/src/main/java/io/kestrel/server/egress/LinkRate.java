@@ -57,7 +57,7 @@ final class LinkRate {
     private double firstBytesPerNs = FIRST_BYTES_PER_NS;
     private double capacityBytesPerNs;
     private double bestBytesPerNs;
-    /** The most that was carried when a queue showed, since the cuts were last put to the test. */
+    /** The most of what can wait that was carried when a queue showed, since the cuts were last put to the test. */
     private double uncutBytesPerNs;
 
     private boolean doubtsItsCuts;
@@ -200,10 +200,10 @@ final class LinkRate {
         // A cut takes a round to show, and a queue that is already draining needs no further one.
         hasJustCut = !isQueued || (!hasJustCut && queueNs > lastQueueNs - jitter.toleratedNs() / 2);
         if (hasJustCut) {
-            uncutBytesPerNs = Math.max(uncutBytesPerNs, carried);
+            uncutBytesPerNs = Math.max(uncutBytesPerNs, carried - urgent);
             doubtsItsCuts = wasLimited
                     && isNarrow
-                    && bytesPerNs - urgent <= Math.max(MIN_BYTES_PER_NS, DOUBTED_SHARE * (uncutBytesPerNs - urgent));
+                    && bytesPerNs - urgent <= Math.max(MIN_BYTES_PER_NS, DOUBTED_SHARE * uncutBytesPerNs);
             double cut = queueNs > longQueueNs() ? SEVERE_CUT : MILD_CUT;
             bytesPerNs = Math.max(Math.max(MIN_BYTES_PER_NS, urgent / 2), carried * cut);
         }

@@ -147,6 +147,11 @@ public final class LinkScheduler {
         readers.onRoundTrip(path, roundTripNs, heldNs, nowNs);
     }
 
+    /** A reader has acknowledged a turn after a pause of its own. On a node that hears no peer, that must still end rounds. */
+    public synchronized void onUntimedAnswer() {
+        readers.onUntimedAnswer();
+    }
+
     /** A reader has been sent that much again. */
     public synchronized void onReaderLoss(ReaderDelay.Path path, int bytes, long nowNs) {
         readers.onLost(path, bytes, nowNs);

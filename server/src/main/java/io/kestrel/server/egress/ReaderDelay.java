@@ -35,6 +35,7 @@ public final class ReaderDelay {
     /** In a crowd the reference has no turn in most rounds, and a cut takes two. So in the round after it has shown a queue, any reader is believed. */
     private boolean isQueued;
 
+    private boolean hasAnswer;
     private long spanBytes;
     private long lostBytes;
 
@@ -50,6 +51,10 @@ public final class ReaderDelay {
             latestQueueNs = queueNs;
             leastQueueNs = leastQueueNs < 0 ? queueNs : Math.min(leastQueueNs, queueNs);
         }
+    }
+
+    void onUntimedAnswer() {
+        hasAnswer = true;
     }
 
     void onLost(Path path, int bytes, long nowNs) {
@@ -73,7 +78,7 @@ public final class ReaderDelay {
     }
 
     boolean hasSample() {
-        return leastQueueNs >= 0 || lostBytes > LOSS_SPAN_BYTES;
+        return hasAnswer || leastQueueNs >= 0 || lostBytes > LOSS_SPAN_BYTES;
     }
 
     /** Returns the queue that the losses stand for, if any, of the round in which that much was sent to readers. */
@@ -89,6 +94,7 @@ public final class ReaderDelay {
         isQueued = !isQueued && leastQueueNs > jitter.toleratedNs();
         leastQueueNs = -1;
         latestQueueNs = 0;
+        hasAnswer = false;
         return queueNs;
     }
 
