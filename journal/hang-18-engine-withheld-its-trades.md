@@ -12,3 +12,6 @@ as it would have to go on opening after its caller had been told of a failure ([
 **Test.** `ExamplesIT.engineThatStartsWhileItsResultsClusterIsAwayPublishesOnceThatIsBack`.
 
 **Cost.** None.
+
+**The fix hid errors that never pass.** An independent check of 20dc3a8 revoked an engine's key, and it retried for good, in silence. It now stops at a revocation, and prints each new reason for which a retry fails
+(`ExamplesIT.engineWhoseKeyIsRevokedSaysSoAndStops`).

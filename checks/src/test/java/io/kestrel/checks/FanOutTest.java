@@ -79,6 +79,8 @@ class FanOutTest {
         trailing.ring().put(0, whole.ring(), 0, (int) whole.commit());
         trailing.markCurrentUntil(program.host().clock().nanoTime() + World.SECOND);
         Subscriber subscriber = rig.subscribe(program, From.LIVE, Subscriber.Options.DEFAULTS, this::deliver);
+        rig.world.runFor(World.MS);
+        trailing.markConfirmed(program.host().clock().nanoTime());
         rig.await("it reads shared memory", () -> subscriber.via() == Via.SHM);
 
         for (long end : ends.subList(0, 30)) {

@@ -19,6 +19,7 @@ import io.kestrel.client.Settings;
 import io.kestrel.client.Upstream;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
+import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.log.Counters;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
@@ -50,7 +51,7 @@ import java.util.stream.IntStream;
 
 /**
  * A voting member of a cluster, put together from its workers. The caller runs each on a thread of its own, and stops
- * the process if any of them throws.
+ * the process if any of them throws anything but {@link ImportNeeded}.
  */
 public final class Node implements AutoCloseable {
     private final Counters counters = new Counters();
@@ -59,6 +60,7 @@ public final class Node implements AutoCloseable {
 
     private Core core;
     private Vitals vitals;
+    private RevokedKeys revoked;
 
     /**
      * Binds the node's ports and recovers its log. It stays recovering unless the disk can be shown to be current.
@@ -141,6 +143,11 @@ public final class Node implements AutoCloseable {
         return vitals.state(false);
     }
 
+    /** For any thread: the operator's word that those keys were revoked, whatever the log says. */
+    public void rememberRevoked(long[] keyIds) {
+        revoked.remember(keyIds);
+    }
+
     /** For any thread: hands over if this node leads, and keeps it from standing again. */
     public void retire() {
         core.retire();
@@ -180,6 +187,7 @@ public final class Node implements AutoCloseable {
         }
         Storage storage = new Storage(node, disk, store, mode);
         peers.enter(storage.history());
+        revoked = storage.ledger.revokedKeys();
         resources.add(storage::close);
         Segments segments = storage.segments;
         TermBuffers terms = storage.terms;
@@ -193,6 +201,7 @@ public final class Node implements AutoCloseable {
         }
         Feed.Station station = new Feed.Station(
                 node.key(),
+                List.of(),
                 new Switchboard(host, settings, feedAddresses),
                 terms,
                 segments,
@@ -234,6 +243,7 @@ public final class Node implements AutoCloseable {
                 vitals);
         core = new Core(node, coreNetwork, peers, parts, storage, archives, mode);
         workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), core));
+        workers.add(new CommitRecorder(host.clock(), resources.network(), storage, writer));
         Collections.addAll(workers, feeds);
     }
 
