@@ -159,7 +159,7 @@ public final class Subscriber implements AutoCloseable {
         } finally {
             polling = false;
             // The source may have changed, and the lag may be asked for before the next poll.
-            if (located && !cursor.isClosed() && hasSource()) {
+            if (located && !cursor.isClosed() && !isAdrift()) {
                 backlog.readFrom(local.terms() != null ? local.terms().commitTimes() : upstream.commitTimes());
             }
         }
@@ -175,7 +175,7 @@ public final class Subscriber implements AutoCloseable {
         } else if (cursor.isInBatch()) {
             cursor.deliver(handler);
             work = 1;
-        } else if (!hasSource()) {
+        } else if (isAdrift()) {
             leaveMemory(nowNs);
             work = 1;
         } else {
@@ -440,9 +440,9 @@ public final class Subscriber implements AutoCloseable {
         return true;
     }
 
-    /** It has none if it left shared memory and could not open a socket. */
-    private boolean hasSource() {
-        return local.terms() != null || upstream != null;
+    /** Whether it has left shared memory and could not open a socket. */
+    private boolean isAdrift() {
+        return local.terms() == null && upstream == null;
     }
 
     private void leaveMemory(long nowNs) {
