@@ -363,7 +363,7 @@ class CurrentSourceTest implements Subscriber.Handler {
         Subscriber subscriber = new Subscriber(
                 host, scarce, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0), From.LIVE, Subscriber.Options.DEFAULTS);
         rig.world.runFor(SECOND);
-        rig.await("it has found its place", () -> subscriber.poll(this) == 0 && subscriber.isLocated());
+        rig.world.runUntil(() -> subscriber.poll(this) < 0, SECOND);
         isShort.set(true);
         rig.programs[follower].kill();
         rig.world.runFor(SECOND);

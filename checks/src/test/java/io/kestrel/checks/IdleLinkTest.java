@@ -67,6 +67,8 @@ class IdleLinkTest implements Subscriber.Handler {
     @ValueSource(booleans = {false, true})
     void liveSubscribersKeepUpThoughTheNodesJitter(boolean ofLeader) {
         jitterBetweenNodes();
+        // The leader holds publishers back until it has measured its commits again.
+        rig.world.runFor(5 * SECOND);
         subscribe(ofLeader ? leader : follower, 3);
 
         requireAllKeepUp(8);

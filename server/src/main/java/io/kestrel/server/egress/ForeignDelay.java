@@ -25,6 +25,8 @@ final class ForeignDelay {
     /** While it is ignored, so is a queue of the node's own that is no longer, so it must be shown again. */
     private static final long LIFETIME_NS = TimeUnit.SECONDS.toNanos(30);
 
+    private static final long NOTICE_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
     private long ignoredNs;
     private long ignoredUntilNs = Long.MIN_VALUE;
 
@@ -40,8 +42,11 @@ final class ForeignDelay {
         return nowNs < ignoredUntilNs ? Math.max(0, delayNs - ignoredNs) : delayNs;
     }
 
-    void forget() {
-        ignoredUntilNs = Long.MIN_VALUE;
+    /** Replication may be filling the link, which a leader notices only after a moment. No pause of the rest would shorten that queue. */
+    void forgetIfJustFound(long nowNs) {
+        if (ignoredUntilNs > nowNs + LIFETIME_NS - NOTICE_NS) {
+            ignoredUntilNs = Long.MIN_VALUE;
+        }
     }
 
     /** A sample is as old as its delay, so the first span must be longer than that to see the queue at its longest. */

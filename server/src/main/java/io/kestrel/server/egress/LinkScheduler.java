@@ -211,10 +211,9 @@ public final class LinkScheduler {
         double roundNs = (double) (nowNs - roundStartNs);
         long roundBytes = sent - roundStartBytes;
         if (arePublishersHeld) {
-            // Replication may be filling the link, and no pause of the rest would then shorten the queue.
             onTrial = null;
-            toPeers.forget();
-            toReaders.forget();
+            toPeers.forgetIfJustFound(nowNs);
+            toReaders.forgetIfJustFound(nowNs);
         }
         long peersDelayNs = peerQueueNs == NONE ? 0 : peerQueueNs;
         long readersDelayNs = readers.queueNs();
