@@ -45,6 +45,7 @@ public final class Upstream implements AutoCloseable {
     private final Progress progress;
     private final boolean keepsCopy;
     private final int segmentBytes;
+    private final Network network;
     private final Socket socket;
     private final Wire wire;
     private final Scout scout;
@@ -96,6 +97,7 @@ public final class Upstream implements AutoCloseable {
         this.segmentBytes = settings.segmentBytes();
         this.progress = new Progress(random);
         this.keepsCopy = key.grant().keepsCopy();
+        this.network = network;
         this.socket = network.open(0);
         this.wire = new Wire(settings.datagramBytes());
         Source[] sources = addresses.stream()
@@ -186,6 +188,11 @@ public final class Upstream implements AutoCloseable {
         follow(ring, position, atNs);
     }
 
+    /** What the present source supplies is too little: tries another, even the leader, and stays with the faster. */
+    public void seekFasterSource(long bytesPerSecond) {
+        scout.onTooSlow(bytesPerSecond);
+    }
+
     /** The ring holds everything from the start of the flow to here. */
     public long received() {
         return inflow.received();
@@ -232,6 +239,11 @@ public final class Upstream implements AutoCloseable {
         return source.offeredNs + Math.min(leaseNs, source.currentForNs + allowanceNs);
     }
 
+    /** All that the cluster had committed before this time, by this host's clock, is before {@link #commit}. */
+    public long confirmedNs() {
+        return scout.active().confirmedNs;
+    }
+
     /** Whether the source is answering, and has what is needed or may yet get it. */
     public boolean isServed() {
         return judge().fitness().compareTo(Source.Fitness.STALE) >= 0;
@@ -264,6 +276,7 @@ public final class Upstream implements AutoCloseable {
         limit = newLimit;
         long before = inflow.received();
         int datagrams = socket.receive(receiver);
+        demands.onLook(datagrams == 0, atNs - network.sleptNs());
         if (datagrams == 0) {
             scout.lag.onIdle(limit - before, atNs);
         } else if (inflow.received() > before) {

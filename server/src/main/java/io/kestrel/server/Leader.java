@@ -29,6 +29,8 @@ final class Leader {
     private static final int TIMEOUTS_WITHOUT_MAJORITY = 4;
     private static final int TIMEOUTS_WITHOUT_ADMISSION = 20;
     private static final long MIN_HEARTBEAT_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** A live subscriber's start waits for about three heartbeats, however long the election timeout is. */
+    private static final long MAX_HEARTBEAT_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final long STAMP_GAP_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(1);
@@ -61,6 +63,9 @@ final class Leader {
     /** Each follower's monotonic clock less this node's, or less than that by the delay of its last report. */
     private final long[] clockOffsetsNs;
 
+    /** The time in each follower's last report, by its own clock. */
+    private final long[] reportTimesNs;
+
     private final CommitAges commitAges;
     private final Retention retention;
 
@@ -88,6 +93,7 @@ final class Leader {
         this.node = node;
         this.replica = parts.replica();
         this.clockOffsetsNs = new long[node.cluster().size()];
+        this.reportTimesNs = new long[node.cluster().size()];
         this.commitAges = new CommitAges(replica.terms.commitTimes());
         this.retention = parts.retention();
         this.custody = parts.custody();
@@ -159,10 +165,15 @@ final class Leader {
         int sender = report.sender();
         boolean standing = report.standing() != 0
                 && report.admission() >= election.state().admissions().of(sender);
+        long earlierIncarnation = quorum.incarnation(sender);
         quorum.onReport(sender, report.incarnation(), standing, report.durable(), report.echoNs(), nowNs);
         quorum.onSaved(sender, report.incarnation(), report.admissionsSaved());
+        if (quorum.incarnation(sender) != earlierIncarnation) {
+            // The node may be on another host now, with another clock.
+            reportDelays[sender] = new BaseDelay();
+        }
         if (report.incarnation() == quorum.incarnation(sender)) {
-            clockOffsetsNs[sender] = report.timeNs() - nowNs;
+            noteTimeOfReport(sender, report.timeNs(), nowNs);
         }
         numberVouched(sender, report.incarnation(), Vouching.of(report.vouching()), report.admission());
         numberAdmission(sender);
@@ -172,11 +183,16 @@ final class Leader {
         handover.onRoom(sender, report.roomEnd());
         room.onReport(sender, report.roomEnd(), replica.end(), nowNs);
         clock.onPeerTime(sender, report.wallTimeNs(), Math.max(leadsSinceNs, report.echoNs()));
-        long queueNs = reportDelays[sender].queueNs(nowNs - report.timeNs(), nowNs);
-        reportQueuesNs[sender] = reportQueuesNs[sender] < 0 ? queueNs : Math.min(reportQueuesNs[sender], queueNs);
         if (report.heartbeatQueueNs() >= 0) {
             node.onQueueTo(sender, report.heartbeatQueueNs(), nowNs);
         }
+    }
+
+    private void noteTimeOfReport(int sender, long timeNs, long nowNs) {
+        clockOffsetsNs[sender] = timeNs - nowNs;
+        reportTimesNs[sender] = timeNs;
+        long queueNs = reportDelays[sender].queueNs(nowNs - timeNs, nowNs);
+        reportQueuesNs[sender] = reportQueuesNs[sender] < 0 ? queueNs : Math.min(reportQueuesNs[sender], queueNs);
     }
 
     /** The oldest segment is the next to be recycled, so a fresh copy skips a few that the cold tier holds. */
@@ -296,7 +312,7 @@ final class Leader {
 
     private void beat(long nowNs) {
         heartbeatNs = nowNs;
-        heartbeatDueNs = nowNs + timeoutNs / HEARTBEATS_PER_TIMEOUT;
+        heartbeatDueNs = nowNs + Math.min(MAX_HEARTBEAT_GAP_NS, timeoutNs / HEARTBEATS_PER_TIMEOUT);
         if (quorum.heardNs(nowNs) < nowNs - TIMEOUTS_WITHOUT_MAJORITY * timeoutNs) {
             LOG.warn("Node {} gives up epoch {}: no majority in good standing answers", node.id(), reign.epoch);
             node.counters().increment(Counter.QUORUMS_LOST);
@@ -309,8 +325,10 @@ final class Leader {
             return;
         }
 
-        long currentForNs = Math.max(nowNs, confirmedNs(nowNs) + SharedStream.leaseNs(node.settings())) - nowNs;
+        long confirmedNs = confirmedNs(nowNs);
+        long currentForNs = Math.max(nowNs, confirmedNs + SharedStream.leaseNs(node.settings())) - nowNs;
         if (currentForNs > 0 && replica.hasStanding()) {
+            replica.terms.markConfirmed(replica.terms.commit() >= replica.commit() ? confirmedNs : Long.MIN_VALUE);
             replica.terms.markCurrentUntil(nowNs + currentForNs);
         }
         compareClocks();
@@ -334,6 +352,8 @@ final class Leader {
                         .reportQueueNs(reportQueuesNs[peer])
                         .receiversTimeNs(nowNs + clockOffsetsNs[peer])
                         .currentForNs(currentForNs)
+                        .reportEchoNs(reportTimesNs[peer])
+                        .confirmedNs(confirmedNs)
                         .mayOverdraw(Wire.flag(room.mustOverdraw(peer, replica.end())))
                         .owesComparison(Wire.flag(coldTierCheck.isOwed()));
                 reportQueuesNs[peer] = -1;

@@ -33,6 +33,8 @@ final class Outlet implements Outflow.Source {
     final Session session;
     long heardNs;
     int flow;
+    /** It has asked where the stream ends, and has had no answer yet. */
+    boolean awaitsEnd;
 
     private final Feed feed;
     private final Outflow outflow = new Outflow();
@@ -140,7 +142,11 @@ final class Outlet implements Outflow.Source {
                 timedPosition = -1;
                 // A reader that is gathered for is slow to answer on purpose.
                 long gatheredNs = trafficClass() == TrafficClass.BULK ? 0 : 2 * feed.outlets.gatherNs();
-                feed.link.onReaderRoundTrip(path, showsLink() ? atNs - timedSinceNs : 0, gatheredNs, atNs);
+                if (demand.wasAway() == 0) {
+                    feed.link.onReaderRoundTrip(path, showsLink() ? atNs - timedSinceNs : 0, gatheredNs, atNs);
+                } else {
+                    feed.link.onUntimedAnswer();
+                }
             }
             if (feed.wire.restBytes() > 0) {
                 feed.counters.increment(Counter.NAKS_RECEIVED);
