@@ -20,3 +20,6 @@ went by the published commit position. And room was counted that housekeeping ha
 `ops/drill` expects a full follower to wait and then catch up, where it expected an exit.
 
 **Cost.** One field in `Heartbeat`. A new leader takes messages only once a majority has reported, which its first commit needed anyway. A follower that cannot reach the store stops counting once its disk is full, even if only its budget is.
+
+**Small files.** Twice, independent checks found that a start on a full disk died as it made a file that an earlier release's folder lacks: `expired`, then `store`. All such files are now written by `Slots.writeIfRoom`, once there is space.
+`FullDiskScenarioTest.nodeStartsAndRecyclesOnAFullDiskWithOnlyTheFilesOfTheFirstRelease` takes away whatever else it finds in the folder, and so covers the next such file too.

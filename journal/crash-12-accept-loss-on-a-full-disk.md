@@ -8,6 +8,9 @@
 
 **Fix.** It first lets go of as many of the oldest segments as it will copy, each only if the store has it under the same seal.
 
-**Test.** `AcceptLossKeepsTest.survivorWithAFullDiskRecyclesWhatIsStoredAsItCopiesFromTheColdTier`.
+An independent check found that a survivor which was far behind copied the whole gap, whatever its size, if the store had lost one of that survivor's segments. It now uploads such segments first, and then copies only the store's end.
+If it cannot, as the segment is unfinished, unsealed or damaged, it stops and names it.
+
+**Tests.** `survivorThatIsFarBehindPutsBackWhatTheStoreHasLostAndCopiesOnlyTheEnd`, and `AcceptLossKeepsTest.survivorWithAFullDiskRecyclesWhatIsStoredAsItCopiesFromTheColdTier`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** A node runs its S3 client in a child process, which was started with a fixed list of flags.
 
-**Fix.** The node passes on its `aws.*`, `http.*`, `https.*` and `javax.net.*` properties, over the child's stdin so that no secret is on a command line.
+**Fix.** The node passes on its `aws.*`, `http.*`, `https.*` `socks*`, `java.net.*` and `javax.net.*` properties, over the child's stdin so that no secret is on a command line.
 
 A check of that fix found that `java.io.tmpdir`, the remedy for [crash-5](crash-5-zstd-could-not-load.md), did not reach the child either. It is now on its command line.
 

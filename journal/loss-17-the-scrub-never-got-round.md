@@ -8,6 +8,8 @@
 
 **Fix.** It saves its place every few seconds, though never past damage that is not yet repaired. The first round after a start goes at 128 MiB a second or more, still behind every other use of the disk.
 
+An independent check found that the scrub outran the repairs, and forgot what did not fit in the list of 1,024 damaged strides, so that a node looked repaired with files still missing. It now waits at such a stride.
+
 **Left.** A node counts while that round is under way, which takes two hours for each TB. Rot on all copies within one round cannot be ruled out by any scrub.
 
 **Tests.** `ScrubScenarioTest`.

@@ -32,7 +32,9 @@ public final class Bookmark {
     /** Returns whether they are on disk. */
     public boolean save(long... newValues) {
         try {
-            file.write(newValues);
+            if (!file.writeIfRoom(newValues)) {
+                return false;
+            }
             values = newValues;
             isFailing = false;
         } catch (UncheckedIOException e) {

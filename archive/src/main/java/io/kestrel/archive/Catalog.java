@@ -63,7 +63,10 @@ public final class Catalog {
                 return first - first % span() + span();
             }
             long segment = first;
-            for (int at = load(file, first); at < block.capacity(); at += Imprint.BYTES, segment += segmentBytes) {
+            loadOrSpoil(file, first, Long.MAX_VALUE);
+            for (int at = offset(first) % block.capacity();
+                    at < block.capacity();
+                    at += Imprint.BYTES, segment += segmentBytes) {
                 if (imprintAt(at, segment) == null && !isBlank(at)) {
                     onDamaged.accept(segment);
                 }
@@ -79,15 +82,21 @@ public final class Catalog {
 
     /** Returns when it is durable. */
     public void put(Imprint imprint) {
+        put(imprint, imprint.end());
+    }
+
+    /**
+     * A block that cannot be read is written afresh, with its other records before {@code sealedEnd} as damaged, so that a review
+     * fetches them from the peers. Returns false if that was needed.
+     */
+    boolean put(Imprint imprint, long sealedEnd) {
+        boolean wasReadable;
         String name = name(imprint.segment());
         Disk.File existing = disk.open(name);
         syncedName = existing == null ? "" : syncedName;
         try (Disk.File file = existing != null ? existing : disk.create(name, fileBytes)) {
-            // A bad block is written afresh. The other records that it held are fetched from the peers when they are
-            // missed.
             int at = offset(imprint.segment()) % block.capacity();
-            block.setMemory(0, block.capacity(), (byte) 0);
-            BadSectors.readBlock(file, offset(imprint.segment()) - at, block, 0, block.capacity());
+            wasReadable = loadOrSpoil(file, imprint.segment(), sealedEnd);
             imprint.write(block, at);
             file.write(offset(imprint.segment()) - at, block, 0, block.capacity());
             file.sync();
@@ -96,6 +105,7 @@ public final class Catalog {
             disk.syncFolder();
             syncedName = name;
         }
+        return wasReadable;
     }
 
     /** Durably erases the imprints of that segment and all later ones, whose positions are about to hold other bytes. */
@@ -133,6 +143,18 @@ public final class Catalog {
         block.setMemory(0, block.capacity(), (byte) 0);
         file.read(offset(segment) - at, block, 0, block.capacity());
         return at;
+    }
+
+    /** As {@link #load}, but if the block cannot be read, its records before {@code end} count as damaged. Returns whether it could. */
+    private boolean loadOrSpoil(Disk.File file, long segment, long end) {
+        int at = offset(segment) % block.capacity();
+        block.setMemory(0, block.capacity(), (byte) 0);
+        boolean isReadable = BadSectors.readBlock(file, offset(segment) - at, block, 0, block.capacity()) >= 0;
+        long first = segment - (long) at / Imprint.BYTES * segmentBytes;
+        for (int i = 0; !isReadable && i < block.capacity() && first < end; i += Imprint.BYTES, first += segmentBytes) {
+            block.setMemory(i, Imprint.BYTES, (byte) -1);
+        }
+        return isReadable;
     }
 
     private Imprint imprintAt(int at, long segment) {

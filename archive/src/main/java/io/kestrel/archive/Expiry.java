@@ -11,14 +11,12 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Expiry {
     public static final String FILE = "expired";
 
-    private final Disk disk;
     private final Slots file;
     private final AtomicLong end = new AtomicLong();
     private volatile long recordedEnd;
     private boolean hasFile;
 
     Expiry(Disk disk, Memory memory) {
-        this.disk = disk;
         this.file = slots(disk, memory);
         long[] found = file.readAndRepair();
         this.recordedEnd = found == null ? 0 : found[0];
@@ -52,8 +50,7 @@ public final class Expiry {
     /** For the housekeeping thread. On a disk with no space for the file, the record waits until a segment has gone. */
     void record() {
         long latest = end.get();
-        if (hasFile ? latest > recordedEnd : disk.freeBytes() >= 2L * disk.blockBytes()) {
-            file.write(latest);
+        if ((!hasFile || latest > recordedEnd) && file.writeIfRoom(latest)) {
             recordedEnd = latest;
             hasFile = true;
         }

@@ -5,6 +5,8 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +40,11 @@ public final class Retention {
 
     /** This node's checking or sealing is no longer counted on once it has not advanced for this long. */
     private static final long STALL_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** A new copy may start ahead of the recycling by what that takes in this time. */
+    private static final long HEAD_START_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final int MAX_HEAD_START_SEGMENTS = 16;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -100,6 +107,9 @@ public final class Retention {
     private final SegmentDates asideDates;
     private final Map<String, Long> asideTimesNs = new HashMap<>();
     private final Forecast forecast = new Forecast();
+    /** When the last few segments went, oldest first. */
+    private final Deque<Long> recycledNs = new ArrayDeque<>();
+
     private final StallTimer checking = new StallTimer();
     private final StallTimer sealing = new StallTimer();
 
@@ -110,6 +120,7 @@ public final class Retention {
     private volatile boolean isShort;
     private volatile long measuredNs;
     private volatile long dueEnd;
+    private volatile long soonDueEnd;
     private long furthestStored;
     private long storeWasUpNs;
     private long failures;
@@ -153,6 +164,15 @@ public final class Retention {
         return room;
     }
 
+    /** What {@code expire_by_size} holds the log to: the budget, or two thirds of the disk if none is set. Otherwise there is no limit. */
+    public long sizeLimitBytes() {
+        return !policy.expireBySize()
+                ? NEVER
+                : policy.budgetBytes() == NEVER
+                        ? capacityBytes - capacityBytes / RESERVE_DIVISOR
+                        : policy.budgetBytes();
+    }
+
     /** For any thread: where the log fills the disk or the budget, as long as nothing more expires. */
     public long copyEnd() {
         return segments.oldest() + capacityBytes;
@@ -166,6 +186,14 @@ public final class Retention {
     /** For any thread: the segments before this go as soon as this node has found them in the store. */
     public long dueEnd() {
         return dueEnd;
+    }
+
+    /**
+     * For any thread: at the present rate, the segments before this fall due within seconds, and so are about to be looked for in
+     * the store again. That they were there once says little, as that may have been days ago.
+     */
+    public long soonDueEnd() {
+        return soonDueEnd;
     }
 
     /** For any thread: the cold tier is so far behind that publishers are held to its speed. */
@@ -190,18 +218,25 @@ public final class Retention {
         boolean isBeyondRepair = segments.damaged().lower(custody.peersOldest()) != null;
         boolean isSpoilt = isBeyondRepair && segments.damaged().lower(next) != null;
         boolean makesRoom = policy.expireBySize()
-                ? filesEnd - segments.oldest() > policy.budgetBytes() || isSpoilt
+                ? filesEnd - segments.oldest() > sizeLimitBytes() || isSpoilt
                 : next <= Math.min(dueEnd, custody.heldEnd());
         boolean expires = next <= mayGoEnd
                 && (next <= custody.sealedEnd() || isBeyondRepair)
                 && (makesRoom || startedLongAgo(next));
-        if (expires && next > custody.checkedEnd()) {
+        boolean isStored = makesRoom && !policy.expireBySize();
+        if (expires && !isStored && next > custody.checkedEnd()) {
             segments.expiry().extendTo(next);
         }
         segments.expiry().record();
         if (expires) {
             segments.expireBefore(next, resets);
+            recycledNs.add(nowNs);
         }
+        while (recycledNs.size() > MAX_HEAD_START_SEGMENTS
+                || (!recycledNs.isEmpty() && nowNs - recycledNs.getFirst() > HEAD_START_NS)) {
+            recycledNs.remove();
+        }
+        soonDueEnd = segments.oldest() + bytes(recycledNs.size());
         long wantedBytes = filesEnd - segments.oldest();
         boolean isOverBudget = policy.expireBySize()
                 && (wantedBytes + segments.aside().bytesBefore(NEVER) > policy.budgetBytes()
@@ -212,7 +247,7 @@ public final class Retention {
     /** Whether the node would keep the segment that ends at its log's start, were it there. */
     public boolean wouldKeepMore(long durable) {
         long wantedBytes = filesEnd(durable) - segments.oldest() + bytes(1);
-        boolean fits = wantedBytes <= policy.budgetBytes() - policy.budgetBytes() / RESERVE_DIVISOR;
+        boolean fits = wantedBytes <= sizeLimitBytes() - sizeLimitBytes() / RESERVE_DIVISOR;
         return (fits || !policy.expireBySize()) && !startedLongAgo(segments.oldest());
     }
 

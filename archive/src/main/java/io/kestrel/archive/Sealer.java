@@ -162,7 +162,10 @@ public final class Sealer {
 
     /** Takes an imprint for true, in the place of any other for its segment. */
     public void record(Imprint imprint) {
-        catalog.put(imprint);
+        if (!catalog.put(imprint, sealedEnd)) {
+            reviewDueNs = Long.MIN_VALUE;
+            reviewFoundDamage = true;
+        }
         if (imprint.end() >= segment) {
             moveTo(imprint.end(), imprint);
         }

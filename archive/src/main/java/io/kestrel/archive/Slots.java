@@ -84,6 +84,18 @@ public final class Slots {
         serial = earlierLayout.serial;
     }
 
+    /**
+     * As {@link #write}, but returns false if there is no file yet and the disk has no space for one. A folder from an earlier
+     * release may lack any file but the ballot and the start, and only a running node frees room. So those are written by this.
+     */
+    public boolean writeIfRoom(long... values) {
+        boolean fits = serial > 0 || disk.freeBytes() >= 2L * block.capacity();
+        if (fits) {
+            write(values);
+        }
+        return fits;
+    }
+
     /** Returns when the values are durable. Must follow {@link #read}. */
     public void write(long... values) {
         writeAlsoIntactAs(count, values);

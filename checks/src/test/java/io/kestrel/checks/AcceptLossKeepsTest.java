@@ -178,6 +178,27 @@ class AcceptLossKeepsTest extends LossScenario {
     }
 
     @Test
+    void survivorThatIsFarBehindPutsBackWhatTheStoreHasLostAndCopiesOnlyTheEnd() {
+        begin(1, true);
+        writer.publish(300);
+        cluster.world.runFor(SECOND);
+        Folder behind = site(0).backUp();
+        writer.publish(3000);
+        cluster.world.runFor(SECOND);
+        long storedEnd = storedEnd();
+        cluster.sites.forEach(Site::wipe);
+        cluster.bucket.objects().remove(Index.name(2 * SEGMENT_BYTES));
+        site(0).comeBackWith(behind);
+        site(0).drive.fill(16L * SEGMENT_BYTES);
+        site(1).start();
+        site(2).start();
+
+        flag(0);
+
+        requireKept(writer.acknowledged.headMap(storedEnd));
+    }
+
+    @Test
     void segmentThatOnlyAPeerOfTheNodeWithTheFlagHasGoesBackToTheColdTier() {
         begin(1, true);
         writer.publish(200);

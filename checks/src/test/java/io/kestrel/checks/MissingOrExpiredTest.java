@@ -29,6 +29,7 @@ class MissingOrExpiredTest {
     private static final int SEGMENT = Disaster.SEGMENT_BYTES;
     private static final From EARLIEST_TIME = new From(From.Kind.TIME, 1);
 
+    private long electionTimeoutNs;
     private Disaster cluster;
     private TreeMap<Long, String> acknowledged;
 
@@ -69,7 +70,6 @@ class MissingOrExpiredTest {
         requireStartIsMissing(feeds(0));
     }
 
-    @KnownIssue("wrong-3")
     @Test
     void whatOnlyANodeThatIsDownKeepsIsNotSkipped() {
         publishWithBudgets(12, 12, 1000);
@@ -81,6 +81,55 @@ class MissingOrExpiredTest {
         assertThat(reader.error != null || reader.delivered.containsKey(acknowledged.firstKey()))
                 .as("it gets the first message, or an error")
                 .isTrue();
+    }
+
+    @Test
+    void whatOnlyANodeThatIsDownKeepsIsMissingAfterTheOthersRestart() {
+        publishWithBudgets(12, 12, 1000);
+        cluster.sites.getLast().kill();
+        cluster.sites.subList(0, 2).forEach(site -> restart(site, 12L * SEGMENT, true));
+
+        requireStartIsMissing(feeds(0, 1, 2));
+    }
+
+    @Test
+    void nodeThatIsDownAndKeepsNoMoreThanAnotherDoesNotHideTheStart() {
+        publishWithBudgets(12, 12, 12);
+        cluster.sites.getLast().kill();
+        acknowledged.putAll(cluster.writer(2).publish(1000).acknowledged);
+        cluster.sites.subList(0, 2).forEach(site -> restart(site, 12L * SEGMENT, true));
+
+        requireStartHasExpired(cluster.sites.getFirst().state().oldest());
+    }
+
+    @Test
+    void expiryBySizeWithoutABudgetKeepsWhatTheDiskHolds() {
+        cluster = new Disaster(1, 3, false);
+        cluster.sites.forEach(site -> restart(site, Long.MAX_VALUE, true));
+        cluster.sites.forEach(site -> site.drive.fill(20L * SEGMENT));
+
+        Disaster.Writer writer = cluster.writer(1);
+        for (int i = 0; i < 30; i++) {
+            acknowledged = writer.publish(100).acknowledged;
+            cluster.world.runFor(50 * MS);
+        }
+
+        assertThat(acknowledged).hasSize(3000);
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() < acknowledged.lastKey() - 8L * SEGMENT);
+    }
+
+    @Test
+    void whatANodeKeptWhenItDiedIsNotCalledMissingOnceTheOthersLetItGo() {
+        electionTimeoutNs = 500 * MS;
+        publishWithBudgets(12, 12, 12);
+        Site follower = cluster.sites.stream()
+                .filter(site -> !site.is(NodeState.Role.LEADER))
+                .findFirst()
+                .orElseThrow();
+        follower.kill();
+        acknowledged = cluster.writer(2).publish(300).acknowledged;
+
+        assertThat(read(From.START, feeds(0, 1, 2)).error).isNull();
     }
 
     @Test
@@ -303,7 +352,7 @@ class MissingOrExpiredTest {
                 usual.segmentBytes(),
                 usual.terms(),
                 usual.mtu(),
-                usual.electionTimeoutNs(),
+                electionTimeoutNs == 0 ? usual.electionTimeoutNs() : electionTimeoutNs,
                 usual.lanes(),
                 usual.spinNs(),
                 usual.sessionWindowBytes(),

@@ -260,6 +260,38 @@ class StoreIdentityTest {
     }
 
     @Test
+    void newStoreIsGivenAllThatTheDisksHaveThoughNothingIsPublished() {
+        publish(3000);
+        long oldest = cluster.sites.getFirst().state().oldest();
+        unmount();
+
+        claim(cluster.cluster, true);
+
+        cluster.await("it is uploaded", () -> visible.containsKey(Index.name(oldest)));
+    }
+
+    @Test
+    void hostsThatAreReplacedOnAQuietStreamDoNotSkipWhatTheStoreOnceHad() {
+        publish(3000);
+        cluster.world.runFor(6 * SECOND);
+        long oldest = cluster.sites.stream()
+                .mapToLong(site -> site.state().oldest())
+                .max()
+                .orElseThrow();
+        visible.remove(Index.name(oldest));
+
+        for (Site site : cluster.sites) {
+            site.wipe();
+            site.start();
+            cluster.world.runFor(2 * SECOND);
+            cluster.awaitHealthy();
+        }
+
+        Disaster.Reader reader = cluster.reader(From.position(acknowledged.ceilingKey(oldest)));
+        assertThat(reader.awaitOrError(acknowledged.lastKey()).error).isNull();
+    }
+
+    @Test
     void anotherBucketIsLeftAlone() {
         Disaster inCloud = new Disaster(1, 3, true);
         inCloud.writer(1).publish(3000);

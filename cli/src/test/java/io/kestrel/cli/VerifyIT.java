@@ -64,6 +64,24 @@ class VerifyIT {
     }
 
     @Test
+    void startThatIsGoneFromEveryNodeIsNotTakenForExpired() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            publish(cluster, 1, 10);
+            awaitOnEveryDisk(cluster, cluster.publish(2, "last\n"));
+            cluster.kill(cluster.ids());
+            for (int id : cluster.ids()) {
+                Files.delete(Tampering.segment(cluster.data(id), 0));
+            }
+            cluster.ids().forEach(cluster::start);
+            cluster.awaitHealthy();
+            Run.until("every node starts after it", () -> cluster.metric("kestrel_oldest_position") >= 3.0 * SEGMENT);
+
+            cluster.run("verify").failsWith(1, "has not expired", "--from " + SEGMENT);
+            verify(cluster, "--from", SEGMENT);
+        }
+    }
+
+    @Test
     void ballotOfTheFirstReleaseIsSound() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             awaitOnEveryDisk(cluster, cluster.publish(1, "one\n"));

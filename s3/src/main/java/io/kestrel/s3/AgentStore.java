@@ -134,7 +134,7 @@ public final class AgentStore implements Store {
     /** Credentials, proxies and trust stores may be given as properties. On a command line, anyone could read them. */
     private static void sendProperties(DataOutputStream toAgent) throws IOException {
         for (String name : System.getProperties().stringPropertyNames()) {
-            if (name.matches("(aws|https?|javax\\.net)\\..+")) {
+            if (name.matches("(aws|https?|javax\\.net|java\\.net)\\..+|socks.+")) {
                 toAgent.writeUTF(name);
                 toAgent.writeUTF(System.getProperty(name));
             }

@@ -15,6 +15,7 @@ import io.kestrel.archive.Imprint;
  * @param keepsFromNs its clock less its retention
  * @param graceNs how much longer it keeps the stream for now, as that retention may be a mistake
  * @param storeProbe what it has read from a store that has no identity yet, or 0
+ * @param sizeLimitBytes how much it keeps under {@code expire_by_size}; {@link Long#MAX_VALUE} without that
  * @param history the ID of its history
  * @param damageCount how many damaged strides it has found since it started
  * @param imprint that of the segment asked about, or else its newest; null if it has none
@@ -33,6 +34,7 @@ public record Account(
         long keepsFromNs,
         long graceNs,
         long storeProbe,
+        long sizeLimitBytes,
         long history,
         long damageCount,
         long lastDamaged,

@@ -114,6 +114,7 @@ public final class Accounts {
                 account.keepsFromNs(),
                 account.graceNs(),
                 account.storeProbe(),
+                account.sizeLimitBytes(),
                 account.history(),
                 account.damageCount(),
                 account.lastDamaged(),

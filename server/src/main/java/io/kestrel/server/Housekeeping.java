@@ -5,7 +5,6 @@ import io.kestrel.archive.Retention;
 import io.kestrel.archive.Spares;
 import io.kestrel.server.storage.Backfill;
 import io.kestrel.server.storage.Scrubber;
-import io.kestrel.server.tiering.RetentionGrace;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +19,7 @@ final class Housekeeping implements Worker {
     private final Network network;
     private final DiskWriter writer;
     private final Retention retention;
-    private final RetentionGrace grace;
+    private final Runnable reviewRecords;
     /** Null with a cold tier. */
     private final Backfill backfill;
 
@@ -37,7 +36,7 @@ final class Housekeeping implements Worker {
             Network network,
             DiskWriter writer,
             Retention retention,
-            RetentionGrace grace,
+            Runnable reviewRecords,
             Backfill backfill,
             Spares spares,
             Scrubber scrubber,
@@ -47,7 +46,7 @@ final class Housekeeping implements Worker {
         this.network = network;
         this.writer = writer;
         this.retention = retention;
-        this.grace = grace;
+        this.reviewRecords = reviewRecords;
         this.backfill = backfill;
         this.spares = spares;
         this.scrubber = scrubber;
@@ -67,7 +66,7 @@ final class Housekeeping implements Worker {
             witness.lookForFile();
         }
         if (nowNs >= reviewDueNs) {
-            grace.review();
+            reviewRecords.run();
             reviewDueNs = retention.review(durable, nowNs) ? nowNs : nowNs + REVIEW_NS;
         }
         dueNs = Math.min(reviewDueNs, Math.min(spares.prepare(durable, nowNs), scrubber.poll(durable, nowNs)));

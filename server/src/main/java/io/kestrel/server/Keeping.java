@@ -84,6 +84,7 @@ final class Keeping implements Retention.Custody {
                     parts::agreedEnd,
                     retention,
                     store,
+                    storage.guard::identity,
                     tier,
                     peers,
                     lease);

@@ -1,7 +1,6 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.Retention;
-import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Election;
@@ -182,8 +181,7 @@ final class Leader {
     /** The oldest segment is the next to be recycled, so a fresh copy skips a few that the cold tier holds. */
     void onProbe(ProbeDecoder probe) {
         long oldest = replica.oldest();
-        long skippedEnd =
-                oldest + (long) ColdTier.WINDOW_SEGMENTS * node.geometry().segmentBytes();
+        long skippedEnd = Math.max(oldest, retention.soonDueEnd());
         LogEnd shared = replica.ledger.epochs().through(probe.lastEpoch(), replica.end());
         long knownFrom = Math.min(replica.ledger.epochs().table().start(), replica.end());
         peers.wire

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Bookmark;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.Inspector;
@@ -252,6 +253,16 @@ public final class Node implements AutoCloseable {
         boolean isFounding = storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0;
         RetentionGrace grace = new RetentionGrace(node, archives, storage.segments, disk, isFounding);
         retention.review(writer.durable(), node.nowNs());
+        Bookmark sizeLimits =
+                storage.segments.bookmark("size-limits", node.cluster().size(), host.memory());
+        Runnable reviewRecords = () -> {
+            if (storage.guard != null) {
+                storage.guard.record();
+            }
+            grace.review();
+            archives.reviewSizeLimits(retention.sizeLimitBytes(), sizeLimits);
+        };
+        reviewRecords.run();
         Spares spares = new Spares(
                 storage.segments,
                 policy,
@@ -288,7 +299,7 @@ public final class Node implements AutoCloseable {
             resources.add(backfill::close);
         }
         workers.add(new Housekeeping(
-                host.clock(), network, writer, retention, grace, backfill, spares, scrubber, storage.witness));
+                host.clock(), network, writer, retention, reviewRecords, backfill, spares, scrubber, storage.witness));
         return retention;
     }
 

@@ -145,7 +145,10 @@ final class Notary implements Worker {
     }
 
     private void ask(long nowNs) {
-        queryDueNs = nowNs + TIMEOUTS_BETWEEN_QUERIES * node.settings().electionTimeoutNs();
+        queryDueNs = nowNs
+                + Math.min(
+                        PeerArchives.MAX_QUERY_GAP_NS,
+                        TIMEOUTS_BETWEEN_QUERIES * node.settings().electionTimeoutNs());
         askedFrontier = sealer.frontier();
         askedOldest = parts.storage.segments.oldest();
         accounts.ask(askedFrontier, node.id());
@@ -227,6 +230,7 @@ final class Notary implements Worker {
                 .keepsFromNs(parts.peers.keepsFromNs())
                 .graceNs(parts.peers.graceNs())
                 .storeProbe(tier == null ? 0 : parts.storage.guard.probe())
+                .sizeLimitBytes(parts.peers.sizeLimitBytes())
                 .history(history)
                 .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
                 .lastDamaged(parts.storage.segments.lastDamaged())

@@ -182,7 +182,7 @@ final class Replica {
 
     /** Before the state that enters that history is saved. */
     void saveFounding(History history, Announcement.Founding founding) {
-        writer.order(() -> storage.founders.write(founding.toWords(history)));
+        writer.order(() -> storage.founders.writeIfRoom(founding.toWords(history)));
         unsettle();
     }
 

@@ -11,6 +11,7 @@ import io.kestrel.archive.cold.ColdImport;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Ballot;
@@ -344,6 +345,11 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             throw new KestrelException("The cold tier holds " + later + ", of a later history than its object named "
                     + HistoryStore.HISTORY + " tells of; put that object back, or, to give that history up, move aside"
                     + " every object with that ID in its name.");
+        }
+        Packer packer = new Packer(store, node.geometry(), node.host().memory(), node.id(), () -> {});
+        if (cold.uploadWhatOnlyTheDiskHas(
+                packer, new StreamReader(terms, segments, node.geometry(), ReadGate.OPEN, ledger::commit))) {
+            cold = new ColdImport(store, segments, node.host().memory(), ledger.commit());
         }
         knownEnd = Math.max(knownEnd, cold.furthestEnd());
         boolean hasIt = cold.end() == 0

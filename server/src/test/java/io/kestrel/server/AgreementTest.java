@@ -77,7 +77,7 @@ class AgreementTest {
 
     private void hear(boolean leads, Imprint theirs) {
         agreement.onAccount(
-                new Account(1, leads, false, false, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, sealer.frontier(), theirs));
+                new Account(1, leads, false, false, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, sealer.frontier(), theirs));
     }
 
     private static Imprint imprint(long index) {

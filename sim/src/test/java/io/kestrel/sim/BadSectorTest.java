@@ -2,8 +2,12 @@ package io.kestrel.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.Catalog;
+import io.kestrel.archive.Imprint;
 import io.kestrel.log.Counter;
 import io.kestrel.sim.check.Holder;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +32,34 @@ class BadSectorTest {
 
         assertThat(member.isRunning()).isTrue();
         stage.finish();
+    }
+
+    /** A sector holds four seals, and the second one named here is still being filled. */
+    @ParameterizedTest
+    @CsvSource({"512, true", "3584, false"})
+    void sealsInABadBlockAreFetchedAgain(int offset, boolean restarts) {
+        String file = "0000000000000000.imprints";
+        Stage cold = new Stage(Tools.withScrub(Plan.cold(3, Plan.Retention.GO_COLD), 0, true));
+        Member spoilt = cold.followers().getFirst();
+        cold.await("30 segments are sealed", () -> spoilt.count(Counter.SEALED_END) == 30L * SEGMENT);
+        spoilt.drive.spoilSector(file, offset);
+        cold.awaitSegments(4);
+        cold.gateway.finish();
+        if (restarts) {
+            spoilt.kill();
+            spoilt.start();
+        }
+        cold.world.runFor(3 * World.SECOND);
+
+        byte[] sound = cold.leader().drive.folder().syncedBytes(file);
+        assertThat(spoilt.drive.folder().syncedBytes(file)).isEqualTo(sound);
+        spoilt.kill();
+        Program tool = spoilt.machine.start("verify");
+        Catalog catalog = new Catalog(
+                spoilt.drive.mount(tool),
+                tool.host().memory(),
+                cold.venue.plan.settings().geometry());
+        assertThat(catalog.get((long) offset / Imprint.BYTES * SEGMENT)).isNotNull();
     }
 
     @Test

@@ -134,6 +134,26 @@ class FullDiskScenarioTest {
         stage.finish();
     }
 
+    /** The names are listed, so that a file which a later release adds is tested too. */
+    @Test
+    void nodeStartsAndRecyclesOnAFullDiskWithOnlyTheFilesOfTheFirstRelease() {
+        fillColdDisks();
+        Member full = stage.followers().getLast();
+        full.kill();
+        List<String> later = full.drive.folder().names().stream()
+                .filter(name -> !name.matches("ballot|start|.*\\.(segment|imprints)"))
+                .toList();
+        later.forEach(full.drive.folder()::lose);
+        full.drive.fill(0);
+
+        full.start();
+
+        assertThat(full.isRunning()).isTrue();
+        stage.awaitSegments(10);
+        stage.finish();
+        stage.await("the files are back", () -> full.drive.folder().names().contains("store"));
+    }
+
     @Test
     void writerThatOutrunsHousekeepingWaitsForIt() {
         fillColdDisks();

@@ -5,6 +5,8 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.Counter;
+import io.kestrel.sim.check.Holder;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The scrub gets round an archive that is large for its pace, however often the node is restarted. */
@@ -35,6 +37,22 @@ class ScrubScenarioTest {
         }
 
         assertThat(member.count(Counter.DAMAGED_STRIDES)).isPositive();
+    }
+
+    @Test
+    void moreDamageThanTheNodeCanListIsRepairedInOneRound() {
+        for (int i = 0; i < 20; i++) {
+            stage.awaitSegments(25);
+        }
+        stage.gateway.finish();
+        stage.world.runFor(100 * MS);
+        member.kill();
+        stage.damage.cutSegment(member, 10 * SEGMENT, true, false);
+        LongStream.range(11, 490).forEach(index -> member.drive.folder().lose(Holder.segmentName(index * SEGMENT)));
+
+        member.start();
+
+        stage.venue.await("all is repaired", 60 * SECOND, () -> member.count(Counter.REPAIRED_STRIDES) >= 4 * 480);
     }
 
     private void stopAndRot() {

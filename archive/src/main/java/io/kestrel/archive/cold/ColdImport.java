@@ -3,6 +3,7 @@ package io.kestrel.archive.cold;
 import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.StreamReader;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
@@ -46,9 +47,8 @@ public final class ColdImport {
         this.end = findEnd(lowest);
         boolean isFarBehind = end - committed > bytes(ColdTier.WINDOW_SEGMENTS + SEGMENTS_COPIED_AFRESH);
         this.onlyOnDisk = end > committed ? firstMissing(Math.max(segments.oldest(), cold.first()), commit) : -1;
-        boolean startsAfresh = isFarBehind && onlyOnDisk < 0;
         long first = end;
-        while (first > (startsAfresh ? Math.max(lowest, end - bytes(SEGMENTS_COPIED_AFRESH)) : lowest)
+        while (first > (isFarBehind ? Math.max(lowest, end - bytes(SEGMENTS_COPIED_AFRESH)) : lowest)
                 && isStored(first - bytes(1))) {
             first -= bytes(1);
         }
@@ -101,6 +101,29 @@ public final class ColdImport {
         Index theirs = last < 0 ? null : cold.index(last);
         Imprint ours = segments.catalog(memory).get(last);
         return theirs != null && ours != null && !ours.equals(theirs.imprint());
+    }
+
+    /**
+     * Puts back what the store has lost of the disk's sealed segments, so that copying may drop them. Returns whether there was
+     * any, in which case this plan is out of date.
+     */
+    public boolean uploadWhatOnlyTheDiskHas(Packer packer, StreamReader disk) {
+        Catalog catalog = segments.catalog(memory);
+        UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
+        boolean uploaded = false;
+        for (long segment = onlyOnDisk; segment >= 0; segment = firstMissing(segment + bytes(1), committed)) {
+            Imprint imprint = segment < committed ? catalog.get(segment) : null;
+            if (imprint != null && isReadable(segment, disk, stride)) {
+                packer.store(packer.pack(imprint, cold.index(segment), disk), () -> {});
+                uploaded = true;
+            }
+        }
+        return uploaded;
+    }
+
+    private boolean isReadable(long segment, StreamReader disk, UnsafeBuffer stride) {
+        return LongStream.iterate(segment, at -> at < segment + bytes(1), at -> at + stride.capacity())
+                .allMatch(at -> disk.read(at, stride) == stride.capacity());
     }
 
     /** Extends the disk's log to {@link #end}. A log that is far behind is dropped, as the store has all of it. */

@@ -66,11 +66,17 @@ public final class Audit {
      * Checks the bytes from that position's segment on. Before that, only imprints are followed, from the kept head.
      *
      * @param position as clients are shown it in that history, or else an offset, as an audit reports it
+     * @param owedFrom some copy must have all from here on
      * @throws Finding if anything is wrong
      */
-    Result run(long position, History history, Progress progress) {
+    Result run(long position, History history, long owedFrom, Progress progress) {
         long from = history.offsetOf(position) == History.LOST ? position : history.offsetOf(position);
         long oldest = copies.stream().mapToLong(Copy::start).min().orElseThrow();
+        if (Math.max(owedFrom, from) < oldest) {
+            throw new Finding(
+                    Math.max(owedFrom, geometry.segmentStart(from)),
+                    "no node has it, and it has not expired; `--from " + oldest + "` checks what is left");
+        }
         long start = Math.max(oldest, geometry.segmentStart(from));
         long segment = kept == null ? start : Math.min(start, geometry.segmentStart(Math.max(0, kept.position() - 1)));
         previous = segment == 0 ? Hash.ORIGIN : null;

@@ -82,8 +82,10 @@ public final class ClusterAudit implements AutoCloseable {
             upstreams.getLast().keepTo(node.history());
             copies.add(new NodeCopy(this, node, host, own, upstreams.getLast(), geometry.strideBytes()));
         }
+        // The cold copy starts at the record of expiry itself.
+        long owedFrom = store == null ? expiredEnd() : Long.MAX_VALUE;
         return new Audit(geometry, host.memory(), copies, kept)
-                .run(from, from == 0 ? History.ORIGINAL : historyOf(nodes), progress);
+                .run(from, from == 0 ? History.ORIGINAL : historyOf(nodes), owedFrom, progress);
     }
 
     @Override

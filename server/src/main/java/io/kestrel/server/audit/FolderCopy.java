@@ -57,7 +57,8 @@ public final class FolderCopy implements Copy {
         }
         Geometry geometry = Geometry.of(layout.segmentBytes());
         FolderCopy copy = new FolderCopy(disk, memory, geometry, start);
-        Audit.Result result = new Audit(geometry, memory, List.of(copy), kept).run(from, layout.history(), progress);
+        Audit.Result result =
+                new Audit(geometry, memory, List.of(copy), kept).run(from, layout.history(), start, progress);
         copy.catalog.firstDamaged().ifPresent(segment -> {
             throw new Finding(segment, "the record of the segment's seal is damaged");
         });

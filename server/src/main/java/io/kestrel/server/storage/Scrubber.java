@@ -145,6 +145,12 @@ public final class Scrubber {
             inspector.onIntact(scrubAt, scrubbed, resetsBefore);
         } else if (scrubAt >= segments.oldest() && resetsBefore == segments.resets()) {
             segments.onDamage(scrubAt);
+            if (!segments.damaged().contains(scrubAt)) {
+                // The list is full. The repairs must catch up first, or this stride would be forgotten for a whole
+                // round.
+                scrubDueNs = nowNs + RETRY_NS;
+                return;
+            }
             scrubDueNs = nowNs;
         }
         scrubAt += geometry.strideBytes();

@@ -15,6 +15,7 @@ import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Memory;
@@ -67,6 +68,7 @@ public final class ColdTierJanitor {
 
     private long repaired = -1;
     private int locatedResets;
+    private StoreIdentity checkedIdentity;
     private String lastAside = "";
 
     public ColdTierJanitor(Context node, Network network, Tiering parts) {
@@ -259,6 +261,12 @@ public final class ColdTierJanitor {
     private boolean vouch() {
         int resets = segments.resets();
         long oldest = segments.oldest();
+        StoreIdentity identity = parts.identity().get();
+        if (checkedIdentity != null && !checkedIdentity.equals(identity)) {
+            // What was found in one store says nothing of the next.
+            tier.onChecked(oldest, oldest, resets);
+        }
+        checkedIdentity = identity;
         long checked = Math.max(tier.checkedEnd(resets), oldest);
         long dueEnd = retention.dueEnd();
         long rechecked = Math.clamp(Math.min(tier.heldEnd(resets), dueEnd), oldest, checked);

@@ -51,6 +51,8 @@ public final class GuardedStore implements Store {
     /** In the file: no identity has been seen, but {@code format} has left a probe in the store, so one without it is another. */
     private static final long FORMATTED = -2;
 
+    private static final long NO_RECORD = Long.MIN_VALUE;
+
     private final Context node;
     private final Store store;
     private final Segments segments;
@@ -89,7 +91,7 @@ public final class GuardedStore implements Store {
         this.file = file(disk, node.host().memory());
         long[] slot = file.read();
         long[] recorded = slot != null && slot[1] == ~slot[0] ? slot : null;
-        this.recordedClaimNs = recorded == null ? -1 : recorded[0];
+        this.recordedClaimNs = recorded == null ? NO_RECORD : recorded[0];
         this.expectsIdentity = recordedClaimNs >= 0;
         // Only this build records that nothing has expired, and it does so at its first start.
         boolean isOfThisBuild = segments.expiry().hasFile() && segments.expiry().end() == 0;
@@ -100,15 +102,13 @@ public final class GuardedStore implements Store {
                 && !isFormatted
                 && (recorded != null
                         || (!isOfThisBuild && disk.list().stream().anyMatch(name -> name.endsWith(".imprints"))));
-        if (mayHaveUploaded && recorded == null) {
-            write(file, MAY_HAVE_UPLOADED);
-        }
         latestClaimNs.set(Math.max(0, recordedClaimNs));
+        record();
     }
 
     /** Makes a new data folder remember that the cluster's store has a probe. */
     public static void expectProbe(Disk disk, Memory memory) {
-        write(file(disk, memory), FORMATTED);
+        file(disk, memory).write(withComplement(FORMATTED));
     }
 
     /** Whether this node or a peer has ever seen the store with an identity. From then on, only an operator can give a store one. */
@@ -138,15 +138,22 @@ public final class GuardedStore implements Store {
     }
 
     /**
-     * For one thread, which may wait for the disk and the store. It makes {@link #expectsIdentity} and the latest claim outlast a
-     * restart, and adopts a new store.
+     * For the housekeeping thread: makes what this node knows of the store outlast a restart. This goes before the first record of
+     * expiry, whose absence is what shows a folder to be an earlier build's.
      */
-    public void review() {
-        long claimNs = latestClaimNs.get();
-        if (expectsIdentity && claimNs > recordedClaimNs) {
-            write(file, claimNs);
-            recordedClaimNs = claimNs;
+    public void record() {
+        long known = expectsIdentity ? latestClaimNs.get() : mayHaveUploaded ? MAY_HAVE_UPLOADED : NO_RECORD;
+        try {
+            if (known > recordedClaimNs && file.writeIfRoom(withComplement(known))) {
+                recordedClaimNs = known;
+            }
+        } catch (UncheckedIOException e) {
+            LOG.debug("The file store will be written later: {}", e.getMessage());
         }
+    }
+
+    /** For one thread, which may wait for the store: adopts a new store once a majority sees it. */
+    public void review() {
         if (identity == null && node.nowNs() >= probeDueNs) {
             probeDueNs = node.nowNs() + node.settings().electionTimeoutNs();
             if (!check()) {
@@ -350,8 +357,8 @@ public final class GuardedStore implements Store {
     }
 
     /** With its complement, so that another small file's slot, misdirected here, does not pass for a claim. */
-    private static void write(Slots file, long value) {
-        file.write(value, ~value);
+    private static long[] withComplement(long value) {
+        return new long[] {value, ~value};
     }
 
     private static Slots file(Disk disk, Memory memory) {

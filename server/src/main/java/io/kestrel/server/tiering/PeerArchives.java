@@ -1,19 +1,30 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.archive.Bookmark;
 import io.kestrel.server.Account;
 import io.kestrel.server.Context;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** What the peers last said of their archives, and the time that a majority's clocks agree on. For any thread. */
 public final class PeerArchives {
+    /** Peers are asked at least this often, however long the election timeout is. */
+    public static final long MAX_QUERY_GAP_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** Well within the time for which clients and retries wait before they believe that something is missing. */
+    private static final long OVERDUE_NS = 3 * MAX_QUERY_GAP_NS;
+
     private static final int TIMEOUTS_UNTIL_SILENT = 20;
 
     private final Context node;
     private final Account[] accounts;
     private final long[] heardNs;
     private final long[] times;
+    /** Each node's {@link Account#sizeLimitBytes}. It is 0 for one that has never been heard. */
+    private final long[] sizeLimits;
+
     private final long startedNs;
 
     private volatile long retentionInForceNs = Long.MAX_VALUE;
@@ -23,12 +34,35 @@ public final class PeerArchives {
         this.accounts = new Account[node.cluster().size()];
         this.heardNs = new long[accounts.length];
         this.times = new long[accounts.length];
+        this.sizeLimits = new long[accounts.length];
         this.startedNs = node.nowNs();
     }
 
     public synchronized void onAccount(Account account) {
         accounts[account.node()] = account;
         heardNs[account.node()] = node.nowNs();
+        sizeLimits[account.node()] = account.sizeLimitBytes();
+    }
+
+    public synchronized long sizeLimitBytes() {
+        return sizeLimits[node.id()];
+    }
+
+    /** For a thread that may wait for the disk: takes this node's size limit, and makes the peers' outlast a restart. */
+    public void reviewSizeLimits(long ownBytes, Bookmark record) {
+        long[] changed;
+        synchronized (this) {
+            sizeLimits[node.id()] = ownBytes;
+            boolean isChanged = false;
+            for (int id = 0; id < sizeLimits.length; id++) {
+                sizeLimits[id] = sizeLimits[id] == 0 ? record.get(id) : sizeLimits[id];
+                isChanged |= sizeLimits[id] != record.get(id);
+            }
+            changed = isChanged ? sizeLimits.clone() : null;
+        }
+        if (changed != null) {
+            record.save(changed);
+        }
     }
 
     /** Some peer has found all before this in the store; negative if none has said so. */
@@ -108,20 +142,30 @@ public final class PeerArchives {
     }
 
     /**
-     * Where the stream starts as clients see it: all before this is on record as expired, and no node that answers keeps it.
-     * It goes back if a node that keeps more returns. It is negative while too few peers answer for this node to tell.
+     * Where the stream starts as clients see it: all before this is on record as expired, and no node keeps it. A silent
+     * node is taken to have let go what the others have, unless it may keep more by size than any of them. It is negative while too few peers answer for this node to tell, or one that keeps more may just have died.
      *
      * @param recordedEnd as {@link io.kestrel.archive.Expiry#end}
      * @param oldest the oldest position that this node has in any tier
      */
     public synchronized long expiredEnd(long recordedEnd, long oldest) {
         long end = Math.min(recordedEnd, oldest);
+        long doubtedFrom = Long.MAX_VALUE;
         int answering = 1;
+        long mostKeptBytes = Math.max(sizeLimitBytes(), furthest(Account::sizeLimitBytes));
         for (int id = 0; id < accounts.length; id++) {
             Account peer = live(id);
             answering += peer == null ? 0 : 1;
+            if (peer == null && (sizeLimits[id] == 0 ? Long.MAX_VALUE : sizeLimits[id]) > mostKeptBytes) {
+                end = Math.min(end, accounts[id] == null ? 0 : accounts[id].oldest());
+            }
             // What a peer has from before a gap is no start of the stream.
-            end = peer == null || peer.commit() < oldest ? end : Math.min(end, peer.oldest());
+            long keptFrom = peer == null || peer.commit() < oldest ? Long.MAX_VALUE : peer.oldest();
+            if (node.nowNs() - heardNs[id] < OVERDUE_NS) {
+                end = Math.min(end, keptFrom);
+            } else {
+                doubtedFrom = Math.min(doubtedFrom, keptFrom);
+            }
             // A node that was given no cold tier cannot see how much its peers keep in theirs.
             end = peer != null
                             && peer.storedEnd() >= 0
@@ -132,7 +176,9 @@ public final class PeerArchives {
         boolean isTooSoon = answering < accounts.length && node.nowNs() - startedNs < silenceNs();
         // Age is judged by a majority's clocks and settings, but size by each node alone.
         boolean needsMajority = recordedEnd < oldest || node.settings().expireBySize();
-        return oldest > 0 && (isTooSoon || (needsMajority && answering <= accounts.length / 2)) ? -1 : end;
+        return oldest > 0 && (isTooSoon || doubtedFrom < end || (needsMajority && answering <= accounts.length / 2))
+                ? -1
+                : end;
     }
 
     /** No peer that answers has anything before this on its disk; {@link Long#MAX_VALUE} if none answers. */

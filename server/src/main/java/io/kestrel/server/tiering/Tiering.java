@@ -6,16 +6,19 @@ import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Network;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * What a node's uploaders and its janitor share.
  *
  * @param readers makes, for a thread, a reader whose reads the disk's scheduler counts as freeing room
  * @param agreedEnd this node has all before it, and a majority has sealed that alike
+ * @param identity as {@link GuardedStore#identity}
  */
 public record Tiering(
         Function<Network, StreamReader> readers,
@@ -25,6 +28,7 @@ public record Tiering(
         LongSupplier agreedEnd,
         Retention retention,
         Store store,
+        Supplier<StoreIdentity> identity,
         ColdTier tier,
         PeerArchives peers,
         UploadLease lease) {}

@@ -58,6 +58,7 @@ class UploadLeaseTest {
                     0,
                     0,
                     0,
+                    0,
                     null);
         }
     }
