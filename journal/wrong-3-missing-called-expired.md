@@ -31,3 +31,7 @@ what it may keep is missing, and a replay from the start gets an error. The test
 
 **A node that has just died.** Its last account counted for 20 election timeouts, which with a long timeout outlasted the readers' patience, so what had merely expired was called missing. A node now says that it cannot tell while a peer that
 keeps more is overdue by a second. The test is `whatANodeKeptWhenItDiedIsNotCalledMissingOnceTheOthersLetItGo`.
+
+**The record and the store.** An independent check found two more faults, both after `expire_by_size` had been used. One reader at a gap in the store that was on record moved the cold tier's start past the gap, and so hid the young
+messages before it. The start now passes a gap only if its age says so; otherwise that reader alone is told that it is missing. And what had gone by size before there was a store was called missing once the record was lost, in a restore, or had never
+been made, under 9013643. The store now keeps that much of the record, in its object `start`, and a store of 9013643 is taken to start where it does, as that release took it. The tests are `readerAtAGap...` and `whatWentBySize...`.

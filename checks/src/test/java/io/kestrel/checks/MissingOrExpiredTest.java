@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.TreeMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only what is on record as expired, and is kept by no node, is skipped or called expired. The rest is missing. */
 class MissingOrExpiredTest {
@@ -128,6 +130,46 @@ class MissingOrExpiredTest {
                 .orElseThrow();
         follower.kill();
         acknowledged = cluster.writer(2).publish(300).acknowledged;
+
+        assertThat(read(From.START, feeds(0, 1, 2)).error).isNull();
+    }
+
+    @Test
+    void readerAtAGapThatExpiryBySizeLeftDoesNotHideWhatTheStoreHasBeforeIt() {
+        publishWithColdTier();
+        cluster.sites.forEach(site -> restart(site, 16L * SEGMENT, true));
+        long inGap = cluster.writer(2).publish(3000).acknowledged.lastKey() - 30L * SEGMENT;
+        restartAllAsFounded();
+        cluster.writer(3).publish(1000);
+        cluster.new Reader(cluster.outside, From.position(inGap), feeds(0, 1, 2)).awaitOrError(Long.MAX_VALUE);
+        cluster.world.runFor(SECOND);
+
+        assertThat(read(From.START, feeds(0, 1, 2)).delivered).containsKey(acknowledged.firstKey());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatWentBySizeBeforeThereWasAStoreHasStillExpiredAfterARestoreOrAnUpgrade(boolean isUpgrade) {
+        cluster = new Disaster(1, 3, true);
+        cluster.sites.forEach(site -> restart(site, 16L * SEGMENT, true));
+        publish();
+        restartAllAsFounded();
+        cluster.writer(2).publish(2000);
+        cluster.world.runFor(11 * SECOND);
+        for (Site site : cluster.sites) {
+            if (isUpgrade) {
+                site.kill();
+                List.of(Expiry.FILE, "store").forEach(site.drive.folder()::lose);
+                cluster.bucket.objects().keySet().removeIf(name -> Index.segmentOf(name) < 0);
+            } else {
+                site.wipe();
+            }
+        }
+
+        cluster.sites.forEach(site ->
+                site.start(cluster.cluster, isUpgrade || site.id > 0 ? StartMode.NORMAL : StartMode.acceptLossIn(0)));
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
 
         assertThat(read(From.START, feeds(0, 1, 2)).error).isNull();
     }
@@ -326,6 +368,11 @@ class MissingOrExpiredTest {
 
     private List<Long> feeds(Integer... nodes) {
         return List.of(nodes).stream().map(cluster.cluster::feedAddress).toList();
+    }
+
+    private void restartAllAsFounded() {
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
     }
 
     private void publishWithColdTier() {

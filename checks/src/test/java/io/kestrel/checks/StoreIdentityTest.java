@@ -278,7 +278,8 @@ class StoreIdentityTest {
                 .mapToLong(site -> site.state().oldest())
                 .max()
                 .orElseThrow();
-        visible.remove(Index.name(oldest));
+        long lost = oldest + 3L * Disaster.SEGMENT_BYTES;
+        visible.remove(Index.name(lost));
 
         for (Site site : cluster.sites) {
             site.wipe();
@@ -287,7 +288,7 @@ class StoreIdentityTest {
             cluster.awaitHealthy();
         }
 
-        Disaster.Reader reader = cluster.reader(From.position(acknowledged.ceilingKey(oldest)));
+        Disaster.Reader reader = cluster.reader(From.position(acknowledged.ceilingKey(lost)));
         assertThat(reader.awaitOrError(acknowledged.lastKey()).error).isNull();
     }
 

@@ -16,6 +16,7 @@ import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.consensus.MajorityClock;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Memory;
@@ -39,6 +40,7 @@ public final class ColdTierJanitor {
     private static final long MAX_REVIEW_GAP_NS = TimeUnit.SECONDS.toNanos(10);
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
     private static final int NAMES_PER_SWEEP = 128;
+    private static final String START = "start";
 
     private final Context node;
     private final Tiering parts;
@@ -65,6 +67,8 @@ public final class ColdTierJanitor {
     private long reviewedExpiry;
     /** All before this is too old to keep, though the store may still have some of it. */
     private long agedEnd;
+
+    private boolean hasSharedStart;
 
     private long repaired = -1;
     private int locatedResets;
@@ -140,6 +144,9 @@ public final class ColdTierJanitor {
         long oldest = segments.oldest();
         List<String> names = cold.oldestNames(NAMES_PER_SWEEP);
         long first = ColdReader.firstIn(names);
+        if (first > 0 && first != Long.MAX_VALUE && !hasSharedStart) {
+            shareStart(first);
+        }
         passGap(tier.takeMissed(), first, oldest);
         if (segments.expiry().end() < Math.min(first, oldest)) {
             // The record may have been lost with every disk, and the age of what is left then stands in for it.
@@ -151,6 +158,23 @@ public final class ColdTierJanitor {
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
         reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
         return deleted;
+    }
+
+    /**
+     * A store that was set up after {@code expire_by_size} had let something go starts later than age explains. So the store keeps
+     * that much of the record of expiry, for when every disk is lost.
+     */
+    private void shareStart(long first) {
+        boolean isThere = store.get(START, 0, stride, 2 * Long.BYTES) == 2 * Long.BYTES;
+        long stored = isThere && stride.getLong(0) == ~stride.getLong(Long.BYTES) ? stride.getLong(0) : 0;
+        segments.expiry().extendTo(Math.min(stored, first));
+        long known = Math.min(segments.expiry().end(), first);
+        if (stored < known) {
+            stride.putLong(0, known);
+            stride.putLong(Long.BYTES, ~known);
+            store.put(START, stride, 2 * Long.BYTES);
+        }
+        hasSharedStart = known > 0;
     }
 
     /** That the store lacks something does not show that it has expired, so the start never passes the record of expiry. */
@@ -175,14 +199,32 @@ public final class ColdTierJanitor {
         while (next < oldest && !cold.read(next, stride)) {
             next += segmentBytes;
         }
-        if (missed < segments.expiry().end()) {
+        if (missed < segments.expiry().end() && followsOldSegment(segment, first)) {
             agedEnd = Math.min(next, segments.expiry().end());
-        } else if (next < oldest || reader.read(next, stride) > 0) {
+        } else if (next < oldest ? cold.read(next, stride) : reader.read(next, stride) > 0) {
             long ageNs = parts.peers().majorityTimeWithoutGraceNs()
                     - new Batch().wrap(stride, 0).timeNs();
             agedEnd = ageNs > node.settings().retentionNs() ? next : agedEnd;
             segments.expiry().extendTo(agedEnd);
         }
+    }
+
+    /**
+     * The record of expiry does not show that, as {@code expire_by_size} extends it too. The clocks may have gone back since the
+     * gap was made, but the log's timestamps have not.
+     */
+    private boolean followsOldSegment(long gap, long first) {
+        Index before = null;
+        for (long segment = gap; before == null && segment >= first; segment -= segmentBytes) {
+            before = cold.index(segment);
+        }
+        long timeNs = parts.peers().majorityTimeWithoutGraceNs();
+        int bytes = reader.read(node.geometry().strideStart(Math.max(0, reader.commit() - 1)), stride);
+        Batch batch = new Batch();
+        for (int offset = 0; offset < bytes; offset += batch.length()) {
+            timeNs = Math.max(timeNs, batch.wrap(stride, offset).timeNs() + MajorityClock.TOLERANCE_NS);
+        }
+        return before == null || timeNs - before.endTimeNs() > node.settings().retentionNs();
     }
 
     /** The node that uploads also deletes: oldest first, and only once the expiry is on record. What has no index goes when a later index is too old. */

@@ -199,7 +199,7 @@ public final class GuardedStore implements Store {
             return names;
         }
         if (hasOwnSeal(true)) {
-            adopt();
+            adoptBySeal();
         } else if (mayHaveUploaded || segments.oldest() > segments.expiry().end()) {
             // This node's segments went to a store, and this one shows no sign of them.
             throw noIdentity();
@@ -220,7 +220,7 @@ public final class GuardedStore implements Store {
         if (!hasOwnSeal(true)) {
             throw noIdentity();
         }
-        adopt();
+        adoptBySeal();
     }
 
     private void compareProbes() {
@@ -322,8 +322,7 @@ public final class GuardedStore implements Store {
             return false;
         }
         Memory memory = node.host().memory();
-        ColdReader cold =
-                new ColdReader(new HistoryStore(store, node.geometry(), memory, history), node.geometry(), memory);
+        ColdReader cold = newReader();
         long oldest = segments.oldest();
         return LongStream.of(
                         mayBeBehind ? cold.first() : -1,
@@ -335,6 +334,23 @@ public final class GuardedStore implements Store {
                         && index.imprint()
                                 .equals(segments.catalog(memory)
                                         .get(index.imprint().segment())));
+    }
+
+    /** An earlier build called all before the store's first segment expired, and kept no record if that came before the cold tier. */
+    private void adoptBySeal() {
+        long start = Math.min(newReader().first(), segments.oldest());
+        if (mayHaveUploaded && start > segments.expiry().end()) {
+            LOG.warn(
+                    "The cold store starts at position {}; as before the upgrade, all before that counts as expired",
+                    start);
+            segments.expiry().extendTo(start);
+        }
+        adopt();
+    }
+
+    private ColdReader newReader() {
+        Memory memory = node.host().memory();
+        return new ColdReader(new HistoryStore(store, node.geometry(), memory, history), node.geometry(), memory);
     }
 
     private void adopt() {
