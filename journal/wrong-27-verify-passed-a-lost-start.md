@@ -6,8 +6,7 @@
 
 **Cause.** A node moves its start past files that neither it nor a peer has, and the audit began at the nodes' start.
 
-**Fix.** `verify --cluster` holds that start against the record of expiry, as it does the cold tier's, and prints a `--from` that checks the rest. `verify --data` still begins at the folder's own start: one folder
-cannot show whether its peers or the store have what lies before.
+**Fix.** `verify --cluster` holds that start against the record of expiry, as it does the cold tier's, and prints a `--from` that checks the rest. A node warns when it passes what has not expired, and does not record that move, so `verify --data` fails too.
 
 **Test.** `VerifyIT.startThatIsGoneFromEveryNodeIsNotTakenForExpired`.
 

@@ -208,7 +208,8 @@ public final class Retention {
         long mayGoEnd = settled - bytes(SEGMENTS_ALWAYS_KEPT);
         // A node that has lost the record of its start claims the whole stream, and has no room until this is put
         // right.
-        segments.skipMissingBefore(Math.min(mayGoEnd, custody.peersOldest()), resets);
+        long excusedEnd = custody.heldEnd() < 0 ? segments.expiry().end() : NEVER;
+        segments.skipMissingBefore(Math.min(mayGoEnd, custody.peersOldest()), excusedEnd, resets);
         measureRoom(durable, nowNs);
         long next = segments.oldest() + geometry.segmentBytes();
         long filesEnd = filesEnd(durable);

@@ -232,15 +232,30 @@ public final class Segments implements Shelf {
     public synchronized void expireBefore(long segment, int expectedResets) {
         if (resets == expectedResets && segment > oldest) {
             startFile.write(segment);
-            oldest = segment;
-            damaged.headSet(segment).clear();
-            forged.headSet(segment).clear();
+            moveStartTo(segment);
         }
     }
 
-    /** Moves the start past segments that have no file, though not past that segment. Nothing is lost by this. */
-    public synchronized void skipMissingBefore(long segment, int expectedResets) {
-        expireBefore(Math.min(segment, firstFile()), expectedResets);
+    /**
+     * Moves the start past segments that have no file, though not past that segment. Nothing is lost by this. The record on the
+     * disk passes only what is before {@code excusedEnd}, so that an audit of the folder still misses the rest.
+     */
+    public synchronized void skipMissingBefore(long segment, long excusedEnd, int expectedResets) {
+        long first = Math.min(segment, firstFile());
+        expireBefore(Math.min(first, excusedEnd), expectedResets);
+        if (resets == expectedResets && first > oldest) {
+            LOG.warn(
+                    "No node that answers has positions {} to {}, which have not expired; run `kestrel verify`",
+                    oldest,
+                    first);
+            moveStartTo(first);
+        }
+    }
+
+    private void moveStartTo(long segment) {
+        oldest = segment;
+        damaged.headSet(segment).clear();
+        forged.headSet(segment).clear();
     }
 
     /** A file to be filled with the segment before the log's start, or null if the disk has no space for one. */

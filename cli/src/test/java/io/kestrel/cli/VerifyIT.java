@@ -78,6 +78,8 @@ class VerifyIT {
 
             cluster.run("verify").failsWith(1, "has not expired", "--from " + SEGMENT);
             verify(cluster, "--from", SEGMENT);
+            cluster.kill(cluster.ids());
+            assertThat(Archives.firstBad(cluster, "--data", cluster.data(0))).isZero();
         }
     }
 
