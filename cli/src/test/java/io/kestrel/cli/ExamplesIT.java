@@ -105,6 +105,23 @@ class ExamplesIT {
         }
     }
 
+    @Test
+    void engineWhoseKeyIsRevokedSaysSoAndStops() throws IOException {
+        try (ProcessCluster orders = ProcessCluster.started(3);
+                ProcessCluster results = ProcessCluster.started(3);
+                Run engine = engine(orders, results)) {
+            Path admin = results.folder.resolve("other.key");
+            results.run("key", "add", "--role=admin", "--out", admin).succeeds();
+            results.run("key", "revoke", "--key", admin, results.folder.resolve(KeyFile.OPERATOR))
+                    .succeeds();
+
+            orders.publish(7, "BUY 102 3\n");
+
+            assertThat(engine.exitCode()).isOne();
+            assertThat(engine.stderr()).contains("revoked");
+        }
+    }
+
     /** As client 3, through a relay that it starts. */
     private static Run pythonPublisher(ProcessCluster cluster) throws IOException {
         Path key = Files.createDirectory(cluster.folder.resolve("users")).resolve("gw.key");

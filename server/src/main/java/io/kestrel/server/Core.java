@@ -26,6 +26,7 @@ import io.kestrel.transport.wire.MatchDecoder;
 import io.kestrel.transport.wire.ProbeDecoder;
 import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
+import io.kestrel.transport.wire.RevocationsDecoder;
 import io.kestrel.transport.wire.TakeOverDecoder;
 import io.kestrel.transport.wire.VoteDecoder;
 import io.kestrel.transport.wire.WantDecoder;
@@ -47,6 +48,7 @@ final class Core implements Worker, Election.Member {
             Handoff[] handoffs,
             Replicator[] replicators,
             ArchiveReader archive,
+            Recalls recalls,
             Retention retention,
             Retention.Custody custody,
             ColdTierCheck coldTierCheck,
@@ -83,6 +85,8 @@ final class Core implements Worker, Election.Member {
     private long leaderlessSinceNs;
     private long vitalsDueNs = Long.MIN_VALUE;
     private int dataReceived;
+    /** A bit for each peer whose last vote in good standing said that the log has yet to be compared with the cold tier. */
+    private int votersOwing;
 
     Core(
             Context node,
@@ -215,7 +219,7 @@ final class Core implements Worker, Election.Member {
 
     @Override
     public void send(int to, Vote vote) {
-        peers.send(to, vote);
+        peers.send(to, vote, parts.coldTierCheck.isOwed());
     }
 
     @Override
@@ -237,8 +241,10 @@ final class Core implements Worker, Election.Member {
     public void onElected(long[] everyone) {
         parts.coldTierCheck.lookFrom(replica.end());
         if (requireLogReachesColdTier()) {
-            if (!election.wasWonByMajority()) {
+            if (!election.hadMajorityInStanding()) {
                 parts.coldTierCheck.setOwed(true);
+            } else if (!replica.hasStanding()) {
+                parts.coldTierCheck.setOwed(votersOwing != 0);
             }
             parts.coldTierCheck.compare(replica.end());
             leader = new Leader(node, parts, peers, election, everyone, clock, nowNs);
@@ -319,7 +325,7 @@ final class Core implements Worker, Election.Member {
     private boolean onPeer(int type) {
         int sender = (int) wire.session();
         int epoch = (int) (wire.session() >>> Integer.SIZE);
-        boolean isAnnouncement = type == AnnouncementDecoder.TEMPLATE_ID;
+        boolean isAnnouncement = type == AnnouncementDecoder.TEMPLATE_ID || type == RevocationsDecoder.TEMPLATE_ID;
         if (!peers.isPeer(sender)
                 || !wire.bears(isAnnouncement ? peers.announcementSeal : peers.seal)
                 || !wire.readTrailer()) {
@@ -330,7 +336,7 @@ final class Core implements Worker, Election.Member {
             return true;
         }
         if (isAnnouncement) {
-            return lossAcceptance.onAnnouncement(nowNs);
+            return lossAcceptance.onAnnouncement(type, nowNs);
         }
         if (type == CanvassDecoder.TEMPLATE_ID || type == VoteDecoder.TEMPLATE_ID) {
             return type == CanvassDecoder.TEMPLATE_ID ? onCanvass() : onVote();
@@ -414,6 +420,9 @@ final class Core implements Worker, Election.Member {
             return false;
         }
         clock.onPeerTime(vote.sender(), vote.wallTimeNs(), previousNs);
+        if (vote.standing() != 0 && vote.granted() != 0) {
+            votersOwing = votersOwing & ~(1 << vote.sender()) | Wire.flag(vote.owesComparison() != 0) << vote.sender();
+        }
         election.onVote(Peers.voteOf(vote), nowNs);
         return true;
     }

@@ -20,6 +20,7 @@ import io.kestrel.client.Settings;
 import io.kestrel.client.Upstream;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
+import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.log.Counters;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
@@ -51,7 +52,7 @@ import java.util.stream.IntStream;
 
 /**
  * A voting member of a cluster, put together from its workers. The caller runs each on a thread of its own, and stops
- * the process if any of them throws.
+ * the process if any of them throws anything but {@link ImportNeeded}.
  */
 public final class Node implements AutoCloseable {
     private final Counters counters = new Counters();
@@ -60,6 +61,7 @@ public final class Node implements AutoCloseable {
 
     private Core core;
     private Vitals vitals;
+    private RevokedKeys revoked;
 
     /**
      * Binds the node's ports and recovers its log. It stays recovering unless the disk can be shown to be current.
@@ -142,6 +144,11 @@ public final class Node implements AutoCloseable {
         return vitals.state(false);
     }
 
+    /** For any thread: the operator's word that those keys were revoked, whatever the log says. */
+    public void rememberRevoked(long[] keyIds) {
+        revoked.remember(keyIds);
+    }
+
     /** For any thread: hands over if this node leads, and keeps it from standing again. */
     public void retire() {
         core.retire();
@@ -181,6 +188,7 @@ public final class Node implements AutoCloseable {
         }
         Storage storage = new Storage(node, disk, store, mode);
         peers.enter(storage.history());
+        revoked = storage.ledger.revokedKeys();
         resources.add(storage::close);
         Segments segments = storage.segments;
         TermBuffers terms = storage.terms;
@@ -194,6 +202,7 @@ public final class Node implements AutoCloseable {
         }
         Feed.Station station = new Feed.Station(
                 node.key(),
+                List.of(),
                 new Switchboard(host, settings, feedAddresses),
                 terms,
                 segments,
@@ -221,6 +230,10 @@ public final class Node implements AutoCloseable {
                 feed.onPublished();
             }
         });
+        RecallBuffers pool = new RecallBuffers(node.geometry(), host.memory());
+        PeerRecalls peerRecalls = new PeerRecalls(node, pool, resources.network(), terms, archives);
+        resources.add(peerRecalls::close);
+        workers.add(peerRecalls);
         Retention retention = addHousekeeping(node, disk, storage, writer, keeping, archives);
         workers.addAll(keeping.workers(writer, retention));
         Handoff[] handoffs = addLanes(node, coreNetwork, storage.ledger);
@@ -229,12 +242,14 @@ public final class Node implements AutoCloseable {
                 handoffs,
                 addReplicators(node, storage, peers.challenges),
                 archive,
+                new Recalls(archive, peerRecalls, pool, host.memory(), counters),
                 retention,
                 keeping,
                 keeping.coldTierCheck,
                 vitals);
         core = new Core(node, coreNetwork, peers, parts, storage, archives, mode);
         workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), core));
+        workers.add(new CommitRecorder(host.clock(), resources.network(), storage, writer));
         Collections.addAll(workers, feeds);
     }
 

@@ -194,7 +194,8 @@ final class Replica {
 
     /** Lets the log start at its first file. */
     void skipMissingStart() {
-        writer.order(() -> storage.segments.skipMissingBefore(Long.MAX_VALUE, storage.segments.resets()));
+        writer.order(
+                () -> storage.segments.skipMissingBefore(Long.MAX_VALUE, Long.MAX_VALUE, storage.segments.resets()));
         unsettle();
     }
 
