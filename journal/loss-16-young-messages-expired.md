@@ -10,6 +10,7 @@ And a mistyped `retention` on two nodes emptied the store before the rolling res
 **Fix, for the clock.** The leader writes a *date* into each segment's checkpoint, and ages count from that (`SegmentDates`). A stamp is the median of the clocks with an unknown one taken for the earliest, since
 a stamp that is too late can never be taken back. The date is the median with an unknown clock taken for the latest that is known, since a date that is too late costs only room, and any later segment's date corrects it.
 The leader knows a majority's clocks, so one of them is right. The date is in the log, so wiped nodes, the store and a restored cluster all have it, and nodes keep no record of their own.
+An independent check found that a disk which filled with such late dates stayed full, as no later segment could be written. The stamps now do for whatever a process has itself known for a whole retention, by its monotonic clock.
 
 Two designs were rejected.
 

@@ -26,8 +26,8 @@ until the others have failed too. Bisection gallops past holes in the store. A s
 answers no question about the start until it has heard all peers, or 20 election timeouts have passed. Under `expire_by_size` it must also hear a majority.
 
 **A node that is down.** What only such a node kept under `expire_by_size` at first counted as expired. Counting every silent node would fail each replay from the start while any node is down, even with equal budgets,
-where that node will let the same go as it catches up. So nodes tell each other their size limits, and record them in the file `size-limits`. While a silent node has a greater limit than all that answer, or an unknown one,
-what it may keep is missing, and a replay from the start gets an error. The tests are `whatOnlyANodeThatIsDownKeeps...`; the cost is that error, and 8 bytes in `Account`.
+where that node will let the same go as it catches up. So nodes tell each other the size limits that they know of, and record them in the file `size-limits`. While a silent node has a greater limit than all that answer,
+what it may keep is missing, and a replay from the start gets an error. The tests are `whatOnlyANodeThatIsDownKeeps...`; the cost is that error, and 40 bytes in `Account`.
 
 **A node that has just died.** Its last account counted for 20 election timeouts, which with a long timeout outlasted the readers' patience, so what had merely expired was called missing. A node now says that it cannot tell while a peer that
 keeps more is overdue by a second. The test is `whatANodeKeptWhenItDiedIsNotCalledMissingOnceTheOthersLetItGo`.

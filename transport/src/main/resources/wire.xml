@@ -346,6 +346,6 @@
     <field name="expectsStoreIdentity" id="20" type="int8"/>
     <field name="graceNs" id="21" type="int64"/>
     <field name="storeProbe" id="22" type="int64"/>
-    <field name="sizeLimitBytes" id="23" type="int64"/>
+    <field name="sizeLimits" id="23" type="perNode"/>
   </sbe:message>
 </sbe:messageSchema>

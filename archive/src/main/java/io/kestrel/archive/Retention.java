@@ -46,6 +46,8 @@ public final class Retention {
 
     private static final int MAX_HEAD_START_SEGMENTS = 16;
 
+    private static final int SIGHTINGS_PER_RETENTION = 16;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
@@ -69,6 +71,9 @@ public final class Retention {
             return watermarkBytes > 0 && expectedEnd - position < watermarkBytes;
         }
     }
+
+    /** The log was committed up to there at that time, by the monotonic clock. */
+    private record Sighting(long end, long atNs) {}
 
     /** What must have happened to a segment before it may go. Each answer is cheap. */
     public interface Custody {
@@ -110,6 +115,7 @@ public final class Retention {
     /** When the last few segments went, oldest first. */
     private final Deque<Long> recycledNs = new ArrayDeque<>();
 
+    private final Deque<Sighting> sightings = new ArrayDeque<>();
     private final StallTimer checking = new StallTimer();
     private final StallTimer sealing = new StallTimer();
 
@@ -120,6 +126,7 @@ public final class Retention {
     private volatile boolean isShort;
     private volatile long measuredNs;
     private volatile long dueEnd;
+    private volatile long outlastedEnd;
     private volatile long soonDueEnd;
     private long furthestStored;
     private long storeWasUpNs;
@@ -149,8 +156,10 @@ public final class Retention {
         this.wallClock = wallClock;
         this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
-        this.dates = new SegmentDates(geometry, stride, at -> reader.read(at, stride) > 0, reader::commit);
-        this.asideDates = new SegmentDates(geometry, stride, at -> reader.read(at, stride) > 0, reader::commit);
+        this.dates = new SegmentDates(
+                geometry, stride, at -> reader.read(at, stride) > 0, reader::commit, this::outlastedEnd);
+        this.asideDates = new SegmentDates(
+                geometry, stride, at -> reader.read(at, stride) > 0, reader::commit, this::outlastedEnd);
         boolean isFarAboveBudget = segments.fileBytes() - bytes(1 + policy.spareSegments()) > policy.budgetBytes();
         this.graceBytes = isFarAboveBudget && custody.heldEnd() >= 0 ? segments.fileBytes() : 0;
         if (custody.checkedEnd() < 0 && !segments.expiry().hasFile()) {
@@ -196,6 +205,11 @@ public final class Retention {
         return soonDueEnd;
     }
 
+    /** For any thread: this process has itself known all before this to be committed for a whole retention, whatever any wall clock says. */
+    public long outlastedEnd() {
+        return outlastedEnd;
+    }
+
     /** For any thread: the cold tier is so far behind that publishers are held to its speed. */
     public boolean isShort() {
         return isShort;
@@ -211,6 +225,7 @@ public final class Retention {
         long excusedEnd = custody.heldEnd() < 0 ? segments.expiry().end() : NEVER;
         segments.skipMissingBefore(Math.min(mayGoEnd, custody.peersOldest()), excusedEnd, resets);
         measureRoom(durable, nowNs);
+        noteSighting(nowNs);
         long next = segments.oldest() + geometry.segmentBytes();
         long filesEnd = filesEnd(durable);
         long keptBytes = geometry.segmentStart(usableBytes) - geometry.segmentStart(usableBytes / RESERVE_DIVISOR);
@@ -264,6 +279,15 @@ public final class Retention {
             isSound &= reader.read(at, stride) == stride.capacity();
         }
         return isSound;
+    }
+
+    private void noteSighting(long nowNs) {
+        if (sightings.isEmpty() || nowNs - sightings.getLast().atNs() > policy.ageNs() / SIGHTINGS_PER_RETENTION) {
+            sightings.add(new Sighting(reader.commit(), nowNs));
+        }
+        while (nowNs - sightings.getFirst().atNs() > policy.ageNs()) {
+            outlastedEnd = sightings.remove().end();
+        }
     }
 
     private boolean startedLongAgo(long segment) {

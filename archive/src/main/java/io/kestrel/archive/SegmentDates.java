@@ -17,6 +17,7 @@ public final class SegmentDates {
     private final UnsafeBuffer stride;
     private final LongPredicate read;
     private final LongSupplier commit;
+    private final LongSupplier outlastedEnd;
     private final Batch batch = new Batch();
 
     private long searchedFrom = -1;
@@ -25,8 +26,19 @@ public final class SegmentDates {
     /** Of the last segment that was read. Timestamps never go back, so no later segment has an earlier date than this. */
     private long stampNs;
 
-    /** @param read fills {@code stride} from that position, and returns whether it could */
-    public SegmentDates(Geometry geometry, UnsafeBuffer stride, LongPredicate read, LongSupplier commit) {
+    private long earliestStampNs;
+
+    /**
+     * @param read fills {@code stride} from that position, and returns whether it could
+     * @param outlastedEnd as {@link Retention#outlastedEnd}. Up to there the timestamps will do, as no later segment may come to correct a date.
+     */
+    public SegmentDates(
+            Geometry geometry,
+            UnsafeBuffer stride,
+            LongPredicate read,
+            LongSupplier commit,
+            LongSupplier outlastedEnd) {
+        this.outlastedEnd = outlastedEnd;
         this.geometry = geometry;
         this.stride = stride;
         this.read = read;
@@ -39,15 +51,17 @@ public final class SegmentDates {
             searchedFrom = segment;
             aheadBytes = 0;
             earliestDateNs = Long.MAX_VALUE;
+            earliestStampNs = Long.MAX_VALUE;
             stampNs = Long.MIN_VALUE;
         }
         while (stampNs < timeNs && earliestDateNs >= timeNs && segment + aheadBytes < commit.getAsLong()) {
             if (read.test(segment + aheadBytes)) {
                 stampNs = batch.wrap(stride, 0).timeNs();
+                earliestStampNs = Math.min(earliestStampNs, stampNs);
                 earliestDateNs = Math.min(earliestDateNs, Checkpoint.dateNs(batch));
             }
             aheadBytes = 2 * aheadBytes + geometry.segmentBytes();
         }
-        return earliestDateNs < timeNs;
+        return (segment <= outlastedEnd.getAsLong() ? earliestStampNs : earliestDateNs) < timeNs;
     }
 }

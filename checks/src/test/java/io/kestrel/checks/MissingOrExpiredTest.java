@@ -174,6 +174,21 @@ class MissingOrExpiredTest {
         assertThat(read(From.START, feeds(0, 1, 2)).error).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {12, 1000})
+    void wipedNodeLearnsFromItsPeersHowMuchANodeThatIsDownKeeps(int segments) {
+        cluster = new Disaster(1, 5, false);
+        cluster.sites.forEach(site -> restart(site, (site.id == 4 ? segments : 12L) * SEGMENT, true));
+        publish();
+        cluster.sites.getLast().kill();
+        cluster.sites.getFirst().wipe();
+        restart(cluster.sites.getFirst(), 12L * SEGMENT, true);
+
+        assertThat(read(From.START, feeds(0)).error != null)
+                .as("it is an error")
+                .isEqualTo(segments > 12);
+    }
+
     @Test
     void whatEveryNodeHasLetGoHasExpired() {
         publishWithBudgets(12, 20, 30);

@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.Imprint;
+import java.util.List;
 
 /**
  * What a node says of its archive.
@@ -15,7 +16,7 @@ import io.kestrel.archive.Imprint;
  * @param keepsFromNs its clock less its retention
  * @param graceNs how much longer it keeps the stream for now, as that retention may be a mistake
  * @param storeProbe what it has read from a store that has no identity yet, or 0
- * @param sizeLimitBytes how much it keeps under {@code expire_by_size}; {@link Long#MAX_VALUE} without that
+ * @param sizeLimits how much each node keeps under {@code expire_by_size}: {@link Long#MAX_VALUE} without that, and 0 if unknown
  * @param history the ID of its history
  * @param damageCount how many damaged strides it has found since it started
  * @param imprint that of the segment asked about, or else its newest; null if it has none
@@ -34,7 +35,7 @@ public record Account(
         long keepsFromNs,
         long graceNs,
         long storeProbe,
-        long sizeLimitBytes,
+        List<Long> sizeLimits,
         long history,
         long damageCount,
         long lastDamaged,

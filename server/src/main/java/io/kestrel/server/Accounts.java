@@ -13,6 +13,7 @@ import io.kestrel.transport.wire.AccountDecoder;
 import io.kestrel.transport.wire.QueryEncoder;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 
@@ -114,7 +115,9 @@ public final class Accounts {
                 account.keepsFromNs(),
                 account.graceNs(),
                 account.storeProbe(),
-                account.sizeLimitBytes(),
+                IntStream.range(0, answered.length)
+                        .mapToObj(account::sizeLimits)
+                        .toList(),
                 account.history(),
                 account.damageCount(),
                 account.lastDamaged(),

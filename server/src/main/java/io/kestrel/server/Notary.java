@@ -230,7 +230,6 @@ final class Notary implements Worker {
                 .keepsFromNs(parts.peers.keepsFromNs())
                 .graceNs(parts.peers.graceNs())
                 .storeProbe(tier == null ? 0 : parts.storage.guard.probe())
-                .sizeLimitBytes(parts.peers.sizeLimitBytes())
                 .history(history)
                 .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
                 .lastDamaged(parts.storage.segments.lastDamaged())
@@ -238,6 +237,9 @@ final class Notary implements Worker {
                 .leads(Wire.flag(parts.leads.getAsBoolean()))
                 .fitToUpload(Wire.flag(parts.lease.isFit()))
                 .expectsStoreIdentity(Wire.flag(tier != null && parts.storage.guard.expectsIdentity()));
+        for (int id = 0; id < AccountEncoder.sizeLimitsLength(); id++) {
+            account.sizeLimits(id, id < node.cluster().size() ? parts.peers.sizeLimitBytes(id) : 0);
+        }
         if (imprint != null) {
             imprint.write(wire.out(), wire.extend(Imprint.BYTES));
         }

@@ -11,6 +11,7 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.os.HostMemory;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,8 +77,8 @@ class AgreementTest {
     }
 
     private void hear(boolean leads, Imprint theirs) {
-        agreement.onAccount(
-                new Account(1, leads, false, false, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, sealer.frontier(), theirs));
+        agreement.onAccount(new Account(
+                1, leads, false, false, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), 0, 0, 0, sealer.frontier(), theirs));
     }
 
     private static Imprint imprint(long index) {

@@ -258,6 +258,22 @@ class ExpiryScenarioTest {
         stage.await("they have expired", () -> down.state().oldest() > end);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {16, 1000})
+    void segmentsThatAClockDatedFarAheadExpireThoughNoLaterOneIsWritten(long diskSegments) {
+        stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE, 3 * SECOND, diskSegments));
+        Member down = stage.leader();
+        stage.followers().getFirst().machine.jumpWallClock(365 * DAY_NS);
+        down.kill();
+        stage.awaitSegments(30);
+        stage.gateway.finish();
+
+        stage.world.runFor(6 * SECOND);
+
+        assertThat(firstInStore())
+                .isGreaterThan(20L * stage.venue.plan.settings().segmentBytes());
+    }
+
     @Test
     void messagesThatASlowLeaderStampedWhileItMissedOnePeerAreKeptForTheWholeRetention() {
         long retentionNs = 6 * SECOND;

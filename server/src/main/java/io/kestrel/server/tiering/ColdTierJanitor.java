@@ -93,7 +93,8 @@ public final class ColdTierJanitor {
                 node.geometry(),
                 stride,
                 at -> at < segments.oldest() ? cold.read(at, stride) : reader.read(at, stride) > 0,
-                reader::commit);
+                reader::commit,
+                retention::outlastedEnd);
         this.segmentBytes = node.geometry().segmentBytes();
     }
 

@@ -22,7 +22,7 @@ public final class PeerArchives {
     private final Account[] accounts;
     private final long[] heardNs;
     private final long[] times;
-    /** Each node's {@link Account#sizeLimitBytes}. It is 0 for one that has never been heard. */
+    /** As {@link Account#sizeLimits}. */
     private final long[] sizeLimits;
 
     private final long startedNs;
@@ -41,11 +41,16 @@ public final class PeerArchives {
     public synchronized void onAccount(Account account) {
         accounts[account.node()] = account;
         heardNs[account.node()] = node.nowNs();
-        sizeLimits[account.node()] = account.sizeLimitBytes();
+        for (int id = 0; id < account.sizeLimits().size(); id++) {
+            // A node that was wiped may never hear from one that is down.
+            sizeLimits[id] = id == account.node() || sizeLimits[id] == 0
+                    ? account.sizeLimits().get(id)
+                    : sizeLimits[id];
+        }
     }
 
-    public synchronized long sizeLimitBytes() {
-        return sizeLimits[node.id()];
+    public synchronized long sizeLimitBytes(int id) {
+        return sizeLimits[id];
     }
 
     /** For a thread that may wait for the disk: takes this node's size limit, and makes the peers' outlast a restart. */
@@ -152,11 +157,11 @@ public final class PeerArchives {
         long end = Math.min(recordedEnd, oldest);
         long doubtedFrom = Long.MAX_VALUE;
         int answering = 1;
-        long mostKeptBytes = Math.max(sizeLimitBytes(), furthest(Account::sizeLimitBytes));
+        long mostKeptBytes = Math.max(sizeLimits[node.id()], furthest(peer -> sizeLimits[peer.node()]));
         for (int id = 0; id < accounts.length; id++) {
             Account peer = live(id);
             answering += peer == null ? 0 : 1;
-            if (peer == null && (sizeLimits[id] == 0 ? Long.MAX_VALUE : sizeLimits[id]) > mostKeptBytes) {
+            if (peer == null && sizeLimits[id] > mostKeptBytes) {
                 end = Math.min(end, accounts[id] == null ? 0 : accounts[id].oldest());
             }
             // What a peer has from before a gap is no start of the stream.

@@ -20,6 +20,9 @@ public final class RetentionGrace {
     private static final Logger LOG = LoggerFactory.getLogger(RetentionGrace.class);
     private static final long GRACE_NS = TimeUnit.HOURS.toNanos(1);
 
+    /** Only the first is used. An earlier release had two more. */
+    private static final int RECORD_WORDS = 3;
+
     private final Context node;
     private final PeerArchives peers;
     private final Bookmark record;
@@ -32,7 +35,7 @@ public final class RetentionGrace {
     public RetentionGrace(Context node, PeerArchives peers, Segments segments, Disk disk, boolean isFounding) {
         this.node = node;
         this.peers = peers;
-        this.record = segments.bookmark("retention", 1, node.host().memory());
+        this.record = segments.bookmark("retention", RECORD_WORDS, node.host().memory());
         this.wantedNs = node.settings().retentionNs();
         boolean isConfirmed = disk.list().contains(CONFIRMATION);
         if (isConfirmed) {
@@ -62,7 +65,7 @@ public final class RetentionGrace {
         }
         peers.setRetentionInForce(retentionNs);
         if (retentionNs == wantedNs && wantedNs != record.get(0)) {
-            record.save(wantedNs);
+            record.save(wantedNs, 0, 0);
         }
     }
 }

@@ -54,7 +54,7 @@ class UploadLeaseTest {
                     0,
                     0,
                     0,
-                    0,
+                    List.of(),
                     0,
                     0,
                     0,
