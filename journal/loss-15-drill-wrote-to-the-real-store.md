@@ -12,4 +12,8 @@ says to give a drill a copy of the store. `kestrel claim-store` hands a store to
 
 **Test.** `StoreIdentityTest.otherMembersLeaveTheStoreAloneUntilItIsHandedToThem`.
 
-**Cost.** One more step in the runbook when a host's address changes. A copy of the cluster whose hosts have the very same names is not told apart.
+**Cost.** One more step in the runbook when a host's address changes.
+
+**What is left.** A drill whose hosts have the very same names has all that a real restore on new hosts has: the cluster file, the keys, the backups and the store. The two differ only in whether the first cluster still runs, and the drill can
+see that only through the store. If that cluster is paused or cut off from the store for the time, the two worlds are the same, and the restore must go ahead; so no rule is safe in all cases. A lease that the running cluster renews in the store
+would catch the usual case. It has not been built: it costs a write every few seconds for ever, and a wait of one lease before each accepted loss and after each total power loss.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Expiry;
 import io.kestrel.archive.Slots;
+import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoreProbe;
@@ -257,6 +258,21 @@ class StoreIdentityTest {
         assertThat(cluster.trace).anyMatch(line -> line.contains("belongs to another list of members"));
         claim(other, false);
         requireWholeStream();
+    }
+
+    /** The spare hosts have the real ones' names and keys, so they are just what a restore on new hosts would be. */
+    @KnownIssue("loss-15")
+    @Test
+    void drillOnHostsWithTheSameNamesLeavesTheStoreAlone() {
+        publish(3000);
+        Disaster drill = new Disaster(2, 3, true);
+        drill.sites.forEach(Site::wipe);
+        drill.bucket.objects().putAll(visible);
+
+        drill.sites.forEach(site -> site.start(drill.cluster, site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL));
+        drill.world.runFor(10 * SECOND);
+
+        assertThat(drill.bucket.objects()).doesNotContainKey(HistoryStore.HISTORY);
     }
 
     @Test

@@ -134,6 +134,12 @@ final class Faults {
         undoAfter(durationNs, venue.bucket::heal);
     }
 
+    void unmountStore(List<Machine> hosts, long durationNs) {
+        world.note("the store is not mounted on %s for %d ms", hosts, durationNs / MS);
+        venue.bucket.unmount(hosts::contains);
+        undoAfter(durationNs, venue.bucket::heal);
+    }
+
     void fillDisk(Member member, long leftBytes, long durationNs) {
         world.note("the disk of %s has %d bytes left for %d ms", member, leftBytes, durationNs / MS);
         member.drive.fill(leftBytes);

@@ -257,6 +257,10 @@ final class Strikes {
     }
 
     private void troubleStore(List<Machine> alone) {
+        if (venue.plan.settings().cold().exists() && world.chance(0.25)) {
+            faults.unmountStore(coin() ? alone : venue.fabric.machines(), duration());
+            return;
+        }
         venue.bucket.damageUploads(coin() ? 0.7 : 0);
         faults.troubleStore(
                 coin() ? alone : venue.fabric.machines(),

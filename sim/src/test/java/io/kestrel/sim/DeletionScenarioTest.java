@@ -56,6 +56,24 @@ class DeletionScenarioTest {
     }
 
     @Test
+    void nodeThatTakesSegmentsBackNeverStartsAtOneThatItLacks() {
+        letNodeThatKeepsLessLead();
+        stage.awaitSegments(30);
+        long oldest = small.state().oldest();
+        Tools.restartWithBudget(stage.venue, small, 1000, false);
+        stage.await(
+                "it has taken one back",
+                () -> small.state() != null && small.state().oldest() < oldest - SEGMENT);
+
+        first.kill();
+        second.kill();
+        stage.world.runFor(SECOND);
+
+        assertThat(small.state().oldest()).isPositive();
+        assertThat(small.firstLacking(oldest)).isNegative();
+    }
+
+    @Test
     void filesThatWereSetAsideGoWhenTheyAreTooOld() {
         startAfreshWhileThePeerIsDown();
 

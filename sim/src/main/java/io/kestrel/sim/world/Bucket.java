@@ -4,8 +4,10 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreProbe;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,10 +31,14 @@ public final class Bucket {
 
     private final World world;
     private final TreeMap<String, byte[]> objects = new TreeMap<>();
+    /** What each host has under its mount. */
+    private final Map<Machine, Map<String, byte[]>> mountPoints = new HashMap<>();
+
     private final double interleaving;
     private final Set<Task> callers = new LinkedHashSet<>();
 
     private Predicate<Machine> affected = machine -> false;
+    private Predicate<Machine> isUnmounted = machine -> false;
     private Predicate<String> isHeld = name -> false;
     private long deleteNs;
     private double failures;
@@ -72,6 +78,12 @@ public final class Bucket {
         isMounted = true;
     }
 
+    /** Until it heals, each of those hosts sees a folder of its own in the store's place. */
+    public void unmount(Predicate<Machine> hosts) {
+        mount();
+        isUnmounted = hosts;
+    }
+
     /** Objects of those names can never be deleted. */
     public void hold(Predicate<String> names) {
         isHeld = names;
@@ -84,6 +96,7 @@ public final class Bucket {
 
     public void heal() {
         affected = machine -> false;
+        isUnmounted = machine -> false;
         damagedUploads = 0;
     }
 
@@ -122,7 +135,7 @@ public final class Bucket {
                 bytes[world.random().nextInt(length)] ^= 1;
             }
             transfer(length, true);
-            objects.put(name, bytes);
+            seen().put(name, bytes);
             world.note("uploads %s", name);
             step();
         }
@@ -130,7 +143,7 @@ public final class Bucket {
         @Override
         public int get(String name, long offset, UnsafeBuffer into, int length) {
             step();
-            byte[] bytes = objects.get(name);
+            byte[] bytes = seen().get(name);
             int count = bytes == null ? MISSING : Math.clamp(bytes.length - offset, 0, length);
             if (count > 0) {
                 into.putBytes(0, bytes, (int) offset, count);
@@ -143,7 +156,7 @@ public final class Bucket {
         @Override
         public List<String> list(String after, int limit) {
             step();
-            List<String> names = objects.keySet().stream()
+            List<String> names = seen().keySet().stream()
                     .filter(name -> name.compareTo(after) > 0)
                     .limit(limit)
                     .toList();
@@ -160,7 +173,7 @@ public final class Bucket {
             if (isHeld.test(name)) {
                 throw new UncheckedIOException("it is under a legal hold", new IOException());
             }
-            objects.remove(name);
+            seen().remove(name);
             world.note("expires %s", name);
             if (!name.equals(StoreProbe.NAME)) {
                 world.mark(Mark.EXPIRED_IN_STORE);
@@ -171,6 +184,12 @@ public final class Bucket {
         @Override
         public boolean isMounted() {
             return isMounted;
+        }
+
+        private Map<String, byte[]> seen() {
+            return isUnmounted.test(program.machine)
+                    ? mountPoints.computeIfAbsent(program.machine, _ -> new TreeMap<>())
+                    : objects;
         }
 
         private void transfer(int bytes, boolean isUpload) {
