@@ -113,6 +113,32 @@ class MissingOrExpiredTest {
     }
 
     @Test
+    void soDoesOneThatWasToldTheStartByANodeWhoseDiskHangs() {
+        cluster = new Disaster(1, 3, false, 5 * SECOND);
+        publish();
+        Site hung = cluster.sites.stream()
+                .filter(site -> site.state().role() == NodeState.Role.FOLLOWER)
+                .findFirst()
+                .orElseThrow();
+        hung.hold("disk-notary", 3600 * SECOND);
+        hung.hold("disk-housekeeping", 3600 * SECOND);
+        cluster.world.runFor(20 * SECOND);
+        long last = cluster.writer(2).publish(10).acknowledged.lastKey();
+        // The start is found without reading the disk.
+        Wire wire = new Wire(cluster.cluster.settings().datagramBytes());
+        cluster.fabric.tap(datagram -> {
+            if (wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length) == FoundDecoder.TEMPLATE_ID) {
+                hung.hold("disk-reader", 3600 * SECOND);
+            }
+        });
+
+        Reader reader =
+                cluster.new Reader(cluster.outside, From.START, feeds(hung.id, (hung.id + 1) % 3, (hung.id + 2) % 3));
+
+        assertThat(reader.awaitOrError(last).error).isNull();
+    }
+
+    @Test
     void folderWithoutARecordOfExpiryIsTakenToHaveExpiredWhatItLacks() {
         publishWithBudgets(12, 12, 12);
         for (Site site : cluster.sites) {

@@ -157,12 +157,7 @@ final class Scout {
 
     /** If the position needed is gone, and a node says that it has expired: where what has expired ends. Otherwise -1. */
     long expiredBefore() {
-        long end = -1;
-        if (goneBefore() >= 0) {
-            for (Source source : sources) {
-                end = fitness(source) == Fitness.SILENT ? end : Math.max(end, source.expiredEnd);
-            }
-        }
+        long end = goneBefore() >= 0 ? expiredEnd() : -1;
         return end > needed ? end : -1;
     }
 
@@ -204,13 +199,24 @@ final class Scout {
         return index;
     }
 
-    /** A node that has not got that far, or cannot read it, has no say: it may be waiting for the very same bytes. */
+    private long expiredEnd() {
+        long end = -1;
+        for (Source source : sources) {
+            end = fitness(source) == Fitness.SILENT ? end : Math.max(end, source.expiredEnd);
+        }
+        return end;
+    }
+
+    /**
+     * A node that has not got that far, or cannot read it, has no say: it may be waiting for the very same bytes. Nor has one
+     * that supplies nothing of what has expired, as its disk may hang.
+     */
     private long oldestIfGone() {
         long oldest = NEVER;
         for (Source source : sources) {
             boolean past = fitness(source) != Fitness.SILENT && source.commit > needed;
             boolean hasSay = source.oldest <= needed ? source.stuckAt != needed : !source.has(Feeds.RELAY);
-            if (past && hasSay) {
+            if (past && hasSay && !(fitness(source) == Fitness.STALLED && expiredEnd() > needed)) {
                 oldest = Math.min(oldest, source.oldest);
             }
         }
