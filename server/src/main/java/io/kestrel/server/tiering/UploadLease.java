@@ -4,11 +4,13 @@ import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.log.Counter;
 import io.kestrel.server.Account;
 import io.kestrel.server.Context;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
  * Decides whether this node is the one that uploads. The holder keeps the lease for as long as it answers its peers and
  * is fit to upload, whoever leads; a vacant lease goes to the first fit follower, and to the leader only if there is none.
+ * The holder's own path to the store may be what is slow, so when a shortage of room has halved the stream's pace, each other follower tries once.
  *
  * <p>The lease is renewed by the accounts that nodes exchange anyway, so it needs no room in the log. It is no lock: two
  * holders only do some work twice, until the one with the lower lease number hears of the other. For any thread.
@@ -19,8 +21,10 @@ public final class UploadLease {
 
     private static final int TIMEOUTS_UNTIL_CUT_OFF = 5;
     private static final int TIMEOUTS_UNFIT_AFTER_FAILURE = 300;
-    /** Far longer than an upload should take, as a store that is only slow gains nothing by another uploader. */
+    /** Far longer than an upload should take. */
     private static final int TIMEOUTS_UNTIL_HUNG = 1000;
+
+    private static final long PACE_WINDOW_NS = TimeUnit.SECONDS.toNanos(10);
 
     private static final int MAX_SEGMENTS_BEHIND = ColdTier.WINDOW_SEGMENTS / 4;
 
@@ -37,6 +41,11 @@ public final class UploadLease {
     private volatile long failedUntilNs = Long.MIN_VALUE;
     private long highestNumber;
     private long claimDueNs = Long.MAX_VALUE;
+    private long windowBeganNs;
+    private long windowBeganAt;
+    /** The most that the stream has grown in one window since this node last led or held the lease. */
+    private long bestPaceBytes;
+
     private boolean isHung;
     private long storedNs;
     private long keptUpNs;
@@ -77,6 +86,10 @@ public final class UploadLease {
         long nowNs = node.nowNs();
         judgeFitness(agreedEnd, storedEnd, nowNs);
         long rival = peers.furthest(Account::uploadLease);
+        boolean takesOver = hasPaceHalved(leads, rival, agreedEnd, nowNs)
+                && isFit
+                && storedEnd < agreedEnd
+                && roomIsShort.getAsBoolean();
         highestNumber = Math.max(highestNumber, rival);
         boolean isFirst = true;
         boolean hasFitFollower = false;
@@ -94,12 +107,27 @@ public final class UploadLease {
         }
         boolean isNext = number == 0 && rival <= 0 && isFirst;
         claimDueNs = isNext && isFit ? Math.min(claimDueNs, nowNs + timeoutsNs(TIMEOUTS_BEFORE_CLAIM)) : Long.MAX_VALUE;
-        if (nowNs >= claimDueNs) {
+        if (nowNs >= claimDueNs || takesOver) {
             int nodes = node.cluster().size();
             highestNumber = (highestNumber / nodes + 1) * nodes + node.id();
             hold(highestNumber);
         }
         mayUpload = number > 0 ? !passesOn : isNext && storedEnd >= 0 && (mayUpload || !isFit);
+    }
+
+    /** Each holder gets a whole window. The nodes' windows differ in length, so that one claims at a time. */
+    private boolean hasPaceHalved(boolean leads, long rival, long agreedEnd, long nowNs) {
+        long paceBytes = agreedEnd - windowBeganAt;
+        boolean isOver = nowNs - windowBeganNs >= PACE_WINDOW_NS + timeoutsNs(node.id() * TIMEOUTS_BEFORE_CLAIM);
+        boolean watches = !leads && number == 0;
+        boolean restarts = !watches || !isFit || rival <= 0 || rival > highestNumber;
+        if (isOver || restarts) {
+            windowBeganNs = nowNs;
+            windowBeganAt = agreedEnd;
+            bestPaceBytes = !watches ? 0 : restarts ? bestPaceBytes : Math.max(bestPaceBytes, paceBytes);
+        }
+        // The stream is counted in whole segments.
+        return isOver && !restarts && 2 * (paceBytes + node.geometry().segmentBytes()) <= bestPaceBytes;
     }
 
     /** A node is unfit if its uploads fail, if they hang, as on a mount that has lost its server, or if it lacks the stream. */
