@@ -15,8 +15,8 @@ final class CatchUp {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
     private static final long SAMPLE_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** So many samples in a row, as a source needs time to learn what its disk and its link can give. */
-    private static final int SLOW_SAMPLES = 4;
+    /** A source is judged over so long, as it needs time to learn what its disk and its link can give, and may supply in bursts. */
+    private static final long TRIAL_NS = TimeUnit.SECONDS.toNanos(4);
 
     /** A source is too slow unless this share of what it supplies is a gain on the stream. */
     private static final double LEAST_GAIN = 1.0 / 8;
@@ -42,11 +42,14 @@ final class CatchUp {
     private long startedAt;
     private long sampledNs;
     private long sampledBehindBytes;
-    private long sampledEnd;
-    /** This node has had no room for more since the last sample, so its source is not what holds it back. */
-    private boolean wasFull;
+    private long judgedNs;
+    private long judgedEnd;
+    private long judgedBehindBytes;
+    /** For how long since then this node has had no room for more, so that its source was not what held it back. */
+    private long fullNs;
 
-    private int slowSamples;
+    private long polledNs;
+    private boolean isFull;
     private long timeLeftNs;
     private long listeningSinceNs = NEVER;
     private long progressNs;
@@ -85,7 +88,7 @@ final class CatchUp {
         startedAt = replica.end();
         sampledNs = nowNs;
         sampledBehindBytes = 0;
-        slowSamples = 0;
+        judgedBehindBytes = 0;
     }
 
     /** Returns false if what came does not join the log. */
@@ -105,11 +108,15 @@ final class CatchUp {
         } else if (nowNs - progressNs >= STALLED_NS) {
             stalledAt = before;
         }
-        wasFull |= upstream.received() >= limit;
+        fullNs += isFull ? nowNs - polledNs : 0;
+        isFull = upstream.received() >= limit;
+        polledNs = nowNs;
+        if (judgedBehindBytes == 0 || nowNs - judgedNs >= TRIAL_NS) {
+            judgeSource(behindBytes, nowNs);
+        }
         if (sampledBehindBytes == 0 || nowNs - sampledNs >= SAMPLE_NS) {
             long gained = sampledBehindBytes - behindBytes;
             timeLeftNs = gained > 0 ? (long) ((double) behindBytes / gained * (nowNs - sampledNs)) : 0;
-            judgeSource(gained, nowNs);
             sampledBehindBytes = behindBytes;
             sampledNs = nowNs;
             if (gained <= 0) {
@@ -120,16 +127,18 @@ final class CatchUp {
     }
 
     /** The other source may be the leader, whose publishers go first unless a catch-up has priority. */
-    private void judgeSource(long gainedBytes, long nowNs) {
-        long copiedBytes = replica.end() - sampledEnd;
-        boolean isSlow = sampledBehindBytes > 0 && !wasFull && gainedBytes < LEAST_GAIN * copiedBytes;
-        slowSamples = isSlow ? slowSamples + 1 : 0;
-        if (slowSamples == SLOW_SAMPLES && node.settings().catchUpPriority()) {
-            slowSamples = 0;
-            upstream.seekFasterSource((long) (1e9 * copiedBytes / (nowNs - sampledNs)));
+    private void judgeSource(long behindBytes, long nowNs) {
+        long copiedBytes = replica.end() - judgedEnd;
+        boolean isSlow = judgedBehindBytes > 0
+                && fullNs < TRIAL_NS / 2
+                && judgedBehindBytes - behindBytes < LEAST_GAIN * copiedBytes;
+        if (isSlow && node.settings().catchUpPriority()) {
+            upstream.seekFasterSource((long) (1e9 * copiedBytes / (nowNs - judgedNs)));
         }
-        sampledEnd = replica.end();
-        wasFull = false;
+        judgedNs = nowNs;
+        judgedEnd = replica.end();
+        judgedBehindBytes = behindBytes;
+        fullNs = 0;
     }
 
     /** 0 if it is not catching up, or not gaining. */

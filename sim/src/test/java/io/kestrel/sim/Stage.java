@@ -22,7 +22,8 @@ final class Stage {
     }
 
     Stage(Plan plan) {
-        world = new World(Long.getLong("rig.seed", plan.nodes()), Boolean.getBoolean("sim.trace") ? System.err::println : null);
+        world = new World(
+                Long.getLong("rig.seed", plan.nodes()), Boolean.getBoolean("sim.trace") ? System.err::println : null);
         venue = new Venue(world, plan);
         faults = new Faults(venue);
         damage = new Damage(venue);
