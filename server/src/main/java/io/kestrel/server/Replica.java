@@ -182,7 +182,7 @@ final class Replica {
 
     /** Before the state that enters that history is saved. */
     void saveFounding(History history, Announcement.Founding founding) {
-        writer.order(() -> storage.founders.write(founding.toWords(history)));
+        writer.order(() -> storage.founders.writeIfRoom(founding.toWords(history)));
         unsettle();
     }
 
@@ -194,7 +194,8 @@ final class Replica {
 
     /** Lets the log start at its first file. */
     void skipMissingStart() {
-        writer.order(() -> storage.segments.skipMissingBefore(Long.MAX_VALUE, storage.segments.resets()));
+        writer.order(
+                () -> storage.segments.skipMissingBefore(Long.MAX_VALUE, Long.MAX_VALUE, storage.segments.resets()));
         unsettle();
     }
 
