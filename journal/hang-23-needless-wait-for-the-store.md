@@ -8,6 +8,6 @@
 
 **Fix.** The comparison is owed only if the voters in good standing are no majority. If they are, the winner has all that was committed. A winner without standing takes the duty from their votes.
 
-**Test.** `ColdCheckTest.unanimousElectionAmongAMajorityInGoodStandingWaitsForNoStore`, and `rebootedNodeThatWinsOwesTheComparisonOnlyIfItsVotersDo`.
+**Test.** `ColdCheckTest.unanimousElectionAmongAMajorityInGoodStandingWaitsForNoStore`, and `rebootedNodeThatWinsOwesTheComparisonOnlyIfItsVotersDo`. In the model: `old-copies`, and `duty-not-in-votes` without the votes' part.
 
 **Cost.** One byte in `Vote`.

@@ -15,6 +15,6 @@ on any node ends it. The next index is found by listing the store.
 Another found that a leader whose host had been formatted before its mount was up compared old backups with its bare mount point, to which `format` had given an identity. [No host now writes one alone](loss-1-bare-mount-taken-for-the-store.md),
 and a store without one clears no log. An identity that 20dc3a8's `format` left under a mount still counts, until `claim-store` has been run once on the real store.
 
-**Test.** `ColdCheckTest`; `StoreIdentityTest.oldBackupsAreNotComparedWithTheBareMountPointOnWhichTheLeaderWasFormatted`.
+**Test.** In the model, `old-copies`, and `no-cold-check` and `duty-not-passed` without the rules. `ColdCheckTest`; `StoreIdentityTest.oldBackupsAreNotComparedWithTheBareMountPointOnWhichTheLeaderWasFormatted`.
 
 **Cost.** After a total power loss, and when a cluster is founded, publishing waits for one listing of the store; so do revocations and `step-down`. One byte each in `Heartbeat` and `Report`.

@@ -41,7 +41,10 @@
 #define BACKUPS 0    /* 1: a loss may also be an old copy on a host that has not rebooted since it had standing */
 #endif
 #ifndef CUTS
-#define CUTS 0       /* 1: a loss may also be damage that ends the log before a later checkpoint or seal */
+#define CUTS 0       /* 1: a loss may also be damage that ends the log before its recorded commit */
+#endif
+#ifndef COLD
+#define COLD 0       /* 1: there is a cold tier, and once, every disk that has what it holds may become an unmarked old copy */
 #endif
 #ifndef DELAYS
 #define DELAYS 0     /* messages that the network holds back, one at a time, to deliver at any later moment */
@@ -111,6 +114,15 @@
 #ifndef RENUMBERING
 #define RENUMBERING 1    /* A node that the operator has vouched for is given a new admission number. */
 #endif
+#ifndef COLD_CHECK
+#define COLD_CHECK 1     /* A winner whose voters in good standing are no majority owes a comparison with the cold tier. */
+#endif
+#ifndef DUTY_PASSED
+#define DUTY_PASSED 1    /* A follower owes the comparison while its leader does. */
+#endif
+#ifndef DUTY_IN_VOTES
+#define DUTY_IN_VOTES 1  /* Any other winner without standing owes it if one of those voters does. */
+#endif
 
 /* ---- State ---- */
 
@@ -140,6 +152,7 @@ typedef Peer {
     unsigned voteLife : 3;    /* the life that granted its vote; a unanimous winner remembers it */
     bit voteCounts;           /* the vote counts toward a majority in good standing */
     bit voteLost;             /* the voter's disk was marked lost */
+    bit voteOwes;             /* the voter is in good standing, and owes the comparison */
     bit votedTwice;           /* the same life has granted its vote in the second round */
 
     /* In a leader's quorum. */
@@ -165,6 +178,7 @@ typedef Node {
     /* In the witness. */
     bit standing;
     unsigned vouched : 2;
+    bit owes;                 /* as a leader it takes no message until it has compared its log with the cold tier */
 
     /* In memory. */
     unsigned unsynced : 3;    /* that many entries at the end of the log are not on disk yet */
@@ -196,6 +210,7 @@ typedef Message {
     byte admissions[N];       /* in votes and heartbeats */
     byte log[LOG], length;    /* in vote requests and entries */
     byte secondRound;         /* in vote requests and votes */
+    byte owes;                /* in votes, heartbeats and entries */
     byte standing, lost;      /* in votes; a report has standing too */
     byte number;              /* a report's sender's own number, or the one under which a heartbeat admits */
     byte position;            /* how far a report's sender has synced, or where a heartbeat admits */
@@ -217,6 +232,7 @@ byte losses = LOSSES, restarts = RESTARTS, powerCuts = POWER_CUTS, moves = MOVES
 byte epochsLed;               /* one bit for each epoch that has had a leader */
 byte committed[LOG];
 byte committedIn[LOG];        /* the earliest epoch in which that position was committed, or 0 */
+bit forked;                   /* no disk has the first committed entry any more, which the cold tier holds */
 
 /* Scratch space, which is not part of a state. */
 hidden Message m;
@@ -245,14 +261,18 @@ hidden byte name[N];          /* what a trace calls each node, however symmetry.
 /* ---- Invariants ---- */
 
 inline checkOneLeaderAnEpoch(i) {
-    ok = !(epochsLed & (1 << node[i].epoch));
+    ok = forked || !(epochsLed & (1 << node[i].epoch));
     WHEN(!ok, printf("VIOLATION: two leaders in one epoch\n"));
     assert(ok);
-    epochsLed = epochsLed | (1 << node[i].epoch)
+    WHEN(!forked, epochsLed = epochsLed | (1 << node[i].epoch))
 }
 
+/* Once only the cold tier has the stream, a leader may commit only while it owes: then no client hears of the entry. */
 inline checkOneEntryAPosition(i) {
-    for (p : 0 .. node[i].commit - 1) {
+    ok = !forked || node[i].owes;
+    WHEN(!ok, printf("VIOLATION: two entries at one position, of which the cold tier has the first\n"));
+    assert(ok);
+    for (p : 0 .. (forked -> 0 : node[i].commit) - 1) {
         ok = committed[p] == 0 || committed[p] == node[i].log[p];
         WHEN(!ok, printf("VIOLATION: two entries committed at one position\n"));
         assert(ok);
@@ -267,7 +287,7 @@ inline checkOneEntryAPosition(i) {
  */
 inline checkLeaderIsComplete(i) {
     if
-    :: SECOND_ROUND || node[i].standing + SUM(REPORTS_STANDING, i) >= MAJORITY ->
+    :: !forked && (SECOND_ROUND || node[i].standing + SUM(REPORTS_STANDING, i) >= MAJORITY) ->
         EACH_ENTRY(p) {
             ok = committedIn[p] == 0 || committedIn[p] >= node[i].epoch || node[i].log[p] == committed[p];
             WHEN(!ok, printf("VIOLATION: a leader lacks a committed entry\n"));
@@ -297,7 +317,7 @@ inline becomeFollower(i) {
     EACH_NODE(k) {
         forgetReports(node[i].peer[k]);
         node[i].peer[k].voteLife = 0; node[i].peer[k].voteCounts = 0; node[i].peer[k].voteLost = 0;
-        node[i].peer[k].votedTwice = 0; node[i].peer[k].savedByVoter = 0
+        node[i].peer[k].voteOwes = 0; node[i].peer[k].votedTwice = 0; node[i].peer[k].savedByVoter = 0
     }
 }
 
@@ -379,7 +399,7 @@ inline gainStandingIfAdmitted(i) {
 }
 
 inline clearMessage(x) {
-    x.kind = 0; x.from = 0; x.to = 0; x.epoch = 0; x.fromLife = 0; x.toLife = 0; x.length = 0;
+    x.kind = 0; x.from = 0; x.to = 0; x.epoch = 0; x.fromLife = 0; x.toLife = 0; x.length = 0; x.owes = 0;
     x.secondRound = 0; x.standing = 0; x.lost = 0; x.number = 0; x.position = 0; x.saved = 0; x.vouched = 0;
     EACH_NODE(k) { x.admissions[k] = 0 }
     EACH_ENTRY(k) { x.log[k] = 0 }
@@ -387,7 +407,7 @@ inline clearMessage(x) {
 
 inline beginMessage(messageKind, i, j) {
     clearMessage(m);
-    m.kind = messageKind; m.from = i; m.to = j; m.epoch = node[i].epoch
+    m.kind = messageKind; m.from = i; m.to = j; m.epoch = node[i].epoch; m.owes = node[i].owes
 }
 
 inline attachAdmissions(i) {
@@ -404,6 +424,7 @@ inline attachLog(i) {
 #define VOTED(i, j) (node[i].peer[j].voteLife != 0)
 #define VOTE_COUNTS(i, j) node[i].peer[j].voteCounts
 #define VOTE_LOST(i, j) node[i].peer[j].voteLost
+#define VOTE_OWES(i, j) node[i].peer[j].voteOwes
 #define VOTED_TWICE(i, j) node[i].peer[j].votedTwice
 
 #define HAS_MAJORITY(i) (node[i].standing && 1 + SUM(VOTE_COUNTS, i) >= MAJORITY)
@@ -455,6 +476,7 @@ inline onVote(i, j) {
         :: !node[i].secondRound ->
             node[i].peer[j].voteLife = m.fromLife;
             node[i].peer[j].voteLost = m.lost;
+            node[i].peer[j].voteOwes = m.standing && m.owes;
             node[i].peer[j].voteCounts = m.standing && (!SUPERSEDING || m.admissions[j] >= node[i].peer[j].admission)
         :: node[i].secondRound && m.secondRound && m.fromLife == node[i].peer[j].voteLife ->
             node[i].peer[j].votedTwice = 1
@@ -496,7 +518,12 @@ inline lead(i) {
     checkOneLeaderAnEpoch(i);
     node[i].unanimous = HAS_EVERYONE(i);
     node[i].role = LEADER; node[i].secondRound = 0;
+    if
+    :: node[i].standing + SUM(VOTE_COUNTS, i) < MAJORITY -> node[i].owes = COLD && (COLD_CHECK || node[i].owes)
+    :: else -> WHEN(!node[i].standing, node[i].owes = DUTY_IN_VOTES && SUM(VOTE_OWES, i) > 0)
+    fi;
     EACH_NODE(k) {
+        node[i].peer[k].voteOwes = 0;
         node[i].peer[k].voteCounts = 0; node[i].peer[k].voteLost = 0; node[i].peer[k].votedTwice = 0;
         WHEN(!node[i].unanimous, node[i].peer[k].voteLife = 0)
     }
@@ -572,11 +599,17 @@ inline voidVoteIfRecovering(j) {
     WHEN(VOID_VOTE && !node[j].standing, resetVote(j, 1))
 }
 
+/* In the code a heartbeat comes before any entry or report, so here those pass the duty on too. */
+inline takeDuty(j, owed) {
+    WHEN(DUTY_PASSED || !(owed), node[j].owes = (owed))
+}
+
 inline onHeartbeat(j) {
     enterEpoch(j, m.epoch);
     if
     :: m.epoch == node[j].epoch ->
         becomeFollower(j);
+        takeDuty(j, m.owes);
         mergeAdmissions(j);
         voidVoteIfRecovering(j);
         gainStandingIfAdmitted(j)
@@ -591,6 +624,7 @@ inline measureSharedPrefix(j) {
 
 /* The follower cuts its log where it leaves the leader's, or else copies one entry. */
 inline onEntries(j) {
+    WHEN(MAY_FOLLOW(j, m.epoch), takeDuty(j, m.owes));
     measureSharedPrefix(j);
     if
     :: MAY_FOLLOW(j, m.epoch) && shared < node[j].length && LAST_EPOCH(node[j]) != m.epoch -> cutLog(j, shared)
@@ -615,6 +649,7 @@ inline catchUp(i) {
 }
 
 inline writeReport(j, i) {
+    takeDuty(j, node[i].owes);
     voidVoteIfRecovering(j);
     beginMessage(REPORT, j, i);
     m.fromLife = PRESENT;
@@ -640,12 +675,13 @@ inline crash(i) {
 
 inline reboot(i) {
     crash(i);
-    node[i].standing = 0; node[i].vouched = 0; node[i].hostForgot = BACKUPS
+    node[i].standing = 0; node[i].vouched = 0; node[i].hostForgot = BACKUPS; node[i].owes = COLD
 }
 
 inline wipe(i) {
     resetVote(i, 0); cutLog(i, 0); forgetAdmissionsFrom(i, 0);
-    node[i].epoch = 0; node[i].standing = 0; node[i].vouched = 0; node[i].lost = 1; node[i].faulty = 1
+    node[i].epoch = 0; node[i].standing = 0; node[i].vouched = 0; node[i].lost = 1; node[i].faulty = 1;
+    node[i].owes = COLD
 }
 
 /* The copy lacks the last entry, or all. The first such start finds the witness; later ones only if it is kept. */
@@ -654,6 +690,12 @@ inline putBackOldCopy(i, newLength) {
     node[i].lost = node[i].standing || KEPT_WITNESS;
     cutLog(i, newLength); resetVote(i, 0); forgetAdmissionsFrom(i, 0);
     node[i].epoch = LAST_EPOCH(node[i]); node[i].standing = 0; node[i].vouched = 0; node[i].faulty = 1
+}
+
+inline leaveTheStreamToTheColdTier() {
+    EACH_NODE(n) { WHEN(node[n].log[0] == committed[0], reboot(n); wipe(n); node[n].lost = 0) }
+    EACH_ENTRY(p) { committed[p] = 0; committedIn[p] = 0 }
+    forked = 1; epochsLed = 0
 }
 
 inline cutAtDamage(i, newLength) {
@@ -723,7 +765,7 @@ inline discardOldHosts() {
 inline copyMessage(x, y) {
     x.kind = y.kind; x.from = y.from; x.to = y.to; x.epoch = y.epoch; x.fromLife = y.fromLife; x.toLife = y.toLife;
     x.length = y.length; x.secondRound = y.secondRound; x.standing = y.standing; x.lost = y.lost;
-    x.number = y.number; x.position = y.position; x.saved = y.saved; x.vouched = y.vouched;
+    x.number = y.number; x.position = y.position; x.saved = y.saved; x.vouched = y.vouched; x.owes = y.owes;
     EACH_NODE(k) { x.admissions[k] = y.admissions[k] }
     EACH_ENTRY(k) { x.log[k] = y.log[k] }
 }
@@ -834,6 +876,8 @@ end:
     :: STEP(node[I].role == LEADER && node[I].length < LOG, "node %d appends", appendMarker(I))
     :: STEP(node[I].role == LEADER && (!node[I].standing || node[I].vouched), "node %d sees whether it may admit itself",
             writeHeartbeat(I, I); gainStandingIfAdmitted(I))
+    :: STEP(node[I].role == LEADER && node[I].owes && !forked, "node %d finds nothing more in the cold tier",
+            node[I].owes = 0)
     :: STEP(node[I].unsynced > 0, "node %d syncs an entry", node[I].unsynced--)
     :: STEP(!NARROW && CAN_CATCH_UP(I), "node %d copies a committed entry from a feed", catchUp(I))
 
@@ -870,6 +914,10 @@ end:
     :: STEP(MAY_GET_OLD_COPY, "node %d is given a blank old copy, with no reboot", losses--; putBackOldCopy(I, 0))
     :: STEP(MAY_GET_OLD_COPY && DURABLE(node[I]) > 1, "node %d is given a recent old copy, with no reboot",
             losses--; shared = DURABLE(node[I]) - 1; putBackOldCopy(I, shared))
+#endif
+#if COLD
+    :: STEP(!forked && committed[0] != 0 && I == 0, "node %d and all others get an old copy if they have the first entry",
+            leaveTheStreamToTheColdTier())
 #endif
 #if CUTS
 #define MAY_BE_CUT (losses > 0 && MAY_BE_WIPED(I))

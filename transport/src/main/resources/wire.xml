@@ -211,6 +211,7 @@
     <field name="wallTimeNs" id="10" type="int64"/>
     <field name="admissions" id="11" type="perNode"/>
     <field name="owesComparison" id="20" type="int8" description="As in the last Heartbeat that the sender knows of"/>
+    <field name="isVouchedFor" id="21" type="int8" description="Its standing rests on --trust-disk"/>
   </sbe:message>
   <sbe:message name="TakeOver" id="37">
     <field name="sender" id="1" type="int32"/>

@@ -125,6 +125,49 @@ class ColdCheckTest extends LossScenario {
         assertThat(leader().state().counters().get(Counter.AWAITING_COLD_CHECK)).isEqualTo(isOwed ? 1 : 0);
     }
 
+    /** The winner has a witness, and has heard that the log was compared. It is behind, and its one voter is an old copy. */
+    @Test
+    void voteThatRestsOnTheOperatorsWordMakesTheWinnerCompare() {
+        begin(1, true);
+        Folder old = site(1).backUp();
+        writer.publish(5);
+        cluster.world.runFor(SECOND / 10);
+        site(2).kill();
+        writer.publish(300);
+        cluster.world.runFor(SECOND);
+        site(0).kill();
+        site(1).comeBackWith(old);
+        cluster.bucket.trouble(_ -> true, 1, 0);
+
+        site(1).start(cluster.cluster, StartMode.TRUST_DISK);
+        site(2).start();
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
+
+        assertThat(site(2).state().counters()).containsEntry(Counter.AWAITING_COLD_CHECK, 1L);
+        cluster.bucket.heal();
+        cluster.await("a node stops", () -> cluster.sites.stream().anyMatch(site -> site.lastWords != null));
+    }
+
+    /** For all that the follower can tell, it is looking at a bare mount point. */
+    @Test
+    void followerThatFindsTheStoreEmptyClearsNothingForItsLeader() {
+        cluster = new Disaster(1, 3, true);
+        cluster.writer(1).publish(1);
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        cluster.bucket.trouble(_ -> true, 1, 0);
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+        Site cutOff = leader();
+
+        cluster.bucket.heal();
+        cluster.bucket.trouble(host -> host == cutOff.host, 1, 0);
+        cluster.world.runFor(3 * SECOND);
+
+        assertThat(cutOff.state().counters()).containsEntry(Counter.AWAITING_COLD_CHECK, 1L);
+    }
+
     @Test
     void oldCopiesThatEndAtAWideHoleInTheStoreAreFoundOut() {
         begin(1, true);

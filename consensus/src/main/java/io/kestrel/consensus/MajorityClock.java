@@ -11,6 +11,9 @@ import org.agrona.concurrent.NanoClock;
  * later ones. A clock that is not known counts as the earliest, so while a node is down one slow clock holds the stamps back.
  * Ages are therefore counted from {@link #latestNs}, for which it counts as the latest.
  *
+ * <p>Such a clock does not stop them, though. While a known clock is later, they go on from the log's last stamp at the pace of
+ * the monotonic clock, which takes them to no time that a majority's clocks would not have reached.
+ *
  * <p>Votes carry the voters' clocks, so a majority's are known before the first batch. Reports keep them fresh.
  */
 public final class MajorityClock implements EpochNanoClock {
@@ -27,6 +30,8 @@ public final class MajorityClock implements EpochNanoClock {
     private final long[] sorted;
     private long majorityOffset;
     private long latestOffset;
+    /** The least that the majority's offset can have been when the log's stamps were made. */
+    private long stampedOffset;
 
     public MajorityClock(int id, int size, EpochNanoClock own, NanoClock monotonic) {
         this.monotonic = monotonic;
@@ -40,6 +45,7 @@ public final class MajorityClock implements EpochNanoClock {
     /** What was heard under an earlier leader may be long out of date. */
     public void forget() {
         Arrays.fill(offsets, UNKNOWN);
+        stampedOffset = UNKNOWN;
     }
 
     /**
@@ -53,19 +59,20 @@ public final class MajorityClock implements EpochNanoClock {
     }
 
     /** Takes the median afresh, and returns how far this node's own clock is ahead of it. */
-    public long compare() {
+    public long compare(long lastStampNs) {
         long nowNs = monotonic.nanoTime();
         offsets[id] = own.nanoTime() - nowNs;
         System.arraycopy(offsets, 0, sorted, 0, offsets.length);
         Arrays.sort(sorted);
-        long median = sorted[sorted.length / 2];
-        majorityOffset = median == UNKNOWN ? offsets[id] : median;
+        long median = sorted[sorted.length / 2] == UNKNOWN ? offsets[id] : sorted[sorted.length / 2];
         int unknown = 0;
         while (sorted[unknown] == UNKNOWN) {
             unknown++;
         }
         latestOffset = sorted[Math.min(sorted.length / 2 + unknown, sorted.length - 1)];
-        return offsets[id] - majorityOffset;
+        stampedOffset = Math.max(stampedOffset, lastStampNs - TOLERANCE_NS - nowNs);
+        majorityOffset = Math.max(median, Math.min(stampedOffset, latestOffset));
+        return offsets[id] - median;
     }
 
     /** No earlier than the true time, as long as a majority's clocks are right and a majority's are known. */

@@ -9,6 +9,7 @@ import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Vote;
+import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
 import io.kestrel.server.replay.ArchiveReader;
@@ -83,8 +84,10 @@ final class Core implements Worker, Election.Member {
     private long leaderlessSinceNs;
     private long vitalsDueNs = Long.MIN_VALUE;
     private int dataReceived;
-    /** A bit for each peer whose last vote in good standing said that the log has yet to be compared with the cold tier. */
-    private int votersOwing;
+    /** Of this epoch's voters in good standing: whether any has yet to hear that the log was compared with the cold tier. */
+    private boolean voterOwesComparison;
+    /** And whether such a one has only the operator's word for its disk. */
+    private boolean vouchedVoterOwesComparison;
 
     Core(
             Context node,
@@ -217,7 +220,7 @@ final class Core implements Worker, Election.Member {
 
     @Override
     public void send(int to, Vote vote) {
-        peers.send(to, vote, parts.coldTierCheck.isOwed());
+        peers.send(to, vote, parts.coldTierCheck.isOwed(), election.vouching() != Vouching.NONE);
     }
 
     @Override
@@ -232,6 +235,8 @@ final class Core implements Worker, Election.Member {
         follower = null;
         parts.coldTierCheck.forgetComparison();
         leaderlessSinceNs = nowNs;
+        voterOwesComparison = false;
+        vouchedVoterOwesComparison = false;
         clock.forget();
     }
 
@@ -239,10 +244,10 @@ final class Core implements Worker, Election.Member {
     public void onElected(long[] everyone) {
         parts.coldTierCheck.lookFrom(replica.end());
         if (requireLogReachesColdTier()) {
-            if (!election.hadMajorityInStanding()) {
+            if (!election.hadMajorityInStanding() || vouchedVoterOwesComparison) {
                 parts.coldTierCheck.setOwed(true);
             } else if (!replica.hasStanding()) {
-                parts.coldTierCheck.setOwed(votersOwing != 0);
+                parts.coldTierCheck.setOwed(voterOwesComparison);
             }
             parts.coldTierCheck.compare(replica.end());
             leader = new Leader(node, parts, peers, election, everyone, clock, nowNs);
@@ -417,9 +422,15 @@ final class Core implements Worker, Election.Member {
         if (!wire.read(vote)) {
             return false;
         }
+        if (node.nowNs() - previousNs > MajorityClock.TOLERANCE_NS) {
+            // The vote may have waited out a pause, and then says too little of its sender's clock. It is asked for
+            // again.
+            return true;
+        }
         clock.onPeerTime(vote.sender(), vote.wallTimeNs(), previousNs);
-        if (vote.standing() != 0 && vote.granted() != 0) {
-            votersOwing = votersOwing & ~(1 << vote.sender()) | Wire.flag(vote.owesComparison() != 0) << vote.sender();
+        if (vote.standing() != 0 && vote.granted() != 0 && vote.epoch() == election.epoch()) {
+            voterOwesComparison |= vote.owesComparison() != 0;
+            vouchedVoterOwesComparison |= vote.owesComparison() != 0 && vote.isVouchedFor() != 0;
         }
         election.onVote(Peers.voteOf(vote), nowNs);
         return true;

@@ -110,7 +110,7 @@ final class Leader {
                 clock,
                 successor -> handover.start(successor, "the operator asked", node.nowNs()));
         this.leadsSinceNs = nowNs;
-        clock.compare();
+        clock.compare(replica.chain.timeNs());
         LOG.info("Node {} leads epoch {} from position {}", node.id(), epoch, replica.end());
         announce(reign);
     }
@@ -358,7 +358,7 @@ final class Leader {
     }
 
     private void compareClocks() {
-        long aheadNs = clock.compare();
+        long aheadNs = clock.compare(replica.chain.timeNs());
         node.counters().set(Counter.CLOCK_SKEW_MILLISECONDS, Math.abs(TimeUnit.NANOSECONDS.toMillis(aheadNs)));
         boolean isWrong = aheadNs > MajorityClock.TOLERANCE_NS || aheadNs < -MajorityClock.TOLERANCE_NS;
         if (isWrong && !clockIsWrong) {

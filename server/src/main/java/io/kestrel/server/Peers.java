@@ -105,7 +105,7 @@ final class Peers {
         send(to);
     }
 
-    void send(int to, Vote vote, boolean owesComparison) {
+    void send(int to, Vote vote, boolean owesComparison, boolean isVouchedFor) {
         VoteEncoder out = wire.begin(new VoteEncoder())
                 .sender(id)
                 .epoch(vote.epoch())
@@ -116,6 +116,7 @@ final class Peers {
                 .granted(Wire.flag(vote.granted()))
                 .standing(Wire.flag(vote.standing()))
                 .owesComparison(Wire.flag(owesComparison))
+                .isVouchedFor(Wire.flag(isVouchedFor))
                 .disk((byte) vote.disk().ordinal())
                 .wallTimeNs(node.host().wallClock().nanoTime());
         for (int peer = 0; peer < Admissions.MAX_NODES; peer++) {

@@ -1,0 +1,100 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Subscriber;
+import io.kestrel.consensus.Canvass;
+import io.kestrel.log.From;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.CanvassDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One node is down, and one of the other two has a wrong clock. All times are virtual. */
+class WrongClockTest {
+    private static final long HOUR_NS = 3600 * SECOND;
+
+    private final Rig rig = new Rig();
+    private final List<Long> stampsNs = new ArrayList<>();
+    private final Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+    private final int first = rig.leader();
+
+    private int candidate = -1;
+
+    WrongClockTest() {
+        rig.subscribe(
+                rig.outside.start("subscriber"),
+                From.START,
+                Subscriber.Options.DEFAULTS,
+                message -> stampsNs.add(message.timeNs()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void slowClockDoesNotStopTheStamps(int which) {
+        rig.hosts.get((first + which) % Rig.NODES).jumpWallClock(-HOUR_NS);
+        sender.publish(1);
+
+        rig.programs[first].kill();
+
+        rig.world.runFor(20 * SECOND);
+        assertThat(errorOfNextStampNs()).isBetween(-3 * SECOND, 0L);
+    }
+
+    @Test
+    void fastClockDoesNotCarryTheStampsAheadFromOneElectionToTheNext() {
+        int fast = (first + 1) % Rig.NODES;
+        int right = (first + 2) % Rig.NODES;
+        rig.hosts.get(fast).jumpWallClock(HOUR_NS);
+        rig.programs[first].kill();
+
+        for (int round = 0; round < 10; round++) {
+            rig.programs[right].kill();
+            rig.world.runFor(SECOND / 2);
+            rig.start(right);
+            assertThat(errorOfNextStampNs()).isLessThan(SECOND + 10 * MS);
+        }
+    }
+
+    /** The voter is held up too, so its vote is far younger than the candidate's pause. */
+    @Test
+    void candidateThatIsPausedWhileItAwaitsAVoteDoesNotBelieveItsOwnFastClock() {
+        Wire wire = new Wire(1500);
+        CanvassDecoder canvass = new CanvassDecoder();
+        rig.tap(datagram -> {
+            int type = wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length);
+            boolean isCanvass = type == CanvassDecoder.TEMPLATE_ID && wire.read(canvass);
+            if (candidate < 0 && isCanvass && canvass.round() == Canvass.Round.VOTE.ordinal()) {
+                candidate = canvass.sender();
+                rig.programs[Rig.NODES - first - candidate].pause();
+            }
+        });
+        rig.programs[first].kill();
+        rig.await("a node stands", () -> candidate >= 0);
+        rig.world.runFor(2 * MS);
+        rig.hosts.get(candidate).jumpWallClock(HOUR_NS);
+        rig.programs[candidate].pause();
+        rig.world.runFor(2500 * MS);
+        rig.programs[Rig.NODES - first - candidate].resume();
+        rig.world.runFor(5 * MS);
+
+        rig.programs[candidate].resume();
+
+        assertThat(errorOfNextStampNs()).isLessThan(SECOND + 10 * MS);
+    }
+
+    private long errorOfNextStampNs() {
+        rig.await("a node leads", () -> rig.leader() >= 0);
+        rig.world.runFor(100 * MS);
+        int before = stampsNs.size();
+        sender.publish(1);
+        rig.await("the message is delivered", () -> stampsNs.size() > before);
+        return stampsNs.getLast() - rig.outside.furthestWallTimeNs();
+    }
+}

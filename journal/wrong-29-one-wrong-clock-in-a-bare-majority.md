@@ -1,0 +1,15 @@
+# wrong-29: one wrong clock in a bare majority stopped the timestamps, or set them ahead
+
+**Found by** reading, and admitted in the known issues; both ways were then shown in the simulator.
+
+**How it showed.** With one node down and one clock an hour slow, every message had the same stamp. And a candidate with a fast clock that was paused while it awaited a vote stamped seconds ahead, after which time stood still.
+
+**Cause.** Of two clocks that disagree the earlier is believed, and stamps never go back. A vote that was read after a pause could have been sent at any time during it, and within that span the leader believed its own clock.
+
+**Fix.** While a known clock is later, stamps go on from the log's last at the pace of the monotonic clock. That stamp was within a second of a majority's clocks, so no new one is further ahead of them. A vote that is read
+after a pause of over a second is dropped, and asked for again.
+
+**What is left.** The stamps trail by the age of the last one at the election, which on a quiet stream may be long. A slow clock with a right one looks the same as a right one with a fast one, and the log
+rules out only what is before its last stamp.
+
+**Test.** `WrongClockTest`. **Cost.** None.
