@@ -15,11 +15,13 @@ import io.kestrel.server.Node;
 import io.kestrel.server.StartMode;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.Worker;
 import io.kestrel.transport.os.IsolationSwitch;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -87,6 +89,7 @@ final class NodeCommand implements Runnable {
     public void run() {
         StartMode mode = skipColdCheck ? mode().skippingColdCheck() : mode();
         Cluster cluster = ClusterFile.forNode(options.cluster(), options.node("--id", id));
+        HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         Key key = options.nodeKey(keyFile);
         CompletableFuture<Void> stop = Termination.intercept();
         boolean wantsRehearsal = cluster.settings().spinNs() > 0;
@@ -103,6 +106,8 @@ final class NodeCommand implements Runnable {
     /** Returns whether the node must start again, to copy from the cold tier. */
     private boolean serve(Cluster cluster, Key key, StartMode mode, boolean rehearses, CompletableFuture<Void> stop) {
         long address = cluster.peerAddress(id);
+        long[] revoked =
+                mode.acceptsLoss() ? RevokedKeysFile.beside(options.file()).read() : new long[0];
         CompletableFuture<ImportNeeded> again = new CompletableFuture<>();
         CompletableFuture<?> end = CompletableFuture.anyOf(stop, again);
         // What starting has left alive would otherwise be copied by the first collection, while messages wait.
@@ -113,7 +118,7 @@ final class NodeCommand implements Runnable {
                 Node node = new Node(Hosts.of(cluster), cluster, key, id, impaired(disk, cluster), store, mode);
                 MetricsServer metrics = new MetricsServer(
                         address, Metrics.of(node), () -> node.state().isReady(cluster.settings()));
-                Crew _ = Crew.ofNode(node.workers(), cluster.settings(), again::complete);
+                Crew _ = Crew.ofNode(workers(node, revoked), cluster.settings(), again::complete);
                 store) {
             output.print(
                     "Node " + id + " runs at " + Address.toString(address) + "; metrics are at " + metrics.url() + ".",
@@ -129,6 +134,11 @@ final class NodeCommand implements Runnable {
             handOver(node);
         }
         return !stop.isDone();
+    }
+
+    private static List<Worker> workers(Node node, long[] revoked) {
+        node.rememberRevoked(revoked);
+        return node.workers();
     }
 
     private StartMode mode() {

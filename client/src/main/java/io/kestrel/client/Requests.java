@@ -25,7 +25,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Requests {
     private static final int NO_OWNER = -1;
     private static final long ATTEND_NS = Resends.PAUSE_NS / 4;
-    private static final String TABLE_FULL = "the cluster has no room for another client ID; use one that it knows";
+    private static final String TABLE_FULL =
+            "the cluster has no room for another client ID; use one that it knows, or a key for at most "
+                    + Grant.MAX_NARROW_CLIENTS + " IDs, for which it keeps a reserve";
     private static final String ARCHIVE_FULL =
             "the cluster has no room to hand the client ID over; ask the operator to free space, then try again";
 
@@ -70,7 +72,7 @@ final class Requests {
         requireMayPublish(grant, client);
         requireRoomForControl();
         Publisher publisher = new Publisher(connection, publishers.size(), client, twin, opening, listener);
-        publisher.token = host.random().nextLong() | Long.MIN_VALUE;
+        publisher.token = opening.tokenFrom(host.random().nextLong());
         publishers.add(publisher);
         addOpen(publisher, Open.NO_TICKET);
         return publisher;
@@ -99,6 +101,9 @@ final class Requests {
         long at = outbox.add(owner.index, flags, length, nowNs + timeoutNs);
         Request.putHeader(ring, at, Request.MESSAGE, owner.client(), seq, owner.token, length);
         ring.put(at + Request.HEADER_BYTES, buffer, offset, length);
+        if (owner.isOnItsWay(seq)) {
+            Request.markRepeat(ring, at);
+        }
         return true;
     }
 
@@ -114,6 +119,14 @@ final class Requests {
 
     void onLossAccepted() {
         publishers.forEach(Publisher::onLossAccepted);
+    }
+
+    void onTakenOver(int client, int generation) {
+        for (int i = 0; i < publishers.size(); i++) {
+            if (publishers.get(i).client() == client) {
+                publishers.get(i).onTakenOver(generation);
+            }
+        }
     }
 
     int sendInto(Pipe pipe) {
@@ -160,11 +173,11 @@ final class Requests {
         commands.forEach(done -> done.cancel(false));
         try {
             giveUpBefore(Long.MAX_VALUE - 1, Failure.CLOSED);
-        } catch (RuntimeException | Error first) {
+        } catch (Throwable first) {
             while (outbox.deadlineNs() < Long.MAX_VALUE) {
                 try {
                     giveUpBefore(Long.MAX_VALUE - 1, Failure.CLOSED);
-                } catch (RuntimeException | Error later) {
+                } catch (Throwable later) {
                     // A listener that throws for every outcome would add one for each message.
                     if (first.getSuppressed().length == 0 && !later.equals(first)) {
                         first.addSuppressed(later);
@@ -310,7 +323,7 @@ final class Requests {
                 publisher.token = publisher.twin ? generation : publisher.token;
                 publisher.onOpened(value, generation);
             }
-            case FENCED -> publisher.onNotOpened(Publisher.State.FENCED, Failure.FENCED.reason());
+            case FENCED -> publisher.onNotOpened(Publisher.State.FENCED, publisher.whyFenced());
             case GAP -> publisher.onNotOpened(Publisher.State.REFUSED, publisher.whySkipsAhead(value));
             default -> publisher.onNotOpened(Publisher.State.REFUSED, kind == Answer.FULL ? ARCHIVE_FULL : TABLE_FULL);
         }
@@ -346,7 +359,7 @@ final class Requests {
         long token = isNewTwin ? Open.generation(ticket) + 1L : publisher.token;
         long at = outbox.add(publisher.index, 0, Open.PAYLOAD_BYTES, nowNs + timeoutNs);
         Request.putHeader(ring, at, Request.OPEN, publisher.client(), ticket, token, Open.PAYLOAD_BYTES);
-        publisher.opening.putTerms(ring, at, nowNs);
+        publisher.opening.putTerms(ring, at, grant.isNarrow(), nowNs);
     }
 
     private int giveUpBefore(long nowNs, Failure failure) {

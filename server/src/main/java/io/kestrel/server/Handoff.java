@@ -23,6 +23,9 @@ final class Handoff {
     private static final int HOLD = ANSWER + Answer.BYTES;
     static final int REPLY_BYTES = HOLD + Long.BYTES;
 
+    /** In the slot's place in a reply that is {@link Answer#TAKEN_OVER}. */
+    static final int EVERY_SLOT = -1;
+
     /** Three keep-alives. */
     static final long IN_TOUCH_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 

@@ -19,6 +19,7 @@ import io.kestrel.client.Settings;
 import io.kestrel.client.Upstream;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
+import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.log.Counters;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
@@ -59,6 +60,7 @@ public final class Node implements AutoCloseable {
 
     private Core core;
     private Vitals vitals;
+    private RevokedKeys revoked;
 
     /**
      * Binds the node's ports and recovers its log. It stays recovering unless the disk can be shown to be current.
@@ -141,6 +143,11 @@ public final class Node implements AutoCloseable {
         return vitals.state(false);
     }
 
+    /** For any thread: the operator's word that those keys were revoked, whatever the log says. */
+    public void rememberRevoked(long[] keyIds) {
+        revoked.remember(keyIds);
+    }
+
     /** For any thread: hands over if this node leads, and keeps it from standing again. */
     public void retire() {
         core.retire();
@@ -180,6 +187,7 @@ public final class Node implements AutoCloseable {
         }
         Storage storage = new Storage(node, disk, store, mode);
         peers.enter(storage.history());
+        revoked = storage.ledger.revokedKeys();
         resources.add(storage::close);
         Segments segments = storage.segments;
         TermBuffers terms = storage.terms;
@@ -193,6 +201,7 @@ public final class Node implements AutoCloseable {
         }
         Feed.Station station = new Feed.Station(
                 node.key(),
+                List.of(),
                 new Switchboard(host, settings, feedAddresses),
                 terms,
                 segments,
@@ -220,6 +229,10 @@ public final class Node implements AutoCloseable {
                 feed.onPublished();
             }
         });
+        RecallBuffers pool = new RecallBuffers(node.geometry(), host.memory());
+        PeerRecalls peerRecalls = new PeerRecalls(node, pool, resources.network(), terms, archives);
+        resources.add(peerRecalls::close);
+        workers.add(peerRecalls);
         Retention retention = addHousekeeping(node, disk, storage, writer, keeping, archives);
         workers.addAll(keeping.workers(writer, retention));
         Handoff[] handoffs = addLanes(node, coreNetwork, storage.ledger);
@@ -228,6 +241,7 @@ public final class Node implements AutoCloseable {
                 handoffs,
                 addReplicators(node, storage, peers.challenges),
                 archive,
+                new Recalls(archive, peerRecalls, pool, host.memory(), counters),
                 retention,
                 keeping,
                 keeping.coldTierCheck,
