@@ -18,6 +18,9 @@ import io.kestrel.log.Memory;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Program;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -123,6 +126,61 @@ class AcceptLossKeepsTest extends LossScenario {
 
         requireKept(writer.acknowledged);
         assertThat(cluster.trace).noneMatch(line -> line.contains("; copying"));
+    }
+
+    @Test
+    void backupThatIsRestoredAgainStillGivesAllThatItHas() {
+        begin(1, true);
+        Folder backup = site(0).backUp();
+        writer.program.kill();
+
+        for (int restores = 0; restores < 3; restores++) {
+            restore(backup);
+            requireKept(writer.acknowledged);
+            cluster.writer(2 + restores).publish(1).program.kill();
+            cluster.world.runFor(SECOND);
+        }
+    }
+
+    @Test
+    void backupThatIsOlderThanTheOneRestoredBeforeGivesAllThatItHas() {
+        begin(1, true);
+        Folder older = site(0).backUp();
+        SortedMap<Long, String> kept = new TreeMap<>(writer.acknowledged);
+        leader().start();
+        writer.publish(1).program.kill();
+        cluster.world.runFor(SECOND);
+        restore(site(0).backUp());
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
+
+        restore(older);
+
+        requireKept(kept);
+    }
+
+    @Test
+    void backupThatHoldsWhatWasGivenUpIsRefusedUntilThatIsCutOff() {
+        begin(1, true);
+        Folder older = site(0).backUp();
+        SortedMap<Long, String> kept = new TreeMap<>(writer.acknowledged);
+        writer.publish(1).program.kill();
+        cluster.world.runFor(SECOND);
+        Folder newer = site(0).backUp();
+        restore(older);
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
+
+        restore(newer);
+
+        Matcher advice = Pattern.compile("cut (\\S+) to (\\d+) bytes").matcher(site(0).lastWords);
+        assertThat(advice.find()).isTrue();
+        newer.truncate(advice.group(1), Integer.parseInt(advice.group(2)));
+        newer.names().stream()
+                .filter(name -> Segments.positionOf(name) > Segments.positionOf(advice.group(1)))
+                .forEach(newer::lose);
+        restore(newer);
+        requireKept(kept);
     }
 
     @Test
@@ -287,6 +345,14 @@ class AcceptLossKeepsTest extends LossScenario {
         cluster.bucket.objects().get(last)[30] ^= 1;
 
         assertThatThrownBy(() -> importWith(SEGMENT_BYTES)).hasMessageContaining(last);
+    }
+
+    private void restore(Folder backup) {
+        cluster.sites.forEach(Site::wipe);
+        site(0).comeBackWith(backup);
+        flag(0);
+        site(1).start();
+        site(2).start();
     }
 
     /** What a start with the flag does first, on an empty folder. */

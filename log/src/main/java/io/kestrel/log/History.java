@@ -64,6 +64,16 @@ public record History(List<Jump> jumps, int epoch, long end) {
                 .orElse(start());
     }
 
+    /**
+     * The offset up to which a log of that earlier history, which ends in that epoch, holds nothing that this one gave up. A log
+     * of the founder's own history and epoch is a part of the founder's as far as that went.
+     */
+    public long sharedEnd(History earlier, int lastEpoch) {
+        boolean wasFoundedFrom =
+                !jumps.isEmpty() && jumps.subList(0, jumps.size() - 1).equals(earlier.jumps);
+        return wasFoundedFrom && lastEpoch == epoch ? end : startAfter(earlier);
+    }
+
     /** Whether a log that is committed that far holds something of this history. Until then it may come to nothing. */
     public boolean isBegunBy(long commit) {
         return jumps.isEmpty() || commit > end;

@@ -321,20 +321,37 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         vouching = Vouching.UNNUMBERED;
     }
 
+    /** Takes the folder into a later history, if its log holds nothing that was given up, as with a backup that is restored again. */
+    private void enter(History latest) {
+        long sharedEnd = logEnd().epoch() == 0 ? 0 : latest.sharedEnd(history, logEnd().epoch());
+        if (logEnd().epoch() != 0 && state.lacksHistoryOf(logEnd())) {
+            throw new KestrelException(
+                    "This log goes on past an earlier loss, and without its own file named ballot its"
+                            + " positions are unknown; put that file back, or start the node on an empty folder.");
+        }
+        if (chain.position() > sharedEnd) {
+            long segment = node.geometry().segmentStart(sharedEnd);
+            throw new KestrelException("This disk holds messages that were given up when a loss was accepted earlier;"
+                    + " keep a copy of the folder aside. Then cut " + Segments.name(segment) + " to "
+                    + (sharedEnd - segment) + " bytes and move all later segments aside, which keeps what came before;"
+                    + " or accept the loss on an empty folder, which gives up what the cold tier lacks of that.");
+        }
+        witnessed = false;
+        vouching = Vouching.NONE;
+        witness.withdraw();
+        cut = cut.hasRemains() ? cut : Cut.NONE;
+        eraseSealsFrom(sharedEnd);
+        state = state.in(latest, DiskState.LOST);
+        setHistory(latest);
+    }
+
     /** Copies what the store has beyond the log only once the peers have been heard, as that costs the node its standing. */
     private void lookInColdTier() {
         LOG.info("Looking in the cold tier for more of the stream than this disk has");
         guard.requireKnown();
         History latest = store.readHistory();
         if (latest.id() > history.id()) {
-            if (ledger.epochs().last() != 0) {
-                throw new KestrelException(
-                        "This disk is of a history that was given up when a loss was accepted earlier;"
-                                + " keep the folder aside, and accept the loss on an empty one.");
-            }
-            eraseSealsFrom(0);
-            state = state.in(latest, DiskState.LOST);
-            setHistory(latest);
+            enter(latest);
         }
         long storedBytes = new ColdReader(store, node.geometry(), node.host().memory()).storedSegmentBytes();
         if (storedBytes != 0 && storedBytes != node.geometry().segmentBytes()) {
