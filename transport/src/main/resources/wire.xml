@@ -122,6 +122,7 @@
     <field name="borrows" id="6" type="int8"/>
     <field name="history" id="7" type="int64"/>
     <field name="timeNs" id="8" type="int64"/>
+    <field name="wasAway" id="9" type="int8" description="What this acknowledges may have waited for the reader, so it times no round trip"/>
   </sbe:message>
   <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its path, if it is a relay, and its history">
     <field name="session" id="1" type="int64"/>
@@ -138,6 +139,7 @@
     <!-- Narrow, as a crowd's offers take much of a thin link. -->
     <field name="expiredSegments" id="12" type="int32"/>
     <field name="currentForMs" id="13" type="int16"/>
+    <field name="confirmedAgoMs" id="14" type="int16" description="The commit covers all that was committed until so long before timeNs; negative if that is not known"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>
@@ -184,6 +186,8 @@
     <field name="owesComparison" id="11" type="int8" description="The log has yet to be compared with the cold tier, so no client's request is taken"/>
     <field name="receiversTimeNs" id="20" type="int64" description="The least that the receiver's clock can show when this is sent"/>
     <field name="currentForNs" id="21" type="int64"/>
+    <field name="reportEchoNs" id="40" type="int64" description="The time in the receiver's last report"/>
+    <field name="confirmedNs" id="41" type="int64" description="The time in the latest heartbeat that a majority has answered"/>
     <field name="end" id="30" type="int64" description="Of the sender's log"/>
     <field name="keysInTouch" id="31" type="int8" description="About how many publishers' keys get through to the sender, and hear it"/>
   </sbe:message>

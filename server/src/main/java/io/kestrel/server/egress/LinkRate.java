@@ -22,6 +22,9 @@ final class LinkRate {
     private static final double HEADROOM = 0.13;
 
     private static final double MIN_GROWTH = 1.0 / 256;
+    /** Until a second probe has found the same capacity. One queue may have had any cause. */
+    private static final double FIRST_GROWTH = 1.0 / 64;
+
     private static final double MAX_GROWTH = 1.0 / 8;
     /** A queue that seems to grow faster than two rounds of growth can make it is a matter of noisy samples. */
     private static final double MAX_OVERSHOOT = 2 * MAX_GROWTH;
@@ -36,23 +39,40 @@ final class LinkRate {
     private static final long MAX_REST_NS = TimeUnit.SECONDS.toNanos(16);
     private static final int REST_FACTOR = 8;
     private static final int MAX_CORRECTIONS = 2;
+    /** If a queue comes back so often, each time at a lower rate and with no quiet between, then the rate is not its cause. */
+    private static final int MAX_RELAPSES = 3;
+
+    private static final long QUIET_NS = REST_FACTOR * MIN_REST_NS;
     /** How long the link counts as narrow after a queue that said nothing of its capacity, and after the rest of one that did. */
     private static final long DOUBTFUL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long REMEMBERED_NS = TimeUnit.SECONDS.toNanos(4);
 
+    /** Cuts that leave less than this share to the traffic that can wait, and still leave a queue, may be of no use. */
+    private static final double DOUBTED_SHARE = 1.0 / 4;
+
     private final Jitter jitter;
     private double bytesPerNs = FIRST_BYTES_PER_NS;
+    private double withheldBytesPerNs;
     private double firstBytesPerNs = FIRST_BYTES_PER_NS;
     private double capacityBytesPerNs;
     private double bestBytesPerNs;
+    /** The most of what can wait that was carried when a queue showed, since the cuts were last put to the test. */
+    private double uncutBytesPerNs;
+
+    private boolean doubtsItsCuts;
     private long restNs;
     private int corrections;
+    private int relapses;
+    private long queuedNs;
     private long restUntilNs = Long.MIN_VALUE;
     private long narrowUntilNs;
     private boolean isNarrow;
     private boolean isQueued;
     private boolean hasJustCut;
+    /** The rate has got back to the plateau since the last queue. */
+    private boolean hasRegained;
+
     private boolean limitsLive;
     private long lastQueueNs;
     private long lastLatestQueueNs;
@@ -63,7 +83,7 @@ final class LinkRate {
     }
 
     double bytesPerNs() {
-        return bytesPerNs;
+        return bytesPerNs - withheldBytesPerNs;
     }
 
     /**
@@ -77,6 +97,11 @@ final class LinkRate {
     /** Near the best rate of late, a delay is likely to be this node's own queue, and must not be learned as jitter. So is one that a cut has yet to drain. */
     boolean isNearItsBest() {
         return bytesPerNs > (isQueued ? NEAR_BEST / 4 : NEAR_BEST) * bestBytesPerNs;
+    }
+
+    /** A rate that has been cut says too little of how fast the link sends a datagram. */
+    double lineBytesPerNs() {
+        return Math.max(bytesPerNs, FIRST_BYTES_PER_NS);
     }
 
     void onStreamRate(double streamBytesPerNs) {
@@ -97,14 +122,15 @@ final class LinkRate {
      */
     void onRound(long queueNs, long latestQueueNs, double sent, double urgent, boolean wasLimited, long nowNs) {
         if (isNarrow && nowNs >= narrowUntilNs) {
-            isNarrow = false;
-            limitsLive = false;
-            capacityBytesPerNs = 0;
-            bytesPerNs = Math.max(firstBytesPerNs, bytesPerNs - urgent);
+            widen(bytesPerNs - urgent);
         }
+        doubtsItsCuts = false;
+        withheldBytesPerNs = 0;
         if (queueNs <= jitter.toleratedNs()) {
             isQueued = false;
-            if (wasLimited) {
+            if (relapses >= MAX_RELAPSES) {
+                undoCuts();
+            } else if (wasLimited) {
                 grow(sent, urgent, latestQueueNs > jitter.toleratedNs(), nowNs);
             } else if (!isNarrow) {
                 bytesPerNs = Math.max(firstBytesPerNs, bytesPerNs * UNUSED_DECAY);
@@ -115,9 +141,15 @@ final class LinkRate {
                     isNarrow && sent * SAME_CAPACITY > bytesPerNs ? Math.min(bytesPerNs, sent * SAME_CAPACITY) : sent;
             // While a queue stands, the link is busy all the time, so the queue's growth shows how much of that it
             // carried.
-            double growth =
-                    Math.clamp((double) (latestQueueNs - lastLatestQueueNs) / (nowNs - lastRoundNs), 0, MAX_OVERSHOOT);
+            long grownNs = latestQueueNs - lastLatestQueueNs;
+            // A probe overshoots by little, and one late sample must not set the plateau too low for a whole rest.
+            grownNs = isNarrow && queueNs <= longQueueNs() ? Math.min(grownNs, queueNs - lastQueueNs) : grownNs;
+            double growth = Math.clamp((double) grownNs / (nowNs - lastRoundNs), 0, MAX_OVERSHOOT);
             backOff(queueNs, offered / (1 + growth), urgent, wasLimited, nowNs);
+        } else if (wasLimited && !isNarrow) {
+            // If this queue is real, the slow start has overshot, and must not go on so while it waits for a second
+            // round.
+            withheldBytesPerNs = bytesPerNs * MAX_OVERSHOOT / (1 + MAX_OVERSHOOT);
         }
         lastQueueNs = queueNs;
         lastLatestQueueNs = latestQueueNs;
@@ -125,14 +157,53 @@ final class LinkRate {
         bestBytesPerNs = Math.max(capacityBytesPerNs, bestBytesPerNs * BEST_DECAY);
     }
 
+    /** Whether the last round ended in one more cut, though the earlier ones have left little to cut. */
+    boolean doubtsItsCuts() {
+        return doubtsItsCuts;
+    }
+
+    /** Whether a queue has lately come back, at a lower rate than before. */
+    boolean hasRelapsed() {
+        return relapses > 0;
+    }
+
+    /** The queue was this node's own. */
+    void keepCuts() {
+        uncutBytesPerNs = 0;
+    }
+
+    /** The delay had another cause, so nothing that it taught is true. */
+    void undoCuts() {
+        widen(uncutBytesPerNs);
+        isQueued = false;
+        lastQueueNs = 0;
+        restUntilNs = Long.MIN_VALUE;
+    }
+
+    private void widen(double startBytesPerNs) {
+        isNarrow = false;
+        limitsLive = false;
+        capacityBytesPerNs = 0;
+        uncutBytesPerNs = 0;
+        relapses = 0;
+        bytesPerNs = Math.max(firstBytesPerNs, startBytesPerNs);
+    }
+
     private long longQueueNs() {
         return jitter.toleratedNs() + LONG_EXCESS_NS;
     }
 
     private void backOff(long queueNs, double carried, double urgent, boolean wasLimited, long nowNs) {
+        relapses = nowNs - queuedNs > QUIET_NS ? 0 : relapses + (hasRegained && carried < capacityBytesPerNs ? 1 : 0);
+        hasRegained = false;
+        queuedNs = nowNs;
         // A cut takes a round to show, and a queue that is already draining needs no further one.
         hasJustCut = !isQueued || (!hasJustCut && queueNs > lastQueueNs - jitter.toleratedNs() / 2);
         if (hasJustCut) {
+            uncutBytesPerNs = Math.max(uncutBytesPerNs, carried - urgent);
+            doubtsItsCuts = wasLimited
+                    && isNarrow
+                    && bytesPerNs - urgent <= Math.max(MIN_BYTES_PER_NS, DOUBTED_SHARE * uncutBytesPerNs);
             double cut = queueNs > longQueueNs() ? SEVERE_CUT : MILD_CUT;
             bytesPerNs = Math.max(Math.max(MIN_BYTES_PER_NS, urgent / 2), carried * cut);
         }
@@ -159,13 +230,18 @@ final class LinkRate {
         narrowUntilNs = Math.max(nowNs, restUntilNs) + (capacityBytesPerNs > 0 ? REMEMBERED_NS : DOUBTFUL_NS);
     }
 
+    private double plateau(double urgent) {
+        return capacityBytesPerNs - HEADROOM * Math.max(0, capacityBytesPerNs - urgent);
+    }
+
     private void grow(double sent, double urgent, boolean isWarned, long nowNs) {
-        double plateau = capacityBytesPerNs - HEADROOM * Math.max(0, capacityBytesPerNs - urgent);
+        double plateau = plateau(urgent);
+        hasRegained |= bytesPerNs >= plateau;
         if (bytesPerNs < plateau) {
             bytesPerNs = Math.min(plateau, bytesPerNs + Math.max(plateau - bytesPerNs, plateau / 16) / 4);
         } else if (nowNs >= restUntilNs && sent > bytesPerNs / 2) {
             double beyond = Math.max(0, 1 - capacityBytesPerNs / bytesPerNs);
-            double growth = Math.clamp(beyond * beyond, MIN_GROWTH, MAX_GROWTH);
+            double growth = Math.clamp(beyond * beyond, restNs > MIN_REST_NS ? MIN_GROWTH : FIRST_GROWTH, MAX_GROWTH);
             bytesPerNs *= 1 + (isWarned ? MIN_GROWTH : isNarrow && capacityBytesPerNs == 0 ? MAX_GROWTH / 2 : growth);
         }
     }

@@ -35,6 +35,7 @@ public final class ReaderDelay {
     /** In a crowd the reference has no turn in most rounds, and a cut takes two. So in the round after it has shown a queue, any reader is believed. */
     private boolean isQueued;
 
+    private boolean hasAnswer;
     private long spanBytes;
     private long lostBytes;
 
@@ -52,6 +53,10 @@ public final class ReaderDelay {
         }
     }
 
+    void onUntimedAnswer() {
+        hasAnswer = true;
+    }
+
     void onLost(Path path, int bytes, long nowNs) {
         lostBytes += bytes;
         path.losesUntilNs = nowNs + RECENT_NS;
@@ -62,17 +67,26 @@ public final class ReaderDelay {
         return latestQueueNs;
     }
 
-    boolean hasSample() {
-        return leastQueueNs >= 0 || lostBytes > LOSS_SPAN_BYTES;
+    /** So little is sent during a trial that the reference may have no turn. */
+    void believeAnyInNextRound() {
+        isQueued = true;
     }
 
-    /** Returns the queue of the round in which that much was sent to readers, or 0 if none of them has shown any. */
+    /** The least of the round so far, or 0. */
+    long queueNs() {
+        return Math.max(0, leastQueueNs);
+    }
+
+    boolean hasSample() {
+        return hasAnswer || leastQueueNs >= 0 || lostBytes > LOSS_SPAN_BYTES;
+    }
+
+    /** Returns the queue that the losses stand for, if any, of the round in which that much was sent to readers. */
     long endRound(long sentBytes, long nowNs) {
         spanBytes += sentBytes;
         boolean isLossy = lostBytes > FULL_LOSS * Math.max(LOSS_SPAN_BYTES, spanBytes);
-        long queueNs = Math.max(
-                leastQueueNs,
-                isLossy && reference.trouble > FULL_LOSS && nowNs < reference.losesUntilNs ? LOSS_AS_QUEUE_NS : 0);
+        long queueNs =
+                isLossy && reference.trouble > FULL_LOSS && nowNs < reference.losesUntilNs ? LOSS_AS_QUEUE_NS : 0;
         if (isLossy || spanBytes >= LOSS_SPAN_BYTES) {
             spanBytes = 0;
             lostBytes = 0;
@@ -80,6 +94,7 @@ public final class ReaderDelay {
         isQueued = !isQueued && leastQueueNs > jitter.toleratedNs();
         leastQueueNs = -1;
         latestQueueNs = 0;
+        hasAnswer = false;
         return queueNs;
     }
 

@@ -154,6 +154,27 @@ class UploadLeaseTest {
     }
 
     @Test
+    void otherFollowerTriesOnceWhenAShortageHasHalvedThePace() {
+        flow(30, 4);
+        assertThat(uploaders()).containsExactly(1);
+
+        flow(25, 1);
+        assertThat(uploaders()).containsExactly(2);
+
+        flow(100, 1);
+        assertThat(uploaders()).containsExactly(2);
+    }
+
+    @Test
+    void streamThatSlowsWhileRoomIsAmpleMovesNoLease() {
+        roomIsShort = false;
+        flow(30, 4);
+
+        flow(100, 1);
+        assertThat(uploaders()).containsExactly(1);
+    }
+
+    @Test
     void holderThatLacksTheStreamKeepsTheLeaseOnlyWhileItHasSomethingToUpload() {
         members.get(1).agreedEnd -= SEGMENT;
         pass(100);
@@ -162,6 +183,16 @@ class UploadLeaseTest {
         members.get(1).storedEnd = members.get(1).agreedEnd;
         pass(20);
         assertThat(uploaders()).containsExactly(2);
+    }
+
+    private void flow(int seconds, int segmentsPerSecond) {
+        for (int i = 0; i < seconds; i++) {
+            for (Member member : members) {
+                member.agreedEnd += segmentsPerSecond * SEGMENT;
+                member.storedEnd += segmentsPerSecond * SEGMENT;
+            }
+            pass(33);
+        }
     }
 
     private void pass(int timeouts) {
