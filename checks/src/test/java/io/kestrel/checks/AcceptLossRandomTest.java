@@ -91,6 +91,8 @@ class AcceptLossRandomTest extends LossScenario {
                                         && holds(disk.folder, offset, message.getValue()));
             });
 
+            // A flag is spent if it meets a leader that has yet to miss its majority.
+            world.runFor(SECOND / 2);
             acceptTheLoss(fates, before);
 
             if (isNeedless) {

@@ -127,6 +127,11 @@ class FailingLeaderTest {
         stage.awaitService();
         stage.world.runFor(5 * SECOND);
         assertThat(stage.venue.elections.count()).isEqualTo(epochs + 1);
+        // A call to a hung disk would otherwise outlast the fault by up to 12 s.
+        stage.faults.heal();
+        old.program().tasks().stream()
+                .filter(task -> task.name().startsWith("disk-"))
+                .forEach(task -> task.endHoldAfter(0));
         stage.finish();
     }
 
