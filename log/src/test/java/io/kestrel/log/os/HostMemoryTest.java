@@ -169,4 +169,11 @@ class HostMemoryTest {
         }
         assertThat(new HostMemory(Path.of("/proc/self")).isVolatile()).isFalse();
     }
+
+    @Test
+    void usableFolderOnADiskIsNotVolatile() throws IOException {
+        assumeTrue(!Files.getFileStore(parent).type().equals("tmpfs"));
+
+        assertThat(memory().isVolatile()).isFalse();
+    }
 }
