@@ -14,7 +14,9 @@ A session is in touch if it hears the node and its bytes get through, so one-way
 
 A leader that resigns by itself was considered. It cannot tell whether a successor would do better, so it would need a back-off, and it would hold elections while all disks are slow.
 
-**Test.** `FailingLeaderTest`: six kinds of failing leader, and three troubles that must unseat nobody.
+An independent check found that keys were counted in 64 bits, so that some 44 kept a leader in place however many were cut off. `KeysInTouch` has 16,384.
+
+**Test.** `FailingLeaderTest`: seven kinds of failing leader, and three troubles that must unseat nobody.
 
 **Cost.** Two fields in `Heartbeat`, and a flag in `Piece`. Keys are counted, not connections, so that one key cannot outvote the others; where all gateways share a key, one that reaches the leader keeps it in place.
 If most keys' own links lose every long datagram, the lead moves every few seconds in vain, and each move holds the others up for an election.

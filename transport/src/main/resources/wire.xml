@@ -189,7 +189,7 @@
     <field name="reportEchoNs" id="40" type="int64" description="The time in the receiver's last report"/>
     <field name="confirmedNs" id="41" type="int64" description="The time in the latest heartbeat that a majority has answered"/>
     <field name="end" id="30" type="int64" description="Of the sender's log"/>
-    <field name="keysInTouch" id="31" type="int8" description="About how many publishers' keys get through to the sender, and hear it"/>
+    <field name="keysInTouch" id="31" type="int32" description="About how many publishers' keys get through to the sender, and hear it"/>
   </sbe:message>
   <sbe:message name="Report" id="32" description="To the core: what is synced">
     <field name="sender" id="1" type="int32"/>

@@ -164,7 +164,7 @@ final class Follower {
     private void judge(HeartbeatDecoder heartbeat, long nowNs) {
         boolean wasFailing = watch.isFailing();
         boolean isHeldUp = !replica.isSettled() || replica.durable() < replica.end() || lacksRoom();
-        int keys = Handoff.keysInTouch(handoffs, nowNs);
+        int keys = KeysInTouch.count(handoffs, nowNs);
         watch.onHeartbeat(heartbeat, received(), isHeldUp, keys);
         if (watch.isFailing() && !wasFailing) {
             LOG.warn(

@@ -10,7 +10,6 @@ import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
-import java.util.concurrent.TimeUnit;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -26,9 +25,6 @@ final class Handoff {
     /** In the slot's place in a reply that is {@link Answer#TAKEN_OVER}. */
     static final int EVERY_SLOT = -1;
 
-    /** Three keep-alives. */
-    static final long IN_TOUCH_NS = TimeUnit.MILLISECONDS.toNanos(1500);
-
     /** The lane's end. */
     final Pipe lane;
     /** The sequencer's end. */
@@ -42,10 +38,7 @@ final class Handoff {
     /** Set by the lane. */
     volatile boolean isLaneSaturated;
 
-    /** Set by the lane: a bit, chosen by hash, for each key that has a session in touch with it; and when it last looked. */
-    volatile long keyBits;
-
-    volatile long keysSeenNs = Long.MIN_VALUE;
+    final KeysInTouch keys = new KeysInTouch();
 
     private final int index;
     private final Memory memory;
@@ -81,15 +74,6 @@ final class Handoff {
 
     SessionQueue queue(int slot) {
         return queues[slot];
-    }
-
-    /** About how many publishers' keys are in touch with any of those lanes; at most 64. */
-    static int keysInTouch(Handoff[] handoffs, long nowNs) {
-        long bits = 0;
-        for (Handoff handoff : handoffs) {
-            bits |= handoff.keysSeenNs > nowNs - IN_TOUCH_NS ? handoff.keyBits : 0;
-        }
-        return Long.bitCount(bits);
     }
 
     static long answer(long reply) {

@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.Hashing;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -146,16 +145,14 @@ final class Intakes implements Gate.Sessions {
         }
     }
 
-    /** A bit for each key with a session that has been in touch since then. */
-    long keyBits(long sinceNs) {
-        long bits = 0;
+    void noteKeysInTouch(KeysInTouch keys, long nowNs) {
         for (int slot = 0; slot < slots.size(); slot++) {
             Intake intake = slots.get(slot);
-            if (intake != null && intake.udp.inTouchNs() >= sinceNs) {
-                bits |= 1L << Hashing.hash(intake.keyId(), Long.SIZE - 1);
+            if (intake != null && intake.udp.inTouchNs() > nowNs - KeysInTouch.WINDOW_NS) {
+                keys.add(intake.keyId());
             }
         }
-        return bits;
+        keys.publish(nowNs);
     }
 
     void expel(Intake intake) {

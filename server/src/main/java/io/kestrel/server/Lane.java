@@ -115,8 +115,7 @@ final class Lane implements Worker, AutoCloseable {
             sweepDueNs = nowNs + SWEEP_NS;
             handoff.isLaneSaturated = pace.isSaturated();
             intakes.sweep(nowNs);
-            handoff.keyBits = intakes.keyBits(nowNs - Handoff.IN_TOUCH_NS);
-            handoff.keysSeenNs = nowNs;
+            intakes.noteKeysInTouch(handoff.keys, nowNs);
             callEveryone();
         }
         busyNs = work > 0 ? nowNs : busyNs;

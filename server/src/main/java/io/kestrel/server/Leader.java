@@ -332,6 +332,7 @@ final class Leader {
         compareClocks();
         node.counters().set(Counter.AWAITING_COLD_CHECK, coldTierCheck.isOwed() ? 1 : 0);
         room.review(replica.end(), nowNs);
+        int keysInTouch = KeysInTouch.count(handoffs, nowNs);
         node.counters().set(Counter.BOTTLENECK, sequencer.bottleneck(nowNs).ordinal());
         for (int peer = 0; peer < node.cluster().size(); peer++) {
             if (peer != node.id()) {
@@ -344,7 +345,7 @@ final class Leader {
                         .commit(replica.commit())
                         .floor(replica.terms.floor())
                         .end(replica.end())
-                        .keysInTouch((byte) Handoff.keysInTouch(handoffs, nowNs))
+                        .keysInTouch(keysInTouch)
                         .incarnation(quorum.incarnation(peer))
                         .admitAt(quorum.admitAt(peer))
                         .reportQueueNs(reportQueuesNs[peer])

@@ -86,6 +86,21 @@ class FailingLeaderTest {
     }
 
     @Test
+    void dozensOfGatewaysDoNotKeepALeaderThatFourTimesAsManyCannotReach() {
+        Stage stage = new Stage(nodes);
+        List<Machine> hosts = stage.venue.clientHosts;
+        for (int client = 2; client < 250; client++) {
+            Gateway.Load quiet = new Gateway.Load(client, 1, false, 5 * SECOND, 1, 0, 5 * SECOND);
+            Gateway.start(stage.venue, client < 52 ? hosts.getLast() : hosts.getFirst(), quiet, Via.UDP);
+        }
+        stage.world.runFor(SECOND);
+
+        stage.faults.partition(List.of(hosts.getFirst()), List.of(stage.leader().machine), UNTIL_HEALED);
+
+        requireReplacedOnce(stage);
+    }
+
+    @Test
     void oneClientThatIsCutOffDoesNotUnseatALeaderThatServesAnother() {
         Stage stage = new Stage(nodes);
         Machine far = stage.venue.clientHosts.get(1);
