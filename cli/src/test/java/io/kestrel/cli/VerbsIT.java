@@ -146,6 +146,9 @@ class VerbsIT {
         assertThat(ProcessCluster.get("http://" + far + "/metrics")).contains("kestrel_relay_current 1.0");
         first.terminate().succeeds();
         second.terminate().succeeds();
+        Run orphan = cluster.run("sub", "--from", from, "--to-end", "--timeout=2s", "--relay", far);
+        assertThat(orphan.failsWith(Errors.FAILURE, "No node or relay supplied").stdout())
+                .isEmpty();
     }
 
     @Test
