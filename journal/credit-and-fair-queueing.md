@@ -71,3 +71,5 @@ none of the probing, the caps, the pacing of uploads or the metric of the presen
 **Two limits of `FairShareTest` are looser than the aim.** It was written with the code. It first asked three commits of a light gateway on a runaway's socket, and payload of 81% of
 what the link could replicate. The code gave 4.7 commits and 80%, and the test now asks six and 75%. It guards what was reached, and does not show that the aim holds.
 The strict form is back beside it, marked as a known issue.
+
+Less credit does not reach it. With a horizon of 1.25 commits instead of 1.75, the light gateway waited for 7 to 11 commits instead of 4.4, and with a floor of 1 KiB as well, for 8 to 13 (three seeds each).

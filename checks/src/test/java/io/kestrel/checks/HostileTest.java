@@ -171,15 +171,22 @@ class HostileTest {
         assertThat(supplied).allMatch(position -> position < Rig.SEGMENT_BYTES);
     }
 
-    @Test
-    void publisherThatInsistsOnSharedMemoryOffersAgainAfterAFailure() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void publisherThatInsistsOnSharedMemoryOffersAgainAfterAFailure(boolean inboxWasGone) {
         Rig rig = new Rig();
         Program program = rig.hosts.get(rig.leader()).start("publisher");
         long mendedNs = rig.world.nowNs() + 100 * World.MS;
         Memory failing = (Memory) Proxy.newProxyInstance(
                 Memory.class.getClassLoader(), new Class<?>[] {Memory.class}, (_, method, arguments) -> {
                     if (method.getName().equals("offer") && rig.world.nowNs() < mendedNs) {
+                        if (inboxWasGone) {
+                            return null;
+                        }
                         throw new UncheckedIOException(new IOException("Too many open files"));
+                    }
+                    if (method.getName().equals("hasInbox")) {
+                        return true;
                     }
                     return method.invoke(program.host().memory(), arguments);
                 });

@@ -104,6 +104,9 @@ public final class Connection implements AutoCloseable {
 
     /** Revokes a key on every node and relay. Needs an admin key. */
     public CompletableFuture<Void> revoke(long keyId) {
+        if (keyId == 0) {
+            throw new KestrelException("The nodes' own key cannot be revoked.");
+        }
         touch();
         return requests.command(Request.REVOKE, hasNodesKeyId ? Request.FROM_RESERVE : 0, keyId);
     }

@@ -56,6 +56,8 @@ final class Line {
     private boolean offerHasFailed;
     /** For {@link Via#SHM}, when to offer again after an offer has failed, or has not been taken up. */
     private long offerAgainNs = NOT_WAITING;
+    /** For {@link Via#SHM}, when to look for an inbox again, after none was found. */
+    private long lookAgainNs = NOT_WAITING;
 
     private int offeredAttempt;
     private int offeredWindowBytes;
@@ -113,6 +115,10 @@ final class Line {
 
     /** Sends what is due, and returns when to call again at the latest. */
     long poll(long nowNs) {
+        if (nowNs >= lookAgainNs) {
+            lookAgainNs = nowNs + OFFER_GAP_NS;
+            offerAgainNs = memory.hasInbox(Cluster.inboxName(session.address())) ? nowNs : offerAgainNs;
+        }
         boolean silent = silentSinceNs != NOT_WAITING;
         if ((silent && nowNs - silentSinceNs >= SILENCE_NS) || nowNs >= offerAgainNs) {
             handshake.start(nowNs);
@@ -137,6 +143,7 @@ final class Line {
         }
         withdrawOffer();
         dropRegion();
+        lookAgainNs = NOT_WAITING;
         session = null;
         pipe = null;
     }
@@ -165,6 +172,7 @@ final class Line {
             pipe = MemoryPipe.asking(region.buffer(), offeredWindowBytes);
         }
         offerAgainNs = pipe == null && (offered != null || offerHasFailed) ? nowNs + OFFER_GAP_NS : NOT_WAITING;
+        lookAgainNs = pipe == null && offerAgainNs == NOT_WAITING ? nowNs + OFFER_GAP_NS : NOT_WAITING;
         withdrawOffer();
         silentSinceNs = NOT_WAITING;
         probedNs = nowNs;

@@ -35,6 +35,11 @@ public interface Memory {
     /** Lets other processes {@link #offer} regions of that size to this one. It takes over the name. */
     Inbox openInbox(String name, int bytes);
 
+    /** Whether it is worth making an {@link #offer} again, where the last found no inbox. */
+    default boolean hasInbox(String name) {
+        return false;
+    }
+
     /**
      * Makes a zeroed, touched region that only this process and the owner of that inbox can map, and that neither can cut short.
      * Returns null if there is no such inbox that this process may use, and throws for a failure that may pass.

@@ -131,6 +131,15 @@ public final class HostMemory implements Memory {
 
     @Override
     public Inbox openInbox(String name, int bytes) {
+        return new SocketInbox(() -> listen(name), () -> Files.notExists(path(name)), () -> remove(name), bytes);
+    }
+
+    @Override
+    public boolean hasInbox(String name) {
+        return isTrusted() && Files.exists(path(name));
+    }
+
+    private int listen(String name) {
         Path draft = draftOf(name);
         int listener = -1;
         try {
@@ -138,7 +147,7 @@ public final class HostMemory implements Memory {
             listener = LibcFunction.require(UnixSockets.listen(draft), "listen on " + path(name));
             Files.setPosixFilePermissions(draft, folder.socketPermissions());
             Files.move(draft, path(name), StandardCopyOption.ATOMIC_MOVE);
-            return new SocketInbox(listener, bytes, () -> remove(name));
+            return listener;
         } catch (IOException e) {
             if (listener >= 0) {
                 Descriptors.close(listener);
@@ -165,9 +174,10 @@ public final class HostMemory implements Memory {
             file = SealedFile.create(name, bytes);
             // It is mapped first, as the inbox forbids further mappings.
             offer = new SocketOffer(new Mapping(Pages.shared(file, bytes, true, true)), socket);
-            if (UnixSockets.send(socket, name, file) < 0) {
+            int sent = UnixSockets.send(socket, name, file);
+            if (sent < 0) {
                 offer.close();
-                return null;
+                throw LibcFunction.failure("pass a pipe to " + path(inbox), -sent);
             }
             return offer;
         } finally {

@@ -39,6 +39,11 @@ public final class LentMemory implements Memory, AutoCloseable {
     }
 
     @Override
+    public boolean hasInbox(String name) {
+        return shared.hasInbox(name);
+    }
+
+    @Override
     public Offer offer(String inbox, String name, int bytes) {
         return shared.offer(inbox, name, bytes);
     }

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /**
  * An inbox as a Unix socket. A sender connects and passes one {@link SealedFile} with a name, and the inbox hangs up once it has
@@ -24,9 +26,12 @@ final class SocketInbox implements Memory.Inbox {
 
     private record Held(Mapping mapping, long sinceNs) {}
 
-    private final int listener;
-    private final int bytes;
+    private final IntSupplier listen;
+    private final BooleanSupplier nameIsGone;
     private final Runnable freeName;
+    private final int bytes;
+    /** Keeps the name from being made again once it has been freed. */
+    private final Object naming = new Object();
     /** The inbox thread's: connections whose message has not come, the oldest first. */
     private final List<Integer> connections = new ArrayList<>();
 
@@ -34,9 +39,14 @@ final class SocketInbox implements Memory.Inbox {
     private final SequencedMap<String, Held> held = new LinkedHashMap<>();
 
     private volatile boolean isClosed;
+    private int listener;
+    private long lookDueNs = System.nanoTime();
 
-    SocketInbox(int listener, int bytes, Runnable freeName) {
-        this.listener = listener;
+    /** @param listen gives a new socket the inbox's name, and returns its descriptor */
+    SocketInbox(IntSupplier listen, BooleanSupplier nameIsGone, Runnable freeName, int bytes) {
+        this.listen = listen;
+        this.nameIsGone = nameIsGone;
+        this.listener = listen.getAsInt();
         this.bytes = bytes;
         this.freeName = freeName;
         Thread.ofPlatform().name("inbox").daemon().start(this::serve);
@@ -57,9 +67,11 @@ final class SocketInbox implements Memory.Inbox {
 
     @Override
     public void close() {
-        if (!isClosed) {
-            isClosed = true;
-            freeName.run();
+        synchronized (naming) {
+            if (!isClosed) {
+                isClosed = true;
+                freeName.run();
+            }
         }
     }
 
@@ -77,10 +89,30 @@ final class SocketInbox implements Memory.Inbox {
                 Descriptors.close(connections.removeFirst());
             }
             dropExpired();
+            keepName();
         }
         Descriptors.close(listener);
         connections.forEach(Descriptors::close);
         dropExpired();
+    }
+
+    /** Cleaners of /dev/shm remove sockets too, as systemd's RemoveIPC does. */
+    private void keepName() {
+        if (System.nanoTime() - lookDueNs < 0) {
+            return;
+        }
+        lookDueNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(LOOK_MS);
+        synchronized (naming) {
+            try {
+                if (!isClosed && nameIsGone.getAsBoolean()) {
+                    int old = listener;
+                    listener = listen.getAsInt();
+                    Descriptors.close(old);
+                }
+            } catch (UncheckedIOException e) {
+                // New publishers are left with UDP until a later try succeeds.
+            }
+        }
     }
 
     /** Returns whether the connection is done with. */

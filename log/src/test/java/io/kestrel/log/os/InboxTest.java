@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +53,22 @@ class InboxTest {
             assertThat(firstTaken.buffer().getLong(BYTES - 8)).isEqualTo(1);
             assertThat(second.buffer().getLong(0)).isEqualTo(2);
             assertThat(inbox.take("first")).isNull();
+        }
+    }
+
+    @Test
+    void socketThatIsRemovedIsMadeAgain() throws IOException {
+        Files.delete(folder.resolve("lane"));
+
+        long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+        while (!memory.hasInbox("lane") && System.nanoTime() < deadlineNs) {
+            LockSupport.parkNanos(1_000_000);
+        }
+
+        assertThat(memory.hasInbox("lane")).isTrue();
+        try (Memory.Region _ = offer("pipe", BYTES);
+                Memory.Region taken = inbox.take("pipe")) {
+            assertThat(taken).isNotNull();
         }
     }
 

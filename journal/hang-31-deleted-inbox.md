@@ -1,0 +1,13 @@
+# hang-31: once a lane's inbox socket was deleted, no new publisher got shared memory
+
+**Found by** an independent check of 20dc3a8, from reading.
+
+**How it showed.** A cleaner of `/dev/shm` may remove the socket. Until the node was restarted, new publishers on its host got UDP, and one with `Via.SHM` got nothing.
+
+**Cause.** The socket was made once, at the start. A client took a missing inbox, or one that hung up on its offer, for a node on another host, and never offered again.
+
+**Fix.** The inbox's thread makes the socket again when its name is gone. A client with `Via.SHM` looks for the inbox each second while it has no pipe, and an offer that could not be passed counts as a failure that may pass.
+
+**Test.** `InboxTest.socketThatIsRemovedIsMadeAgain`; `HostileTest.publisherThatInsistsOnSharedMemoryOffersAgainAfterAFailure`, now also with no inbox.
+
+**Cost.** Five calls of `stat` a second for each lane, and a few a second for each node that a `Via.SHM` client cannot reach.
