@@ -15,3 +15,6 @@
 **A twin that never caught up.** The same check paused one of two twins for 300 ms at 200,000 messages a second, and it fell behind for good. Each look-up read its segment from the start for 256 KiB of messages,
 while the connection waited. A search now reads on from the last one's end, and the next run is read ahead once a client has retried two numbers of this one. The twin is level again within two seconds.
 Tests: `RecallTest.searchThatGoesOnFromTheLastReadsNothingBeforeThat`, `OldRetryTest.retriesOfOneNumberAfterAnotherHaveTheNextRunReadAhead`. One run may be read in vain.
+
+**Distant retries pushed each other out.** With 100 gateways a tenth of a second away, each one's result was overwritten before it asked again. No search now begins that could overwrite a result
+of the last second which its client has not had (`FarRetryTest`).

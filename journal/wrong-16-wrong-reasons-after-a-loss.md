@@ -16,6 +16,8 @@ retries from the history that was given up.
 **A predecessor stays fenced.** The only record of a fence that can outlive the nodes' disks is in the clients, and an idle predecessor had none, as it learned of a fence only by publishing. The leader now tells every session whose
 key allows the ID when a take-over is committed (`TAKEN_OVER`), and the replaced publisher gives up its token for good (`AcceptLossTest.publisherStaysFencedThoughThatFenceWasLostAndItsSuccessorIsAway`).
 That costs a new answer, and 16 bytes to each such session at a take-over. A lane looks at no more than 20,000 sessions a second for this, after a burst of 200,000, and beyond that tells nobody.
+A further independent check paused the predecessor through the take-over, so that it missed the notice. An idle publisher now also asks, on each new session with a leader, whether it still holds its ID
+(`AcceptLossTest.publisherThatMissedItsFenceButHasBeenInTouchSinceStaysFencedThoughThatIsLost`). That is one small request for each at a fail-over.
 
 **What cannot be fixed.** Take a publisher P that opened before the surviving copy ends, and then hears nothing until the new history. In one world the cluster failed at that moment. In the other P was cut off, a successor S
 opened, the cluster failed, and S is away. The surviving disks are the same in both, as everything after the copy is gone, and so is all that P has seen. Only S knows, and no record elsewhere can help: any node's is lost

@@ -22,3 +22,6 @@ Tests: `MissingOrExpiredTest.leaderThatKeepsLessThanItsPeersComparesARetryWithTh
 
 An independent check of 20dc3a8 also saw the waits of 2 s add up, one for each client of a connection, until its other messages timed out. There is now one wait for all, and peers that have failed are left alone for
 3 s (`MissingOrExpiredTest.waitsBeforeRetriesAreCalledMissingDoNotAddUp`).
+
+A further check hung one peer's disk, and the search gave up before its `Upstream` had left that peer. It now outlasts that, and after 3 s goes on without holding up any connection
+(`MissingOrExpiredTest.retryIsComparedWithOnePeersCopyThoughTheOthersDiskHangs`).

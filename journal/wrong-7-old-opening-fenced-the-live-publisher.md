@@ -27,3 +27,6 @@ strides hold up to a tenth fewer IDs (`FencingTest.openingThatWasHeldUpFencesNoN
 A SoupBinTCP client that logged in again after a lost connection was a new publisher, and fenced its standby. The protocol's way to say "the same as before" is the session's name in Login Accepted. That name now holds
 the low bits of the publisher's token, and a login with it opens only if the holder has those bits (`Kestrel.resume`). So Login Accepted no longer echoes the client ID, and `OPEN` has 8 more bytes. A login with
 the bare ID still takes over, as that is how a standby asks. Tests: `FencingTest.publisherIsResumedAnyNumberOfTimesUntilAnotherHasTakenOver`, `SoupBinTcpIT.aLoginUnderTheAcceptedNameResumesItsPublisherAndFencesNoSuccessor`.
+
+A further independent check showed that a resumed publisher counted as newer than a standby which was still opening. It now keeps its first time. Its own sessions are ordered by a time that only the leader notes, so across a change of leader
+either of two that are logging in at once may win (`FencingTest.resumedPublisherIsNoNewerThanAStandbyThatIsStillOpening`, `resumptionThatWasHeldUpDoesNotFenceALaterOne`).

@@ -98,6 +98,25 @@ class AcceptLossTest {
         assertThat(writer.publish(1).failures).containsExactly(Failure.FENCED);
     }
 
+    @Test
+    void publisherThatMissedItsFenceButHasBeenInTouchSinceStaysFencedThoughThatIsLost() {
+        begin(false);
+        Folder copy = settledCopyOf(2);
+        writer.program.pause();
+        cluster.world.runFor(11 * World.SECOND);
+        Writer successor = cluster.writer(writer.publisher.client());
+        cluster.await("it is open", () -> successor.publisher.state() == Publisher.State.OPEN);
+        successor.program.pause();
+        writer.program.resume();
+        cluster.world.runFor(2 * World.SECOND);
+        cluster.sites.forEach(Site::wipe);
+        site(2).comeBackWith(copy);
+
+        acceptLossOn(0);
+
+        assertThat(writer.publish(1).failures).containsExactly(Failure.FENCED);
+    }
+
     /** To the publisher and the nodes, this is the same as {@link #clientsThatHeldNothingThatWasLostCarryOn}. */
     @Test
     @KnownIssue("wrong-16")

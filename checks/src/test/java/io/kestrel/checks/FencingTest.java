@@ -107,6 +107,34 @@ class FencingTest {
     }
 
     @Test
+    void resumedPublisherIsNoNewerThanAStandbyThatIsStillOpening() {
+        Caller original = first.awaitOpen(first.client.gateway(1));
+        rig.world.runFor(SECOND);
+        Desk patient = new Desk(rig, 60 * SECOND).cutOff();
+        Caller standby = patient.client.gateway(1);
+        rig.world.runFor(SECOND);
+        first.awaitOpen(first.client.resume(original));
+
+        patient.mend();
+
+        assertThat(patient.publish(standby, "one")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void resumptionThatWasHeldUpDoesNotFenceALaterOne() {
+        Caller original = first.awaitOpen(first.client.gateway(1));
+        Desk patient = new Desk(rig, 60 * SECOND).cutOff();
+        Caller abandoned = patient.client.resume(original);
+        rig.world.runFor(SECOND);
+        Caller live = first.awaitOpen(first.client.resume(original));
+
+        patient.mend();
+
+        assertThat(patient.publish(abandoned, "stale")).isInstanceOf(Outcome.Refused.class);
+        assertThat(first.publish(live, "one")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
     void openingWhoseFirstNumberSkipsAheadFencesNobody() {
         Caller live = first.awaitOpen(first.client.gateway(1));
 

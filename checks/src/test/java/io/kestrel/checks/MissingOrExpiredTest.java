@@ -278,6 +278,19 @@ class MissingOrExpiredTest {
         assertThat(retryOfTheFirstNumber()).containsExactly(Failure.MISSING);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void retryIsComparedWithOnePeersCopyThoughTheOthersDiskHangs(int hung) {
+        leadWithTheSmallestArchive();
+        cluster.sites.get(hung).hold("disk-reader", 3600 * SECOND);
+
+        for (long position :
+                List.of(acknowledged.lastKey() / 4, acknowledged.lastKey() / 3, acknowledged.lastKey() / 2)) {
+            long seq = acknowledged.headMap(position).size();
+            assertThat(cluster.writer(1).retry(seq, "other bytes").failures).containsExactly(Failure.CONFLICT);
+        }
+    }
+
     @Test
     void waitsBeforeRetriesAreCalledMissingDoNotAddUp() {
         cluster = new Disaster(1, 3, false);

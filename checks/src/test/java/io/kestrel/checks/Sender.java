@@ -76,6 +76,11 @@ final class Sender implements Publisher.Listener {
         return publisher.offer(new UnsafeBuffer(new byte[PAYLOAD_BYTES]), 0, PAYLOAD_BYTES) == Publisher.Offer.ACCEPTED;
     }
 
+    boolean offerAs(long seq) {
+        return publisher.offer(seq, new UnsafeBuffer(new byte[PAYLOAD_BYTES]), 0, PAYLOAD_BYTES)
+                == Publisher.Offer.ACCEPTED;
+    }
+
     /** Offers that many messages and waits for their outcomes. */
     Sender publish(int count) {
         int expected = outcomes() + count;

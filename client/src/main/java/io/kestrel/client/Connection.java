@@ -288,6 +288,7 @@ public final class Connection implements AutoCloseable {
             if (line.history != history) {
                 requests.onLossAccepted();
             }
+            requests.onNewLeader();
             history = line.history;
             epoch = leaderEpoch;
             leader = line;
@@ -308,6 +309,7 @@ public final class Connection implements AutoCloseable {
             beginAgain(nowNs + AGAIN_NS);
         } else if (begun) {
             prober.onAnswer(nowNs);
+            uplink.onAnswer(requests.waitedNs(nowNs));
             requests.onAnswer(kind, count, value);
         }
     }

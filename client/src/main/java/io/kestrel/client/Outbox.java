@@ -141,6 +141,10 @@ final class Outbox {
         return (ring.getInt(request - ENTRY_HEADER_BYTES + FLAGS) & flag) != 0;
     }
 
+    long firstDeadlineNs() {
+        return ring.getLong(head + DEADLINE);
+    }
+
     boolean firstWasSentOnce() {
         return head >= sentBefore;
     }

@@ -65,6 +65,9 @@ public final class Publisher {
     /** What shows the leader that this publisher holds the client ID. */
     long token;
 
+    boolean mustAskIfReplaced;
+    boolean isAskingIfReplaced;
+
     private final Connection connection;
     private final int client;
     /** Only a twin's are noted. Its message is never refused, so a number is new to it only once. */
@@ -243,7 +246,26 @@ public final class Publisher {
      * next message is still sent, and the leader's answer ends it.
      */
     void onTakenOver(int generation) {
-        if (state == State.OPEN && !isReopening && generation > opening.generation) {
+        if (believesItHoldsItsId() && generation > opening.generation) {
+            token = NO_TOKEN;
+        }
+    }
+
+    boolean believesItHoldsItsId() {
+        return state == State.OPEN && !isReopening && token != NO_TOKEN;
+    }
+
+    void onNewLeader() {
+        if (believesItHoldsItsId()) {
+            mustAskIfReplaced = true;
+            connection.attendTo(this);
+        }
+    }
+
+    /** An answer from after a loss does not count, as only this publisher's own fence may be gone. */
+    void onAsked(boolean isReplaced) {
+        isAskingIfReplaced = false;
+        if (believesItHoldsItsId() && isReplaced) {
             token = NO_TOKEN;
         }
     }

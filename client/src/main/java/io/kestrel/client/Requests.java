@@ -25,9 +25,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Requests {
     private static final int NO_OWNER = -1;
     private static final long ATTEND_NS = Resends.PAUSE_NS / 4;
-    private static final String TABLE_FULL =
-            "the cluster has no room for another client ID; use one that it knows, or a key for at most "
-                    + Grant.MAX_NARROW_CLIENTS + " IDs, for which it keeps a reserve";
+    private static final String TABLE_FULL = "the cluster has no room for another client ID; use one that it knows";
+    private static final String ONLY_RESERVE_LEFT = TABLE_FULL + ", or try a key for at most "
+            + Grant.MAX_NARROW_CLIENTS + " IDs, for which it keeps a reserve";
     private static final String ARCHIVE_FULL =
             "the cluster has no room to hand the client ID over; ask the operator to free space, then try again";
 
@@ -121,6 +121,11 @@ final class Requests {
         publishers.forEach(Publisher::onLossAccepted);
     }
 
+    /** A notice of a take-over goes only to the sessions that a leader has at that moment. */
+    void onNewLeader() {
+        publishers.forEach(Publisher::onNewLeader);
+    }
+
     void onTakenOver(int client, int generation) {
         for (int i = 0; i < publishers.size(); i++) {
             if (publishers.get(i).client() == client) {
@@ -135,6 +140,11 @@ final class Requests {
             count += outbox.sendInto(pipe, isNeedless);
         } while (removeSkipped());
         return count;
+    }
+
+    /** How long the oldest request has waited, if it has been sent. */
+    long waitedNs(long nowNs) {
+        return outbox.awaitsAnswer() ? nowNs - (outbox.firstDeadlineNs() - timeoutNs) : Long.MAX_VALUE;
     }
 
     void onAnswer(Answer kind, int count, long value) {
@@ -195,6 +205,13 @@ final class Requests {
                 return false;
             }
             addOpen(publisher, Open.NO_TICKET);
+        }
+        if (publisher.mustAskIfReplaced) {
+            if (outbox.roomBytes() < Open.PAYLOAD_BYTES) {
+                return false;
+            }
+            publisher.mustAskIfReplaced = false;
+            askIfReplaced(publisher, nowNs);
         }
         publisher.resends.update(publisher, nowNs);
         for (Map.Entry<Long, byte[]> due; (due = publisher.resends.due(publisher, nowNs)) != null; ) {
@@ -308,7 +325,12 @@ final class Requests {
     private void settleOpen(long at, Answer kind, long value) {
         Publisher publisher = publishers.get(outbox.owner(at));
         int generation = Open.generation(Request.seq(ring, at)) + 1;
+        boolean onlyAsked = Open.has(ring, at, Open.ONLY_ASKS);
         outbox.removeFirst();
+        if (onlyAsked) {
+            publisher.onAsked(kind == Answer.FENCED);
+            return;
+        }
         if (kind == Answer.RACED && !publisher.twin && mayStillHold(publisher, value)) {
             // Its fence has survived, or there has been another since.
             publisher.onNotOpened(Publisher.State.FENCED, null);
@@ -325,7 +347,9 @@ final class Requests {
             }
             case FENCED -> publisher.onNotOpened(Publisher.State.FENCED, publisher.whyFenced());
             case GAP -> publisher.onNotOpened(Publisher.State.REFUSED, publisher.whySkipsAhead(value));
-            default -> publisher.onNotOpened(Publisher.State.REFUSED, kind == Answer.FULL ? ARCHIVE_FULL : TABLE_FULL);
+            case FULL -> publisher.onNotOpened(Publisher.State.REFUSED, ARCHIVE_FULL);
+            default ->
+                publisher.onNotOpened(Publisher.State.REFUSED, grant.isNarrow() ? TABLE_FULL : ONLY_RESERVE_LEFT);
         }
     }
 
@@ -349,6 +373,17 @@ final class Requests {
     private void requireRoomForControl() {
         if (!outbox.hasRoomForControl()) {
             throw new KestrelException("Too much is unanswered on this connection; poll it, then try again.");
+        }
+    }
+
+    /** A publisher with a message on its way learns it from that. */
+    private void askIfReplaced(Publisher publisher, long nowNs) {
+        if (publisher.believesItHoldsItsId() && !publisher.awaitsAnswer() && !publisher.isAskingIfReplaced) {
+            publisher.isAskingIfReplaced = true;
+            long at = outbox.add(publisher.index, 0, Open.PAYLOAD_BYTES, nowNs + timeoutNs);
+            Request.putHeader(
+                    ring, at, Request.OPEN, publisher.client(), Open.NO_TICKET, publisher.token, Open.PAYLOAD_BYTES);
+            Open.putTerms(ring, at, 0, 0, 0, Open.ONLY_ASKS);
         }
     }
 

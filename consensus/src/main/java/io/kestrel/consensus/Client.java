@@ -7,6 +7,9 @@ public final class Client {
 
     static final int FIRST_RECENT = 16;
 
+    /** The leader's note, which is not in the log: when the session began that last resumed the holder, or 0. */
+    public long resumedNs;
+
     final int id;
     int generation;
     long token;

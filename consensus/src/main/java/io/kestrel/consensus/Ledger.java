@@ -256,6 +256,7 @@ public final class Ledger implements Appender.Checkpoints {
         client.beganNs = beganNs;
         client.beganIsByOwnClock = false;
         client.opener = opener;
+        client.resumedNs = 0;
         client.twin = 0;
         return client;
     }

@@ -136,7 +136,7 @@ class LedgerTest {
         Geometry geometry = Geometry.of(1 << segmentBits);
         Ledger ledger = new Ledger(42, geometry);
         for (int i = 1; ledger.hasRoomForClient(true); i++) {
-            ledger.setHolder(i, 1, i, 0, 0);
+            ledger.setHolder(i, 1, i, 0, -i);
             ledger.onBatch(i, i);
             if (ledger.hasRoomForRevocation(true)) {
                 ledger.onRevocation(i, i);
@@ -144,6 +144,17 @@ class LedgerTest {
         }
 
         assertThat(Batch.HEADER_BYTES + Frame.bytes(ledger.checkpointBytes())).isLessThan(geometry.strideBytes());
+        TermBuffers terms = TermBuffers.create(
+                new UnsafeBuffer(new byte[TermBuffers.regionBytes(geometry.segmentBytes(), 4)]),
+                geometry.segmentBytes());
+        Appender appender = new Appender(geometry, terms, new Chain(geometry), ledger, () -> 0, 1);
+        appender.claim(Frame.MARKER, 0, 0, 0);
+        appender.flush();
+        Ledger restored = new Ledger(42, geometry);
+        restored.apply(new Batch().wrap(terms.ring().buffer(), 0));
+        for (int i = 1; ledger.client(i) != null; i++) {
+            assertThat(restored.client(i).opener).isEqualTo(-i);
+        }
     }
 
     private static List<Object> describe(Ledger ledger, History history) {

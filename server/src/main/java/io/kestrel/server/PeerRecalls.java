@@ -19,8 +19,8 @@ import java.util.concurrent.TimeUnit;
  * publisher can cause that, so it does one search at a time, and one stride of it.
  */
 final class PeerRecalls implements Worker {
-    /** How long the peers may send nothing. */
-    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
+    /** How long the peers may send nothing: time for the {@link Upstream} to leave two that have stalled. */
+    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(8);
 
     private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(10);
 

@@ -54,6 +54,8 @@ final class Recall {
     private int count;
     private int bytes;
 
+    /** For {@link Recalls}: until when it is kept for a client that has not had it yet. */
+    long unclaimedUntilNs = Long.MIN_VALUE;
     /** For {@link Recalls}: the next run has been asked for. */
     boolean isFollowed;
     /** For {@link Recalls}: that the peers lack a number too is believed only until then. */
@@ -140,6 +142,11 @@ final class Recall {
     /** Whether the number's message lies before {@link #oldest}. */
     boolean lacks(long seq) {
         return seq <= lastSeqBefore;
+    }
+
+    /** Whether it went on from an earlier one, and so may have been read ahead in vain. */
+    boolean readOn() {
+        return seenThrough >= 0;
     }
 
     /** Whether it has that number, and the one before. */

@@ -20,6 +20,8 @@ final class RecallBuffers {
     /** Where a buffer's frames start, after the index of as many as a run can have. */
     final int framesAt;
 
+    final int bufferBytes;
+
     private final Memory memory;
     private final Queue<UnsafeBuffer> spare = new ConcurrentLinkedQueue<>();
 
@@ -28,11 +30,12 @@ final class RecallBuffers {
         this.memory = memory;
         this.runBytes = Math.min(MAX_RUN_BYTES, geometry.segmentBytes());
         this.framesAt = Math.ceilDiv(runBytes, Frame.bytes(1)) * Recall.ENTRY_BYTES;
+        this.bufferBytes = framesAt + runBytes + Frame.bytes(geometry.maxPayloadBytes());
     }
 
     UnsafeBuffer take() {
         UnsafeBuffer buffer = spare.poll();
-        return buffer != null ? buffer : memory.allocate(framesAt + runBytes + Frame.bytes(geometry.maxPayloadBytes()));
+        return buffer != null ? buffer : memory.allocate(bufferBytes);
     }
 
     void giveBack(UnsafeBuffer buffer) {

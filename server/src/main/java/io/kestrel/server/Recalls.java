@@ -26,13 +26,17 @@ final class Recalls {
     private static final long NO_SEQ = 0;
     /** Nodes expire a segment moments apart, and hear of it later still, so nothing is called missing sooner than this. */
     private static final long PEERS_NS = TimeUnit.SECONDS.toNanos(2);
+    /** After this a search at the peers goes on, for a later retry, but holds up no connection. */
+    private static final long SLOW_PEERS_NS = TimeUnit.SECONDS.toNanos(3);
+    /** How long a recall is kept for a client that has yet to come back for it, however many others want searches. */
+    private static final long CLAIM_NS = TimeUnit.SECONDS.toNanos(1);
     /** After this the peers are asked again, as one that keeps more may have come back. */
     private static final long ASK_AGAIN_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** @param coldThrough once it has gone to the cold tier, the client's last number that is only there */
     private record Search(int client, AtomicLong coldThrough, ReadRequest<Recall> lookup, int forgotten) {}
 
-    private record PeerSearch(int client, long seq, CompletableFuture<Recall> result, int forgotten) {}
+    private record PeerSearch(int client, long seq, long askedNs, CompletableFuture<Recall> result, int forgotten) {}
 
     private final ArchiveReader archive;
     private final PeerRecalls peers;
@@ -83,11 +87,14 @@ final class Recalls {
         keepFinished(nowNs);
         Recall recall = keptFor(client, seq, nowNs);
         if (recall == null) {
-            want(client, seq);
-        } else if (!recall.isFollowed && recall.hasRunUpTo(seq)) {
+            want(client, seq, nowNs);
+            return null;
+        }
+        recall.unclaimedUntilNs = Long.MIN_VALUE;
+        if (!recall.isFollowed && recall.hasRunUpTo(seq)) {
             recall.isFollowed = true;
             if (recall.nextSeq() <= lastSeq && keptFor(client, recall.nextSeq(), nowNs) == null) {
-                want(client, recall.nextSeq());
+                want(client, recall.nextSeq(), nowNs);
             }
         }
         return recall;
@@ -97,9 +104,9 @@ final class Recalls {
     boolean awaitsPeers(Recall recall, int client, long seq, long expiredEnd, long nowNs) {
         if (recall.staleNs == Long.MAX_VALUE && nowNs >= peersFailedUntilNs) {
             if (atPeers == null && peers.isFree()) {
-                atPeers = new PeerSearch(client, seq, peers.search(client, seq, recall.oldest()), forgotten);
+                atPeers = new PeerSearch(client, seq, nowNs, peers.search(client, seq, recall.oldest()), forgotten);
             }
-            return true;
+            return atPeers == null || nowNs - atPeers.askedNs < SLOW_PEERS_NS;
         }
         // One wait for all, as each holds up a whole connection.
         if (lackedEnd <= expiredEnd) {
@@ -125,11 +132,11 @@ final class Recalls {
         return null;
     }
 
-    private void want(int client, long seq) {
+    private void want(int client, long seq, long nowNs) {
         if (!isPending(client, seq) && wanted.put(client, seq) == NO_SEQ) {
             waiting.addInt(client);
         }
-        while (!waiting.isEmpty() && pendingOnDisk() < MAX_PENDING) {
+        while (!waiting.isEmpty() && pendingOnDisk() < MAX_PENDING && hasRoomForAnother(nowNs)) {
             int next = waiting.pollInt();
             counters.increment(Counter.ARCHIVE_LOOKUPS);
             long nextSeq = wanted.remove(next);
@@ -139,6 +146,19 @@ final class Recalls {
                     context -> search(context, next, nextSeq, before, coldThrough), Recall.NOTHING, null);
             pending.add(new Search(next, coldThrough, lookup, forgotten));
         }
+    }
+
+    /** Otherwise the searches of distant clients would push each other out, each before its client had asked again. */
+    private boolean hasRoomForAnother(long nowNs) {
+        int count = pendingOnDisk() + 1;
+        long bytes = (count + 1L) * pool.bufferBytes;
+        boolean isPinned = false;
+        for (int i = 0; i < kept.size(); i++) {
+            isPinned |= nowNs < kept.get(i).unclaimedUntilNs;
+            count += isPinned ? 1 : 0;
+            bytes += isPinned ? kept.get(i).keptBytes() : 0;
+        }
+        return count <= MAX_KEPT && bytes <= ring.capacity();
     }
 
     private Recall.Last lastBefore(int client, long seq) {
@@ -173,7 +193,11 @@ final class Recalls {
         for (int i = 0; i < pending.size(); ) {
             if (pending.get(i).lookup.isDone()) {
                 Search done = pending.remove(i);
-                keep(done.lookup.result(), done.forgotten);
+                Recall found = done.lookup.result();
+                if (found.keptBytes() > 0 && !found.readOn()) {
+                    found.unclaimedUntilNs = nowNs + CLAIM_NS;
+                }
+                keep(found, done.forgotten);
             } else {
                 i++;
             }

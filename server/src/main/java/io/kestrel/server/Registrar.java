@@ -226,6 +226,9 @@ final class Registrar {
         Client client = ledger.client(id);
         int generation = client == null ? 0 : client.generation();
         long token = Request.token(in, at);
+        if (Open.has(in, at, Open.ONLY_ASKS)) {
+            return client != null && client.isHeldBy(token) ? Answer.DONE : Answer.FENCED;
+        }
         long timeNs = stamps.nanoTime();
         long issuedNs = Math.min(timeNs, Open.issuedNs(ticket, timeNs));
         long waitedNs = Math.max(0, Open.waitedNs(in, at));
@@ -237,7 +240,11 @@ final class Registrar {
         boolean holds = client != null && client.isHeldBy(token);
         // A time that is yet to come was from a wrong clock, and shows nothing.
         long holderBeganNs = client == null || client.beganNs() > timeNs ? 0 : client.beganNs();
-        boolean isOlder = holderBeganNs > 0 && timeNs - waitedNs < holderBeganNs;
+        // To all others a resumed publisher is as old as ever. Only its own sessions are ordered by when they began.
+        boolean resumes = Open.has(in, at, Open.RESUMES);
+        boolean isResumed = resumes && hasResumeCodeOf(client, token);
+        long rivalBeganNs = isResumed ? Math.max(holderBeganNs, client.resumedNs) : holderBeganNs;
+        boolean isOlder = rivalBeganNs > 0 && timeNs - waitedNs < rivalBeganNs;
         boolean onlyRejoins = token > 0 && token <= generation;
         if (!holds && (isOlder || onlyRejoins)) {
             return Answer.FENCED;
@@ -245,7 +252,7 @@ final class Registrar {
         if (Open.firstSeq(in, at) > value + 1) {
             return Answer.GAP;
         }
-        if (Open.has(in, at, Open.RESUMES) && !hasResumeCodeOf(client, token)) {
+        if (resumes && !isResumed) {
             return Answer.FENCED;
         }
         if (client == null && ledger.isBeingFreed(id)) {
@@ -259,8 +266,9 @@ final class Registrar {
             return roomWasMeasuredFor(token) ? Answer.FULL : Answer.AGAIN;
         }
         // Even a repeated request appends a fence, because only its commit shows that the last number is final.
-        long beganNs = Math.max(issuedNs - waitedNs, holds ? holderBeganNs : 0);
-        ledger.appendFence(appender, id, holds ? client.token() : token, beganNs, keyId);
+        long beganNs = isResumed ? holderBeganNs : Math.max(issuedNs - waitedNs, holds ? holderBeganNs : 0);
+        Client opened = ledger.appendFence(appender, id, holds ? client.token() : token, beganNs, keyId);
+        opened.resumedNs = isResumed ? issuedNs - waitedNs : 0;
         if (client != null && !holds) {
             takenOver.addLong((long) id << Integer.SIZE | client.generation());
         }

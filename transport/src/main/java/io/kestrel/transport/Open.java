@@ -21,6 +21,9 @@ public final class Open {
     /** An option: a new client ID may take a place in the table's reserve. The key's grant must be {@link Grant#isNarrow}. */
     public static final int USES_RESERVE = 2;
 
+    /** An option: the request takes nothing over, and is answered {@link Answer#DONE} if its token still holds the ID. */
+    public static final int ONLY_ASKS = 4;
+
     /** As many as fit in a SoupBinTCP session's name, beside the client ID. */
     public static final int RESUME_CODE_BITS = 19;
 

@@ -22,6 +22,9 @@ public final class UplinkLimit {
     private final long intervalNs;
 
     private long bytes = NONE;
+    /** The quickest answer so far. What is on its way for that long is in no queue. */
+    private long roundTripNs;
+
     private boolean isMeasuring;
     private long startedNs;
     private long deliveredAtStart;
@@ -30,10 +33,15 @@ public final class UplinkLimit {
 
     public UplinkLimit(long timeoutNs) {
         this.intervalNs = Math.max(MIN_INTERVAL_NS, timeoutNs / INTERVALS_PER_TIMEOUT);
+        this.roundTripNs = intervalNs;
     }
 
     public long bytes() {
         return bytes;
+    }
+
+    public void onAnswer(long waitedNs) {
+        roundTripNs = Math.clamp(waitedNs, 0, roundTripNs);
     }
 
     /** The counts that {@link #poll} is given start afresh. */
@@ -49,7 +57,8 @@ public final class UplinkLimit {
         }
         if (isMeasuring) {
             long moved = delivered - deliveredAtStart;
-            long carried = (long) ((double) moved * intervalNs / (nowNs - startedNs + 1)) / LIMITS_PER_INTERVAL;
+            long allowedNs = roundTripNs + intervalNs / LIMITS_PER_INTERVAL;
+            long carried = (long) ((double) moved * allowedNs / (nowNs - startedNs + 1));
             boolean queueStands = moved > 0 && moved < waitingAtStart;
             long grown = bytes + bytes / (2 * waiting > carried ? BUSY_GROWTH_DIVISOR : IDLE_GROWTH_DIVISOR);
             long wanted = queueStands && queueStood ? carried : Math.max(carried, grown);
