@@ -22,4 +22,4 @@
 Tests: `GreedyKeyTest.revokingAKeyFreesTheClientIdsThatItNeverUsedAndNoOthers` and `keyThatUsesEveryClientIdItCanLeavesRoomForNarrowKeys`; `LedgerTest.freeingIdsIsUndoneAndRestoredLikeAllElse`.
 
 A fence has 48 bytes for 32, and an ID without a message takes 8 more in a checkpoint. Of the 32,768 IDs, wide keys can open 28,672, or about 22,800 if none has had a message. IDs that an earlier release
-opened are never freed.
+opened are never freed, nor are those that a narrow key opens once the table is an eighth full: noting its key too left no room for 400 gateways that open at once on the simulator's small strides.

@@ -79,6 +79,11 @@ public final class Client {
         return recentTwins == null ? 0 : recentTwins[slot(seq)];
     }
 
+    /** Whether the revocation of some key would free it. */
+    boolean isFreeable() {
+        return lastSeq == 0 && opener != 0;
+    }
+
     void remember(long seq, long position) {
         recent[slot(seq)] = position;
         if (recentTwins != null) {

@@ -36,10 +36,13 @@ public final class Ledger implements Appender.Checkpoints {
 
     private static final int COUNTS_BYTES = 12;
     private static final int CLIENT_BYTES = 24;
-    /** Each client's {@link Client#beganNs} ends a checkpoint, as the low 32 bits of a count of 2^28 ns, or 0 if unknown. */
+    /** Each client's {@link Client#beganNs} ends a checkpoint, as the low 31 bits of a count of 2^28 ns, or 0 if unknown. */
     private static final int BEGAN_BYTES = 4;
 
     private static final int BEGAN_SHIFT = 28;
+    /** In the bit below those: its {@link Client#opener} follows. */
+    private static final int HAS_OPENER = 1;
+
     private static final int MAX_EPOCHS = 1024;
     private static final int MAX_RECENT = 8192;
     private static final long MAX_RECENT_IN_ALL = 6 << 20;
@@ -69,8 +72,8 @@ public final class Ledger implements Appender.Checkpoints {
     private long firstUncommittedRevocation = Long.MAX_VALUE;
 
     private Client lastFound;
-    /** How many clients have had no message. */
-    private int unused;
+    /** How many clients are {@link Client#isFreeable}. */
+    private int freeable;
 
     private long recentInAll;
     private long commit;
@@ -111,6 +114,14 @@ public final class Ledger implements Appender.Checkpoints {
         return clients.size() < maxClients * parts / RESERVE_DIVISOR
                 && clientsBytes() + CLIENT_BYTES + BEGAN_BYTES + Long.BYTES
                         <= maxClientsBytes * parts / RESERVE_DIVISOR;
+    }
+
+    /**
+     * An opener takes room in a checkpoint, so that of a key with few client IDs is noted only while the table is mostly
+     * empty. Otherwise a crowd of gateways that open at once could be refused.
+     */
+    public boolean hasRoomForEveryOpener() {
+        return clients.size() < maxClients / RESERVE_DIVISOR;
     }
 
     /** Whether a revocation that is not yet committed has freed that ID. Until then it must not be opened again. */
@@ -163,7 +174,7 @@ public final class Ledger implements Appender.Checkpoints {
         clients.clear();
         revokedKeys.onDropped(revoked.toLongArray());
         freed.clear();
-        unused = 0;
+        freeable = 0;
         revoked.clear();
         uncommittedRevocations.clear();
         epochs.clear();
@@ -213,7 +224,7 @@ public final class Ledger implements Appender.Checkpoints {
                 client.firstRecent++;
             }
         }
-        unused -= client.lastSeq == 0 ? 1 : 0;
+        freeable -= client.isFreeable() ? 1 : 0;
         client.remember(seq, position);
         client.lastSeq = seq;
     }
@@ -255,7 +266,7 @@ public final class Ledger implements Appender.Checkpoints {
         client.token = token;
         client.beganNs = beganNs;
         client.beganIsByOwnClock = false;
-        client.opener = opener;
+        setOpener(client, opener);
         client.resumedNs = 0;
         client.twin = 0;
         return client;
@@ -263,9 +274,9 @@ public final class Ledger implements Appender.Checkpoints {
 
     /** Frees the client IDs that only this key has opened, and that have had no message, so no number is forgotten. */
     public void onRevocation(long keyId, long position) {
-        for (int i = 0; i < clients.size() && unused > 0; i++) {
+        for (int i = 0; i < clients.size() && freeable > 0; i++) {
             Client client = clients.get(i);
-            if (client.opener == keyId && client.lastSeq == 0 && keyId != 0) {
+            if (client.opener == keyId && client.isFreeable()) {
                 client.freedAt = position;
                 freed.add(client);
                 remove(i--);
@@ -290,7 +301,7 @@ public final class Ledger implements Appender.Checkpoints {
         while (batch.nextFrame()) {
             Client client = client(batch.client());
             if (batch.type() == Frame.MESSAGE && client != null) {
-                unused += client.lastSeq > 0 && batch.seq() == 1 ? 1 : 0;
+                freeable += client.lastSeq > 0 && batch.seq() == 1 && client.opener != 0 ? 1 : 0;
                 client.lastSeq = Math.min(client.lastSeq, batch.seq() - 1);
                 client.firstRecent = Math.min(client.firstRecent, client.lastSeq + 1);
             } else if (batch.type() == Frame.FENCE && client != null && batch.seq() <= client.generation) {
@@ -339,8 +350,8 @@ public final class Ledger implements Appender.Checkpoints {
                 i < clients.size() && at + tailBytes(clients.get(i)) <= end;
                 at += tailBytes(clients.get(i++))) {
             Client client = clients.get(i);
-            buffer.putInt(at, (int) (client.beganNs >> BEGAN_SHIFT));
-            if (client.lastSeq == 0) {
+            buffer.putInt(at, (int) (client.beganNs >> BEGAN_SHIFT) << 1 | (client.isFreeable() ? HAS_OPENER : 0));
+            if (client.isFreeable()) {
                 buffer.putLong(at + BEGAN_BYTES, client.opener);
             }
         }
@@ -388,13 +399,11 @@ public final class Ledger implements Appender.Checkpoints {
         }
         int end = offset + batch.payloadBytes();
         long now = batch.timeNs() >> BEGAN_SHIFT;
-        for (int i = 0;
-                i < clients.size() && at + tailBytes(clients.get(i)) <= end;
-                at += tailBytes(clients.get(i++))) {
+        for (int i = 0; i < clients.size() && at + BEGAN_BYTES <= end; at += tailBytes(clients.get(i++))) {
             Client client = clients.get(i);
-            int began = buffer.getInt(at);
-            client.beganNs = began == 0 ? 0 : now - ((int) now - began) << BEGAN_SHIFT;
-            client.opener = client.lastSeq == 0 ? buffer.getLong(at + BEGAN_BYTES) : 0;
+            int began = buffer.getInt(at) & ~HAS_OPENER;
+            client.beganNs = began == 0 ? 0 : now - (((int) now << 1) - began >> 1) << BEGAN_SHIFT;
+            setOpener(client, (buffer.getInt(at) & HAS_OPENER) == 0 ? 0 : buffer.getLong(at + BEGAN_BYTES));
         }
         revokedKeys.onLogged(revoked.toLongArray());
         revokedKeys.onCommitted(revoked.toLongArray());
@@ -412,18 +421,24 @@ public final class Ledger implements Appender.Checkpoints {
     }
 
     private int clientsBytes() {
-        return clients.size() * (CLIENT_BYTES + BEGAN_BYTES) + unused * Long.BYTES;
+        return clients.size() * (CLIENT_BYTES + BEGAN_BYTES) + freeable * Long.BYTES;
     }
 
     /** What that client has at a checkpoint's end. Its opener matters only until it has had a message. */
     private static int tailBytes(Client client) {
-        return BEGAN_BYTES + (client.lastSeq == 0 ? Long.BYTES : 0);
+        return BEGAN_BYTES + (client.isFreeable() ? Long.BYTES : 0);
+    }
+
+    private void setOpener(Client client, long opener) {
+        freeable -= client.isFreeable() ? 1 : 0;
+        client.opener = opener;
+        freeable += client.isFreeable() ? 1 : 0;
     }
 
     private Client add(Client client) {
         byId.put(client.id, client);
         clients.add(client);
-        unused += client.lastSeq == 0 ? 1 : 0;
+        freeable += client.isFreeable() ? 1 : 0;
         return client;
     }
 
@@ -432,7 +447,7 @@ public final class Ledger implements Appender.Checkpoints {
         Client client = clients.set(index, clients.getLast());
         clients.removeLast();
         byId.remove(client.id);
-        unused -= client.lastSeq == 0 ? 1 : 0;
+        freeable -= client.isFreeable() ? 1 : 0;
         lastFound = null;
     }
 

@@ -258,8 +258,8 @@ final class Registrar {
         if (client == null && ledger.isBeingFreed(id)) {
             return Answer.AGAIN;
         }
-        if (generation == Integer.MAX_VALUE
-                || (client == null && !ledger.hasRoomForClient(Open.has(in, at, Open.USES_RESERVE)))) {
+        boolean isNarrow = Open.has(in, at, Open.USES_RESERVE);
+        if (generation == Integer.MAX_VALUE || (client == null && !ledger.hasRoomForClient(isNarrow))) {
             return Answer.TABLE_FULL;
         }
         if (appender.position() - fenceReserveBytes >= roomEnd) {
@@ -267,7 +267,8 @@ final class Registrar {
         }
         // Even a repeated request appends a fence, because only its commit shows that the last number is final.
         long beganNs = isResumed ? holderBeganNs : Math.max(issuedNs - waitedNs, holds ? holderBeganNs : 0);
-        Client opened = ledger.appendFence(appender, id, holds ? client.token() : token, beganNs, keyId);
+        boolean notesKey = client != null || !isNarrow || ledger.hasRoomForEveryOpener();
+        Client opened = ledger.appendFence(appender, id, holds ? client.token() : token, beganNs, notesKey ? keyId : 0);
         opened.resumedNs = isResumed ? issuedNs - waitedNs : 0;
         if (client != null && !holds) {
             takenOver.addLong((long) id << Integer.SIZE | client.generation());
