@@ -104,6 +104,9 @@ public final class Connection implements AutoCloseable {
 
     /** Revokes a key on every node and relay. Needs an admin key. */
     public CompletableFuture<Void> revoke(long keyId) {
+        if (keyId == 0) {
+            throw new KestrelException("The nodes' own key cannot be revoked.");
+        }
         touch();
         return requests.command(Request.REVOKE, hasNodesKeyId ? Request.FROM_RESERVE : 0, keyId);
     }
@@ -285,6 +288,7 @@ public final class Connection implements AutoCloseable {
             if (line.history != history) {
                 requests.onLossAccepted();
             }
+            requests.onNewLeader();
             history = line.history;
             epoch = leaderEpoch;
             leader = line;
@@ -305,6 +309,7 @@ public final class Connection implements AutoCloseable {
             beginAgain(nowNs + AGAIN_NS);
         } else if (begun) {
             prober.onAnswer(nowNs);
+            uplink.onAnswer(requests.waitedNs(nowNs));
             requests.onAnswer(kind, count, value);
         }
     }
