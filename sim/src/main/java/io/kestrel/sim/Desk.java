@@ -15,6 +15,7 @@ final class Desk {
     private static final int MIN_PAYLOAD_BYTES = 8;
     private static final int SMALL_PAYLOAD_BYTES = 200;
     private static final int RECENT = 8;
+    private static final int EXPIRED_BURST = 32;
 
     final Publishing check;
 
@@ -70,11 +71,16 @@ final class Desk {
         }
     }
 
-    /** Offers one message at a time until one is acknowledged. */
+    /**
+     * Offers one message at a time until one is acknowledged. A twin may lag by thousands of numbers that have expired, and
+     * none of those can be, so it goes through them in bursts.
+     */
     void sayLastWord() {
         if (!isFinished() && check.unanswered() == 0) {
             acknowledgedBeforeLastWord = check.acknowledged();
-            publish();
+            for (int left = twin && check.wasLastToldExpired() ? EXPIRED_BURST : 1; left > 0; left--) {
+                publish();
+            }
         }
     }
 

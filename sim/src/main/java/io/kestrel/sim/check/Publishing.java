@@ -74,6 +74,10 @@ public final class Publishing implements Publisher.Listener {
         goneNs = Math.min(goneNs, world.nowNs());
     }
 
+    public boolean wasLastToldExpired() {
+        return lastFailure == Failure.EXPIRED;
+    }
+
     public void onOffered(long seq, byte[] payload) {
         boolean sequenced = seq <= chronicle.entries(client).size();
         History.Offer offer = new History.Offer(this, seq, payload, world.nowNs(), sequenced);
