@@ -20,6 +20,7 @@ Two designs were rejected.
 
 **Fix, for the setting.** `RetentionGrace`. A shortened retention is logged, and waits until the node has run with it for an hour. A folder with no record of the earlier retention at first took it for unchanged, so a typing error in
 a restore or an upgrade still emptied the store. It is now taken for infinite, except at founding. The wait ends as soon as a majority acts on the new retention anyway, so one wiped node costs nothing.
+An independent check found that a reader at a hole in the store could still make the mistyped retention count, and so hide all before the hole. Passing what the store has now takes the same proof as deleting it.
 
 **Tests.** `RetentionGraceTest`. In `ExpiryScenarioTest`: `retentionThatIsShortenedOnAMajorityLeavesTimeToUndoIt`, the three tests of stamps that a slow clock held back, and `clockThatWasAheadWhileANodeWasDownDoesNotStopExpiry`.
 

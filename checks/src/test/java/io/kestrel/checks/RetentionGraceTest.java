@@ -7,6 +7,7 @@ import io.kestrel.archive.Disk;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
+import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
 import io.kestrel.server.tiering.RetentionGrace;
 import io.kestrel.sim.world.Program;
@@ -49,6 +50,23 @@ class RetentionGraceTest {
             cluster.sites.forEach(site -> site.start(mistyped, StartMode.NORMAL));
             assertThat(keepsTheFirstSegment()).isTrue();
         }
+    }
+
+    @Test
+    void holeThatAReaderMeetsMeanwhileHidesNothingBeforeIt() {
+        long hole = 10L * Disaster.SEGMENT_BYTES;
+        cluster.bucket.objects().remove(Index.name(hole));
+        cluster.sites.forEach(site -> site.start(mistyped, StartMode.NORMAL));
+        cluster.awaitHealthy();
+        cluster.world.runFor(2 * SECOND);
+        cluster.reader(From.START).awaitOrError(Long.MAX_VALUE);
+
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+        Disaster.Reader reader = cluster.reader(From.START);
+
+        cluster.await("it reads", () -> !reader.delivered.isEmpty());
+        assertThat(reader.delivered.firstKey()).isLessThan(hole);
     }
 
     @Test

@@ -202,11 +202,15 @@ public final class ColdTierJanitor {
         }
         if (missed < segments.expiry().end() && followsOldSegment(segment, first)) {
             agedEnd = Math.min(next, segments.expiry().end());
-        } else if (next < oldest ? cold.read(next, stride) : reader.read(next, stride) > 0) {
-            long ageNs = parts.peers().majorityTimeWithoutGraceNs()
-                    - new Batch().wrap(stride, 0).timeNs();
-            agedEnd = ageNs > node.settings().retentionNs() ? next : agedEnd;
-            segments.expiry().extendTo(agedEnd);
+            return;
+        }
+        // To pass what the store still has takes the same proof as to delete it.
+        long timeNs = segment < first
+                ? parts.peers().majorityTimeByKnownRetentionsNs()
+                : parts.peers().majorityTimeNs();
+        if (dates.beganBefore(next, timeNs - node.settings().retentionNs())) {
+            agedEnd = next;
+            segments.expiry().extendTo(next);
         }
     }
 
@@ -219,11 +223,15 @@ public final class ColdTierJanitor {
         for (long segment = gap; before == null && segment >= first; segment -= segmentBytes) {
             before = cold.index(segment);
         }
-        long timeNs = parts.peers().majorityTimeWithoutGraceNs();
+        long timeNs = parts.peers().majorityTimeByKnownRetentionsNs();
         int bytes = reader.read(node.geometry().strideStart(Math.max(0, reader.commit() - 1)), stride);
         Batch batch = new Batch();
         for (int offset = 0; offset < bytes; offset += batch.length()) {
-            timeNs = Math.max(timeNs, batch.wrap(stride, offset).timeNs() + MajorityClock.TOLERANCE_NS);
+            timeNs = Math.max(
+                    timeNs,
+                    batch.wrap(stride, offset).timeNs()
+                            + MajorityClock.TOLERANCE_NS
+                            - parts.peers().knownGraceNs());
         }
         return before == null || timeNs - before.endTimeNs() > node.settings().retentionNs();
     }

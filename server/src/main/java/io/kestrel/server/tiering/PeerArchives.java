@@ -101,9 +101,18 @@ public final class PeerArchives {
         return medianTimeNs(keepsFromNs() - graceNs(), peer -> peer.keepsFromNs() - peer.graceNs());
     }
 
-    /** As {@link #majorityTimeNs}, but only to explain what is gone already. */
-    long majorityTimeWithoutGraceNs() {
-        return medianTimeNs(keepsFromNs(), Account::keepsFromNs);
+    /** As {@link #majorityTimeNs}, but only to explain what is gone already: a node with no record of an earlier retention goes by its setting. */
+    long majorityTimeByKnownRetentionsNs() {
+        return medianTimeNs(keepsFromNs() - knownGraceNs(), peer -> peer.keepsFromNs() - known(peer.graceNs()));
+    }
+
+    long knownGraceNs() {
+        return known(graceNs());
+    }
+
+    /** An infinite retention less any real one is still over a century. */
+    private static long known(long graceNs) {
+        return graceNs > Long.MAX_VALUE / 2 ? 0 : graceNs;
     }
 
     /** Whether a majority already lets go what this node's setting would, allowing for the age of its accounts. */
