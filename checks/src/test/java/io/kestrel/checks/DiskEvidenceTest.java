@@ -134,6 +134,12 @@ class DiskEvidenceTest extends LossScenario {
     void underLoadTheRecordTrailsTheAcknowledgmentsByAFewMilliseconds() {
         begin(1, false);
         site(2).kill();
+        // One write of the record takes long.
+        site(0).drive.delayWritesBy(SECOND / 5);
+        writer.publish(1);
+        cluster.world.runFor(SECOND / 50);
+        site(0).drive.delayWritesBy(0);
+        cluster.world.runFor(SECOND / 5);
         long due = writer.publish(200).acknowledged.lastKey();
         for (long endNs = cluster.world.nowNs() + SECOND / 70; cluster.world.nowNs() < endNs; ) {
             writer.publish(1);

@@ -27,6 +27,7 @@ final class CommitRecorder implements Worker {
     private final DiskWriter writer;
 
     private long startedNs = NOT_WRITING;
+    private long lastWriteNs;
     private long dueNs = Long.MIN_VALUE;
     private boolean isFailing;
 
@@ -46,7 +47,10 @@ final class CommitRecorder implements Worker {
     public int doWork() {
         long nowNs = clock.nanoTime();
         if (startedNs != NOT_WRITING) {
-            dueNs = nowNs + Math.clamp(GAP_PER_WRITE_TIME * (nowNs - startedNs), GAP_NS, RETRY_NS);
+            // The quicker of two, so that one stall does not hold the record back.
+            long writeNs = Math.min(lastWriteNs, nowNs - startedNs);
+            lastWriteNs = nowNs - startedNs;
+            dueNs = nowNs + Math.clamp(GAP_PER_WRITE_TIME * writeNs, GAP_NS, RETRY_NS);
             startedNs = NOT_WRITING;
         }
         if (nowNs < dueNs) {
