@@ -12,6 +12,8 @@ present, cannot go on, has waited for the absent, and has no log that reaches th
 **What was tried first.** The node copied at once, and remembered in memory what it had been before, to be that again if a peer had all that it copied. A restart forgot it, and with a cold tier an empty folder that had
 copied passed for one that knew its history. Independent checks found both. That memory is gone.
 
+**A fault of that fix.** A node that stops gives a slow call to the store 2 s, and then just exits. An independent check found that it did so here too, and never copied. It now waits (`CrewTest`).
+
 **Test.** The first six of `AcceptLossKeepsTest`. Two tests of a disk with a higher history ID relied on the first fault for their set-up; they now empty all three nodes, and bring the disk back afterwards.
 
 **Cost.** Twelve bytes in `Announcement`. With every disk lost and no cold tier, all nodes must be started. The copy no longer overlaps the wait for the other nodes.

@@ -10,16 +10,18 @@ a third of the acknowledged messages.
 **Fix.** `Recovery` deletes nothing, and the writer overwrites what follows the break. Each node records, in the file `committed`, a committed position that its disk has synced. A thread of its own
 does that every 10 ms, so no message waits for it. No truncation goes below a commit, so a log that is behind its record has been damaged, whatever is left beyond the break. The disk is then marked as lost
 before any other file is written, and the node votes for no shorter log. If batches follow the break, no loss is accepted short of that position: the node with the flag stops and names the file.
-A seal of the broken segment and a later segment's checkpoint count in the same way, for a folder that has no record yet. The simulator found a node that took a leader's seal ahead of its own log, after a
+A seal of the broken segment and a commit that a later segment states count in the same way. The simulator found a node that took a leader's seal ahead of its own log, after a
 failed sync, and marked its sound disk. None is taken so early now (`AgreementTest`).
 
 **What was tried first.** A search beyond the break for sound batches that state a commit. Independent checks beat it three times: damage across a stride's start ended the search; a message that was made
-to look like a batch kept a sound cluster from electing anybody; and a file that was cut short left nothing to find. Nothing that is found there now marks a disk or withholds a vote, and the guess whether a file had ever been full is gone.
+to look like a batch kept a sound cluster from electing anybody; and a file that was cut short left nothing to find. The record was then put in the search's place, and a fourth check showed that to be too little: it trails by more on a slow disk,
+and a folder of an earlier release has none. So both count. Beside a record, the search believes only what no publisher can forge: a batch at a stride's start, or one that holds its predecessor's checksum. Such a batch
+withholds the node's vote, but marks nothing, as a torn write can leave one.
 
 **What no record can show.** Node C is behind, A's disk is lost, and B has rebooted. In one world the power failed while B wrote a batch, which nobody acknowledged. In the other B synced it, A acknowledged it,
 and B's disk then lost that one write. Whatever B writes with the batch can land in the first world too, and whatever it writes afterwards comes after the acknowledgment, unless every message waits for a second sync.
 So all three disks are the same in both. Nor can the cluster refuse to go on from a rebooted disk beside a lost one: the first world is one bad disk and a power cut, which promises 1 and 6 say needs no operator. B and C
-agreeing proves nothing either, as they agree in both. The second world has two faulty disks of three, and is now confined to the messages whose commit B had not recorded: those of its last 10 ms. A device that
+agreeing proves nothing either, as they agree in both. The second world has two faulty disks of three, and is now confined to the messages whose commit B had not recorded: those of its last 10 ms, or of four syncs if its disk is slow. A device that
 tears a sector is found out within the same bound.
 
 **Nearby.** A start that could not read the boot's ID deleted the witness, and one that could not examine the shared folder took the witness for absent. The first now keeps it as evidence, and the second stops.
@@ -27,5 +29,5 @@ tears a sector is found out within the same bound.
 
 **Test.** The first eight of `DiskEvidenceTest`, `RecoveryTest`, `WitnessTest` and `HostMemoryTest`. In the model: `cuts`, and `unmarked-cut` without the rule.
 
-**Cost.** One more thread and file, and up to 100 small synced writes a second while the stream moves, but at most a tenth of a slow disk's time. Damage in the last segment now marks the disk, as damage in earlier ones did:
+**Cost.** One more thread and file, and up to 100 small synced writes a second while the stream moves, but at most a quarter of a slow disk's time. A start without a witness reads the rest of its last segment. Damage in the last segment now marks the disk, as damage in earlier ones did:
 if a majority has some at a total power loss, an operator must accept the loss. `Announcement` has three more fields.

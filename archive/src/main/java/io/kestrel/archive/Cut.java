@@ -4,7 +4,7 @@ package io.kestrel.archive;
  * What a disk shows beyond the place at which its log breaks off.
  *
  * @param position the first that could not be read
- * @param statedCommit how far its {@link CommitRecord} or a later checkpoint says the stream was committed; 0 if no further than the log goes
+ * @param statedCommit how far its {@link CommitRecord} or a sound batch beyond that says the stream was committed; 0 if no further than the log goes
  * @param isDamage no torn write explains the break: this disk once held more, and had synced it
  * @param hasRemains there seem to be batches beyond the break, so mending it may bring back more
  */

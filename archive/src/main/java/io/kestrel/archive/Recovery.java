@@ -9,6 +9,8 @@ import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import java.io.UncheckedIOException;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the end of the log after a start, and loads its tail into the term buffers. The newest checkpoint says how far
@@ -33,6 +35,8 @@ public final class Recovery {
         void onBatch(Batch batch);
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
     /** Each read may wait long on a busy disk, and the node falls behind meanwhile. */
     private static final int STRIDES_PER_READ = 16;
 
@@ -44,6 +48,7 @@ public final class Recovery {
 
     private long end;
     private int lastEpoch;
+    private int lastCrc;
 
     public Recovery(Segments segments, Memory memory, long clusterId) {
         this.segments = segments;
@@ -65,8 +70,9 @@ public final class Recovery {
     /**
      * Holds the log against what the disk says of it elsewhere. The writer syncs a segment before it starts the next, a seal
      * and the {@link CommitRecord} are made only of what is synced, and no truncation goes below a commit position. So
-     * each of these shows damage: a record beyond the log's end, a seal of the segment that breaks off, and a later checkpoint
-     * that states a commit beyond the break. Nothing else beyond the break is believed, as a message may be made to look like a batch.
+     * each of these shows damage: a record beyond the log's end, a seal of the segment that breaks off, and a later segment
+     * that states a commit beyond the break. One that is stated in the same segment may be newer than the record. It may
+     * have been part of the write that was torn, but it is true all the same.
      */
     public Cut findCut(long history) {
         long from = Math.max(end, segments.oldest());
@@ -78,12 +84,13 @@ public final class Recovery {
                 || segments.catalog(memory).get(broken) != null;
         boolean hasRemains = false;
         Long segment = segments.atOrBefore(Long.MAX_VALUE);
-        while (segment != null && segment >= from) {
-            long stated = statedCommit(segment);
+        while (segment != null && segment >= broken) {
+            long stated =
+                    statedCommit(segment, Math.max(from, segment), segment == broken, record.position(history) > 0);
             Long earlier = segments.atOrBefore(segment - 1);
             statedCommit = stated > end ? Math.max(statedCommit, stated) : statedCommit;
             isDamage |= stated > end && segment > broken && earlier != null;
-            hasRemains |= stated >= 0;
+            hasRemains |= stated > 0;
             segment = earlier;
         }
         return statedCommit > 0 || isDamage
@@ -136,6 +143,7 @@ public final class Recovery {
                 int offset = 0;
                 while (chain.extend(strides, offset, bytes - offset) == Chain.Link.JOINED) {
                     lastEpoch = chain.batch().epoch();
+                    lastCrc = chain.batch().crc();
                     listener.onBatch(chain.batch());
                     offset = (int) (chain.position() - start);
                 }
@@ -153,10 +161,94 @@ public final class Recovery {
         return BadSectors.read(file, offset, strides, bytes, segments.disk().blockBytes());
     }
 
-    /** Negative if the segment has no checkpoint, or one of an earlier epoch than the log's last, from a tail that was given up. */
-    private long statedCommit(long segment) {
-        Checkpoint checkpoint = checkpoint(segment);
-        return checkpoint == null || new Batch().wrap(strides, 0).epoch() < lastEpoch ? -1 : checkpoint.commit();
+    /**
+     * The furthest commit position that a sound batch of that segment states, from that position on. Damage may be of any
+     * length, so the segment that breaks off is searched to its end. A later one is most often a spare, and one blank stride shows that.
+     */
+    private long statedCommit(long segment, long from, boolean isBroken, boolean hasRecord) {
+        long commit = 0;
+        try (Disk.File file = segments.disk().open(Segments.name(segment))) {
+            boolean mayScan = file != null && isBroken && !hasRecord && wasNeverFull(file);
+            for (long at = from; file != null && at < segment + geometry.segmentBytes(); at = geometry.strideEnd(at)) {
+                long stated = statedInStride(at, readWhatCanBe(file, geometry.strideStart(at) - segment), mayScan);
+                if (stated < 0 && !isBroken) {
+                    break;
+                }
+                commit = Math.max(commit, stated);
+            }
+        }
+        return commit;
+    }
+
+    /** A recycled file has a batch at the start of every stride, and between those whatever publishers once sent. */
+    private boolean wasNeverFull(Disk.File file) {
+        int bytes = readWhatCanBe(file, geometry.segmentBytes() - geometry.strideBytes());
+        return bytes < Batch.HEADER_BYTES || new Batch().wrap(strides, 0).length() == 0;
+    }
+
+    /** One stride. A block that cannot be read is left as zeros. */
+    private int readWhatCanBe(Disk.File file, long offset) {
+        try {
+            return file.read(offset, strides, 0, geometry.strideBytes());
+        } catch (UncheckedIOException e) {
+            LOG.warn("Cannot read all that lies beyond the log's end: {}", e.getMessage());
+        }
+        int blockBytes = segments.disk().blockBytes();
+        strides.setMemory(0, geometry.strideBytes(), (byte) 0);
+        for (int at = 0; at < geometry.strideBytes(); at += blockBytes) {
+            try {
+                file.read(offset + at, strides, at, blockBytes);
+            } catch (UncheckedIOException e) {
+                strides.setMemory(at, blockBytes, (byte) 0);
+            }
+        }
+        return geometry.strideBytes();
+    }
+
+    /**
+     * Negative if there is no sound batch. A message may be made to look like one, so a header counts only at the stride's
+     * start, or if it holds its predecessor's checksum, which no publisher can foresee. With {@code mayScan}, one that
+     * follows a lost header is found by the position that it names: a disk that has no record must take that risk. Batches of an earlier epoch than the log's last are the
+     * remains of a tail that was given up.
+     */
+    private long statedInStride(long from, int bytes, boolean mayScan) {
+        long stride = geometry.strideStart(from);
+        Chain probe = new Chain(geometry);
+        Batch batch = new Batch();
+        long commit = -1;
+        int previousCrc = lastCrc;
+        for (long at = from; at + Batch.HEADER_BYTES <= stride + bytes; ) {
+            int offset = (int) (at - stride);
+            batch.wrap(strides, offset);
+            boolean isNamed = batch.position() == at
+                    && batch.length() >= Batch.HEADER_BYTES
+                    && batch.length() % Frame.ALIGNMENT == 0;
+            boolean isLinked = isNamed && (at == stride || batch.previousCrc() == previousCrc);
+            if (!isLinked && !mayScan) {
+                break;
+            }
+            probe.startAt(at);
+            boolean isSound = isNamed && probe.extend(strides, offset, bytes - offset) == Chain.Link.JOINED;
+            if (isSound && batch.epoch() >= lastEpoch) {
+                commit = Math.max(commit, Math.min(statedBy(batch), at));
+            }
+            boolean steps = isSound || (isLinked && batch.end() <= stride + bytes);
+            previousCrc = steps ? batch.crc() : previousCrc;
+            at += steps ? batch.length() : Frame.ALIGNMENT;
+        }
+        return commit;
+    }
+
+    private static long statedBy(Batch batch) {
+        long commit = 0;
+        while (batch.nextFrame()) {
+            commit = switch (batch.type()) {
+                case Frame.MARKER -> Math.max(commit, batch.seq());
+                case Frame.CHECKPOINT -> Math.max(commit, Checkpoint.commit(batch.buffer(), batch.payloadOffset()));
+                default -> commit;
+            };
+        }
+        return commit;
     }
 
     /** Whether the broken segment has a later header that names its own position. A false one only makes an operator look twice. */
@@ -168,7 +260,7 @@ public final class Recovery {
                     file != null && at < segment + geometry.segmentBytes();
                     at = geometry.strideEnd(at)) {
                 long stride = geometry.strideStart(at);
-                int bytes = read(file, stride - segment, geometry.strideBytes());
+                int bytes = readWhatCanBe(file, stride - segment);
                 for (int offset = (int) (at - stride);
                         offset + Batch.HEADER_BYTES <= bytes;
                         offset += Frame.ALIGNMENT) {
@@ -181,8 +273,6 @@ public final class Recovery {
                 }
             }
             return false;
-        } catch (UncheckedIOException e) {
-            return true;
         }
     }
 
@@ -194,7 +284,6 @@ public final class Recovery {
         return segment == null ? -1 : segment;
     }
 
-    /** Leaves the segment's first stride in the buffer. */
     private Checkpoint checkpoint(long segment) {
         Chain chain = new Chain(geometry);
         chain.startAt(segment);

@@ -102,6 +102,15 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
         return start;
     }
 
+    /** Adds a marker that states what is committed. */
+    void appendMarker() {
+        Appender appender = new Appender(geometry, terms, chain, this, () -> timeNs, epoch);
+        appender.claim(Frame.MARKER, 0, commit, 0);
+        appender.flush();
+        writer.extendTo(end(), terms.commit());
+        sync();
+    }
+
     void recordCommit() {
         segments.commitRecord().advance(0, epoch, commit);
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -127,7 +128,7 @@ class RecoveryTest {
     @ParameterizedTest
     @CsvSource({"12288,20480", "8192,53248", "49152,53248", "20480,65536", "0,65536"})
     void lostBlocksBeforeTheRecordedCommitAreDamageWhereverTheyLie(int from, int to) throws IOException {
-        long commit = commitAndLose(from, to);
+        long commit = commitAndLose(from, to, Archive::recordCommit);
 
         try (Archive archive = new Archive(folder)) {
             assertThat(archive.end()).isLessThanOrEqualTo(from);
@@ -137,13 +138,43 @@ class RecoveryTest {
         }
     }
 
+    /** Strides are 16 KiB, and the log ends in the fourth. */
+    @ParameterizedTest
+    @CsvSource({"12288,20480", "8192,53248", "49152,53248"})
+    void commitThatIsStatedBeyondLostBlocksIsFoundWhereverTheyLie(int from, int to) throws IOException {
+        long commit = commitAndLose(from, to, Archive::appendMarker);
+
+        try (Archive archive = new Archive(folder)) {
+            assertThat(archive.end()).isLessThanOrEqualTo(from);
+            assertThat(archive.cut.statedCommit()).isEqualTo(commit);
+        }
+    }
+
+    @Test
+    void markerBeyondAFlippedBitCountsThoughTheRecordIsOlder() throws IOException {
+        long commit;
+        long damaged;
+        try (Archive archive = new Archive(folder)) {
+            archive.commitUntil(100);
+            archive.recordCommit();
+            damaged = archive.append();
+            archive.commitUntil(10_000);
+            commit = archive.end();
+            archive.appendMarker();
+        }
+        Archive.flipBit(file(0), damaged + 100);
+
+        try (Archive archive = new Archive(folder)) {
+            assertThat(archive.cut.statedCommit()).isEqualTo(commit);
+        }
+    }
+
     @Test
     void whatAnEarlierEpochLeftBeyondALogThatHasGoneOnIsNoEvidence() throws IOException {
-        commitAndLose(12288, 20480);
+        commitAndLose(12288, 20480, Archive::appendMarker);
         try (Archive archive = new Archive(folder)) {
             archive.epoch++;
             archive.commitUntil(24576);
-            archive.recordCommit();
         }
 
         try (Archive archive = new Archive(folder)) {
@@ -281,12 +312,12 @@ class RecoveryTest {
         assertThat(recoveredEnd()).isEqualTo(end);
     }
 
-    private long commitAndLose(int from, int to) throws IOException {
+    private long commitAndLose(int from, int to, Consumer<Archive> state) throws IOException {
         long commit;
         try (Archive archive = new Archive(folder)) {
             archive.commitUntil(57_000);
             commit = archive.end();
-            archive.recordCommit();
+            state.accept(archive);
         }
         byte[] bytes = Files.readAllBytes(file(0));
         Arrays.fill(bytes, from, to, (byte) 0);

@@ -95,15 +95,15 @@ class DiskEvidenceTest extends LossScenario {
         assertThat(cluster.trace).anyMatch(line -> line.contains("the stream is known to have reached"));
     }
 
-    /** The block is what a torn write into a new file leaves of a message whose bytes were made to look like a batch. */
+    /** The block is what a torn write into a new file leaves of a message whose bytes were made to look like a batch. No message lies at a stride's start. */
     @Test
     void falseBatchBeyondTheLogsEndBlocksNoElection() {
         beginNearTheStartOfASegment();
         cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
-        long position = (writer.acknowledged.lastKey() / SEGMENT_BYTES + 1) * SEGMENT_BYTES - BLOCK_BYTES;
+        long position = (writer.acknowledged.lastKey() / SEGMENT_BYTES + 1) * SEGMENT_BYTES - BLOCK_BYTES / 2;
         Program planter = site(0).host.start("planter");
         try (Disk.File file = site(0).drive.mount(planter).open(segmentOf(position))) {
-            file.write(position % SEGMENT_BYTES, markerThatStatesItsOwnPosition(position), 0, BLOCK_BYTES);
+            file.write(position % SEGMENT_BYTES, markerThatStatesItsOwnPosition(position), 0, BLOCK_BYTES / 2);
             file.sync();
         }
         planter.kill();

@@ -6,6 +6,7 @@ import io.kestrel.transport.Worker;
 import io.kestrel.transport.os.WorkerThread;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The threads of a node or relay. If one fails, nothing that the others would do can be trusted, so all halt. */
@@ -31,10 +32,23 @@ final class Crew implements AutoCloseable {
                 .toList();
     }
 
-    static Crew ofNode(List<Worker> workers, Settings settings, Consumer<ImportNeeded> onImportNeeded) {
-        return new Crew(workers, settings, Crew::leave, failure -> {
+    /** A node that is to start again waits for its threads however long they take, as it must wait for the store anyway. */
+    static Crew ofNode(List<Worker> workers, Settings settings, CompletableFuture<ImportNeeded> importNeeded) {
+        return ofNode(workers, settings, importNeeded, Crew::leave);
+    }
+
+    static Crew ofNode(
+            List<Worker> workers, Settings settings, CompletableFuture<ImportNeeded> importNeeded, Runnable leave) {
+        Runnable onStuck = () -> {
+            if (importNeeded.isDone()) {
+                Errors.say("waiting for a call to the disk or the cold tier to return");
+            } else {
+                leave.run();
+            }
+        };
+        return new Crew(workers, settings, onStuck, failure -> {
             if (failure instanceof ImportNeeded needed) {
-                onImportNeeded.accept(needed);
+                importNeeded.complete(needed);
             } else {
                 halt(failure);
             }

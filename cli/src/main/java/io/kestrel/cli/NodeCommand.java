@@ -118,7 +118,7 @@ final class NodeCommand implements Runnable {
                 Node node = new Node(Hosts.of(cluster), cluster, key, id, impaired(disk, cluster), store, mode);
                 MetricsServer metrics = new MetricsServer(
                         address, Metrics.of(node), () -> node.state().isReady(cluster.settings()));
-                Crew _ = Crew.ofNode(workers(node, revoked), cluster.settings(), again::complete);
+                Crew _ = Crew.ofNode(workers(node, revoked), cluster.settings(), again);
                 store) {
             output.print(
                     "Node " + id + " runs at " + Address.toString(address) + "; metrics are at " + metrics.url() + ".",

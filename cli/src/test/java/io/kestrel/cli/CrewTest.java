@@ -33,6 +33,27 @@ class CrewTest {
         }
     }
 
+    @Test
+    void nodeThatIsToStartAgainWaitsForASlowThread() {
+        try (Network network = new UdpNetwork()) {
+            CompletableFuture<Boolean> hasLeft = new CompletableFuture<>();
+            Worker slow = new Chore("crew-test-slow", network, () -> {
+                called.complete(null);
+                hasLeft.completeOnTimeout(false, 3, TimeUnit.SECONDS).join();
+            });
+            Crew crew = Crew.ofNode(
+                    List.of(slow),
+                    Settings.defaults(2),
+                    CompletableFuture.completedFuture(null),
+                    () -> hasLeft.complete(true));
+            called.join();
+
+            crew.close();
+
+            assertThat(hasLeft.join()).isFalse();
+        }
+    }
+
     private static boolean runs(Worker worker) {
         return Thread.getAllStackTraces().keySet().stream()
                 .anyMatch(thread -> thread.getName().equals(worker.name()));

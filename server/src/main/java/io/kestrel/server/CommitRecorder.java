@@ -16,8 +16,8 @@ final class CommitRecorder implements Worker {
     private static final Logger LOG = LoggerFactory.getLogger(CommitRecorder.class);
     private static final long GAP_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
-    /** On a slow disk the gap grows with the time that a write takes, so that the log keeps nine tenths of the disk. */
-    private static final int GAP_PER_WRITE_TIME = 9;
+    /** On a slow disk the gap grows with the time that a write takes, so that the log keeps three quarters of the disk. */
+    private static final int GAP_PER_WRITE_TIME = 3;
 
     private static final long NOT_WRITING = Long.MIN_VALUE;
 
