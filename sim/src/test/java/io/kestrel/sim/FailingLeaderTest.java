@@ -86,6 +86,21 @@ class FailingLeaderTest {
     }
 
     @Test
+    void dozensOfGatewaysDoNotKeepALeaderThatFourTimesAsManyCannotReach() {
+        Stage stage = new Stage(nodes);
+        List<Machine> hosts = stage.venue.clientHosts;
+        for (int client = 2; client < 250; client++) {
+            Gateway.Load quiet = new Gateway.Load(client, 1, false, 5 * SECOND, 1, 0, 5 * SECOND);
+            Gateway.start(stage.venue, client < 52 ? hosts.getLast() : hosts.getFirst(), quiet, Via.UDP);
+        }
+        stage.world.runFor(SECOND);
+
+        stage.faults.partition(List.of(hosts.getFirst()), List.of(stage.leader().machine), UNTIL_HEALED);
+
+        requireReplacedOnce(stage);
+    }
+
+    @Test
     void oneClientThatIsCutOffDoesNotUnseatALeaderThatServesAnother() {
         Stage stage = new Stage(nodes);
         Machine far = stage.venue.clientHosts.get(1);
@@ -127,6 +142,11 @@ class FailingLeaderTest {
         stage.awaitService();
         stage.world.runFor(5 * SECOND);
         assertThat(stage.venue.elections.count()).isEqualTo(epochs + 1);
+        // A call to a hung disk would otherwise outlast the fault by up to 12 s.
+        stage.faults.heal();
+        old.program().tasks().stream()
+                .filter(task -> task.name().startsWith("disk-"))
+                .forEach(task -> task.endHoldAfter(0));
         stage.finish();
     }
 
