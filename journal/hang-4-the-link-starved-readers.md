@@ -21,4 +21,7 @@ Two changes make the tests of full links hold across seeds. A slow start steps b
 **Test.** `IdleLinkTest`, and `jitterDoesNotThrottleUploads` in `LinkSchedulerTest`. `queueThatDrainsSlowlyIsNotTakenForAnotherHosts` guards the other side.
 
 **Cost.** One byte in a `Demand`. Under lasting jitter, readers get little for about half a second in every 30 s, while the trial is repeated. While a delay is ignored, so is a queue of the node's own of up to twice that length, so
-publishers can wait in it. A leader that is holding publishers back for slow commits makes no trial, as replication may be what fills its link, so its own readers still get only their floor under jitter.
+publishers can wait in it.
+
+**Open.** A leader that is holding publishers back for slow commits makes no trial, so under jitter its own readers still get only their floor (`soDoThoseOfALeaderThatHoldsPublishersBack`). Replication may be what fills its link. No pause of
+the readers would shorten that queue, and giving them more would not lengthen it, as the commit window would take the difference from the publishers.

@@ -63,15 +63,26 @@ class IdleLinkTest implements Subscriber.Handler {
                 .isTrue();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void liveSubscribersKeepUpThoughTheNodesJitter(boolean ofLeader) {
+    @Test
+    void liveSubscribersKeepUpThoughTheNodesJitter() {
         jitterBetweenNodes();
-        // The leader holds publishers back until it has measured its commits again.
-        rig.world.runFor(5 * SECOND);
-        subscribe(ofLeader ? leader : follower, 3);
+        subscribe(follower, 3);
 
         requireAllKeepUp(8);
+    }
+
+    @KnownIssue("hang-4")
+    @Test
+    void soDoThoseOfALeaderThatHoldsPublishersBack() {
+        rig.drives.forEach(drive -> drive.limitTo(2 << 20));
+        socket.runaway(2, 1000);
+        jitterBetweenNodes();
+        rig.world.runFor(5 * SECOND);
+        subscribe(leader, 6);
+
+        rig.world.runFor(8 * SECOND);
+
+        assertThat(timesBehind).isZero();
     }
 
     @Test

@@ -33,8 +33,12 @@ final class ForeignDelay {
     private long clearNs;
     private long spanNs;
     private long spanEndNs;
+    private long firstPeakNs;
     private long peakNs;
     private long earlierPeakNs;
+    /** The least delay since the first span. A round that shows none may have had no sample, and does not count. */
+    private long troughNs;
+
     private long delayedNs;
 
     /** What is left of that delay. */
@@ -54,12 +58,14 @@ final class ForeignDelay {
         clearNs = hasRelapsed ? CLEAR_AFTER_RELAPSE_NS : CLEAR_NS;
         spanNs = Math.clamp(2 * delayNs, MIN_SPAN_NS, MAX_SPAN_NS);
         spanEndNs = nowNs + spanNs;
+        firstPeakNs = delayNs;
         peakNs = delayNs;
         earlierPeakNs = Long.MAX_VALUE;
+        troughNs = Long.MAX_VALUE;
         delayedNs = nowNs;
     }
 
-    /** The delay is foreign if it gets about as long in one span as it was in the span before. */
+    /** The delay is foreign if it gets about as long in one span as it was in the span before, or comes back after it has fallen. */
     Verdict onTrialRound(long delayNs, long toleratedNs, long nowNs) {
         if (nowNs >= spanEndNs) {
             spanEndNs = nowNs + spanNs;
@@ -67,11 +73,14 @@ final class ForeignDelay {
             peakNs = 0;
         }
         peakNs = Math.max(peakNs, delayNs);
+        firstPeakNs = earlierPeakNs == Long.MAX_VALUE ? peakNs : firstPeakNs;
+        troughNs = delayNs > 0 && earlierPeakNs != Long.MAX_VALUE ? Math.min(troughNs, delayNs) : troughNs;
         if (ownNs(delayNs, nowNs) <= toleratedNs) {
             return nowNs - delayedNs >= clearNs ? Verdict.OWN : Verdict.PENDING;
         }
         delayedNs = nowNs;
-        if (delayNs >= earlierPeakNs - toleratedNs) {
+        boolean isBack = (delayNs - toleratedNs) / 2 > troughNs && MARGIN * delayNs >= firstPeakNs;
+        if (isBack || delayNs >= earlierPeakNs - toleratedNs) {
             ignoredNs = MARGIN * delayNs;
             ignoredUntilNs = nowNs + LIFETIME_NS;
             return Verdict.FOREIGN;

@@ -142,6 +142,23 @@ class LinkSchedulerTest {
     }
 
     @Test
+    void norReadersOfALeaderWhosePublishersAreNotHeldBack() {
+        SplittableRandom random = new SplittableRandom(1);
+        long readBytes = 0;
+        for (; nowNs < 100 * SECOND; nowNs += MS / 10) {
+            if (nowNs % (5 * MS) == 0) {
+                link.onPeerQueue(random.nextLong(25 * MS), nowNs);
+            }
+            int bytes = Math.min(2000, link.available(TrafficClass.LIVE, nowNs));
+            link.onSent(6, 4000 + bytes);
+            link.onServed(TrafficClass.LIVE, bytes, bytes < 2000, nowNs);
+            readBytes += bytes;
+        }
+
+        assertThat(readBytes / 100).as("bytes a second, of 20 MB wanted").isGreaterThan(19_000_000);
+    }
+
+    @Test
     void queueThatDrainsSlowlyIsNotTakenForAnotherHosts() {
         long longestNs = 0;
         for (; nowNs < 20 * SECOND; nowNs += MS / 10) {
