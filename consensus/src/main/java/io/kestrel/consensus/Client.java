@@ -7,6 +7,9 @@ public final class Client {
 
     static final int FIRST_RECENT = 16;
 
+    /** The leader's note, which is not in the log: when the session began that last resumed the holder, or 0. */
+    public long resumedNs;
+
     final int id;
     int generation;
     long token;
@@ -74,6 +77,11 @@ public final class Client {
     /** For a number whose position is remembered: the token of the twin whose copy it is, or 0. */
     public long twinOf(long seq) {
         return recentTwins == null ? 0 : recentTwins[slot(seq)];
+    }
+
+    /** Whether the revocation of some key would free it. */
+    boolean isFreeable() {
+        return lastSeq == 0 && opener != 0;
     }
 
     void remember(long seq, long position) {
