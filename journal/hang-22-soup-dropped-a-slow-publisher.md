@@ -10,4 +10,5 @@
 
 **Test.** `LinkTest.kernelHidesLittleOfWhatAClientHasNotTaken`.
 
-**Cost.** A session gets about 100 KB in a round trip. The client's own kernel opens its window in steps too, so one that is far slower still, and has megabytes unanswered, cannot be told from a hung one.
+**Cost.** A session gets about 100 KB in a round trip; on loopback, a replay is no slower. A reader that stalled until both buffers were full may wait for TCP's next window probe when it goes on (6 s after a stall of 10), which used to take megabytes.
+The client's own kernel opens its window in steps too, so one that is far slower still, and has megabytes unanswered, cannot be told from a hung one.

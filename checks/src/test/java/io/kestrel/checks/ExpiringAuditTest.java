@@ -34,12 +34,17 @@ class ExpiringAuditTest {
         publishUntilAllHaveLetGoOf(0);
         long startNs = rig.world.nowNs();
 
+        long[] began = new long[1];
         Audit.Result result;
         try (ClusterAudit audit = new ClusterAudit(blockingHost(), rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0))) {
-            result = audit.verify(null, 0, null, (start, _, _) -> publishUntilAllHaveLetGoOf(start + 10 * SEGMENT));
+            result = audit.verify(null, 0, null, (start, _, _) -> {
+                began[0] = start;
+                publishUntilAllHaveLetGoOf(start + 10 * SEGMENT);
+            });
         }
 
-        assertThat(result.head().position()).isGreaterThan(result.start() + 15 * SEGMENT);
+        assertThat(result.head().position()).isGreaterThan(began[0] + 15 * SEGMENT);
+        assertThat(result.start()).isGreaterThanOrEqualTo(began[0] + 10 * SEGMENT);
         assertThat(rig.world.nowNs() - startNs).isLessThan(1500 * World.MS);
     }
 

@@ -142,7 +142,12 @@ record Checkup(Settings settings, Path folder) {
             return Diagnosis.warn(check, seen + ", which is short of disk_budget", "make room, or lower disk_budget");
         }
         return freeBytes < folder.toFile().getTotalSpace() / 10
-                ? Diagnosis.warn(check, seen + ", under a tenth of the disk", "make room, or shorten retention")
+                ? Diagnosis.warn(
+                        check,
+                        seen + ", under a tenth of the disk",
+                        settings.cold().exists()
+                                ? "make room, or lower disk_budget"
+                                : "make room, or shorten retention")
                 : Diagnosis.ok(check, seen);
     }
 

@@ -34,7 +34,7 @@ final class Operator {
         void requireAny() {
             if (nodes.stream().allMatch(Optional::isEmpty)) {
                 throw new KestrelException(
-                        "No node answered; check that the cluster runs and that this key is still valid.");
+                        "No node answered; check that the cluster runs, that this cluster file is its own, and that this key is still valid.");
             }
         }
 

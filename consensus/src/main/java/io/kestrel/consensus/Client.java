@@ -26,8 +26,31 @@ public final class Client {
     int twinEpoch;
     long twinSegment;
 
+    /** Of the ID, generation, token and last number. A bit that flips in one of those would double a message, or refuse one. */
+    private long parity;
+
     Client(int id) {
         this.id = id;
+        onChanged();
+    }
+
+    /** After any of the fields that {@link #parity} covers has been set. */
+    void onChanged() {
+        parity = computeParity();
+    }
+
+    /** Before the line is used, so that a node whose memory has changed stops, and writes that into no checkpoint. */
+    Client requireIntact() {
+        if (parity != computeParity()) {
+            throw new IllegalStateException(
+                    "The line of client " + id + " has changed in this node's memory; start the node"
+                            + " again, and test the host's memory if that recurs.");
+        }
+        return this;
+    }
+
+    private long computeParity() {
+        return ((long) id << Integer.SIZE) ^ generation ^ token ^ lastSeq;
     }
 
     /** How many fences it has had. */

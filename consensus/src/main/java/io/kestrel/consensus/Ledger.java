@@ -77,7 +77,7 @@ public final class Ledger implements Appender.Checkpoints {
         if (lastFound == null || lastFound.id != id) {
             lastFound = byId.get(id);
         }
-        return lastFound;
+        return lastFound == null ? null : lastFound.requireIntact();
     }
 
     public boolean hasRoomForClient() {
@@ -171,6 +171,7 @@ public final class Ledger implements Appender.Checkpoints {
         }
         client.remember(seq, position);
         client.lastSeq = seq;
+        client.onChanged();
     }
 
     /**
@@ -201,6 +202,7 @@ public final class Ledger implements Appender.Checkpoints {
         Client client = client(id) == null ? add(id) : client(id);
         client.generation++;
         client.token = token;
+        client.onChanged();
         client.beganNs = beganNs;
         client.twin = 0;
         return client;
@@ -224,6 +226,7 @@ public final class Ledger implements Appender.Checkpoints {
             Client client = client(batch.client());
             if (batch.type() == Frame.MESSAGE && client != null) {
                 client.lastSeq = Math.min(client.lastSeq, batch.seq() - 1);
+                client.onChanged();
                 client.firstRecent = Math.min(client.firstRecent, client.lastSeq + 1);
             } else if (batch.type() == Frame.FENCE && client != null && batch.seq() <= client.generation) {
                 undoFence(client, batch);
@@ -253,7 +256,7 @@ public final class Ledger implements Appender.Checkpoints {
         buffer.putInt(at + 8, revoked.size());
         at += COUNTS_BYTES;
         for (int i = 0; i < clients.size(); i++, at += CLIENT_BYTES) {
-            Client client = clients.get(i);
+            Client client = clients.get(i).requireIntact();
             buffer.putInt(at, client.id);
             buffer.putInt(at + 4, client.generation);
             buffer.putLong(at + 8, client.token);
@@ -296,6 +299,7 @@ public final class Ledger implements Appender.Checkpoints {
             client.generation = buffer.getInt(at + 4);
             client.token = buffer.getLong(at + 8);
             client.lastSeq = buffer.getLong(at + 16);
+            client.onChanged();
             client.firstRecent = client.lastSeq + 1;
         }
         at = epochs.read(buffer, at, buffer.getInt(counts + 4));
@@ -350,6 +354,7 @@ public final class Ledger implements Appender.Checkpoints {
     private void undoFence(Client client, Batch fence) {
         client.generation = (int) fence.seq() - 1;
         client.token = token(fence, OLD_HOLDER);
+        client.onChanged();
         client.beganNs = beganNs(fence, OLD_HOLDER);
         if (client.generation == 0) {
             byId.remove(client.id);

@@ -1,6 +1,7 @@
 package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.log.Appender;
 import io.kestrel.log.Batch;
@@ -48,6 +49,24 @@ class LedgerTest {
         Ledger restored = history.replay((long) segment * GEOMETRY.segmentBytes(), Long.MAX_VALUE);
 
         assertThat(describe(restored, history)).isEqualTo(describe(history.leader, history));
+    }
+
+    @Property(tries = 200)
+    void bitThatFlipsInAClientsLineIsNeitherUsedNorWrittenDown(
+            @ForAll @IntRange(max = 2) int field, @ForAll @IntRange(max = 63) int bit) {
+        Ledger ledger = new Ledger(42, GEOMETRY);
+        Client client = ledger.onFence(1, -7, 0);
+        ledger.onMessage(client, 1, 64);
+
+        switch (field) {
+            case 0 -> client.lastSeq ^= 1L << bit;
+            case 1 -> client.token ^= 1L << bit;
+            default -> client.generation ^= 1 << bit;
+        }
+
+        assertThatThrownBy(() -> ledger.client(1)).hasMessageContaining("has changed in this node's memory");
+        assertThatThrownBy(() -> ledger.writeCheckpoint(new UnsafeBuffer(new byte[1024]), 0))
+                .hasMessageContaining("has changed in this node's memory");
     }
 
     @Test

@@ -11,9 +11,11 @@ import io.kestrel.log.Memory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -22,7 +24,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class Audit {
     /**
-     * @param start where the bytes that were checked start
+     * @param start where the bytes that were checked start; after any range that no copy holds any more
      * @param head of the sealed part; null if nothing is sealed yet
      * @param copies the names of those that were checked
      */
@@ -42,6 +44,16 @@ public final class Audit {
     private final Map<Copy, Chain> chains = new HashMap<>();
     private final Map<Copy, Long> ends = new HashMap<>();
 
+    private final long[] statedEnds;
+    private final Set<Copy> read = new HashSet<>();
+    /** For each position at which a copy ends, the first copy's checksum there. No seal covers the unfinished segment. */
+    private final Map<Long, Integer> crcsAtEnds = new HashMap<>();
+
+    /** Where the last stretch that was read without a gap starts and ends. */
+    private long readFrom;
+
+    private long readTo;
+
     /** The chain's value at the segment in hand; null if nothing so far has told it. */
     private Hash previous;
 
@@ -59,6 +71,7 @@ public final class Audit {
         this.copies = copies;
         this.kept = kept;
         this.stride = memory.allocate(geometry.strideBytes());
+        this.statedEnds = copies.stream().mapToLong(Copy::end).toArray();
         copies.forEach(copy -> ends.put(copy, copy.end()));
     }
 
@@ -73,6 +86,8 @@ public final class Audit {
         long oldest = copies.stream().mapToLong(Copy::start).min().orElseThrow();
         long start = Math.max(oldest, geometry.segmentStart(from));
         long segment = kept == null ? start : Math.min(start, geometry.segmentStart(Math.max(0, kept.position() - 1)));
+        readFrom = start;
+        readTo = start;
         previous = segment == 0 ? Hash.ORIGIN : null;
         for (; segment < end(); segment += geometry.segmentBytes()) {
             progress.at(start, Math.max(start, segment), end() == Long.MAX_VALUE ? -1 : end());
@@ -87,10 +102,13 @@ public final class Audit {
                     kept.position(), "the kept head cannot be confirmed, as no hash is known for its position");
         }
         return new Result(
-                Math.min(start, end()),
+                Math.min(readFrom, end()),
                 end(),
                 sealed,
-                copies.stream().map(Copy::name).toList());
+                copies.stream()
+                        .filter(copy -> read.isEmpty() || read.contains(copy))
+                        .map(Copy::name)
+                        .toList());
     }
 
     private long end() {
@@ -104,6 +122,7 @@ public final class Audit {
         }
         Hash digest = imprint == null ? null : imprint.digest();
         if (withBytes) {
+            readFrom = readTo < segment ? segment : readFrom;
             digest = agreedDigest(segment, digest);
         }
         if (previous == null && digest != null && unchained < 0) {
@@ -191,14 +210,33 @@ public final class Audit {
         return hasher.finish();
     }
 
+    /** Each checksum covers the one before it, so copies that agree where the shorter ends agree up to there. */
+    private void compareAtEnds(Copy copy, long batchStart, long batchEnd) {
+        for (long end : statedEnds) {
+            if (end > batchStart
+                    && end <= batchEnd
+                    && end != geometry.segmentStart(end)
+                    && (end < batchEnd || crcsAtEnds.computeIfAbsent(end, _ -> lastCrc) != lastCrc)) {
+                throw new Finding(
+                        geometry.segmentStart(end),
+                        "the segment in " + copy.name() + " passes its checksums but differs from another node's");
+            }
+        }
+    }
+
     private boolean readsWhole(Copy copy, Chain chain, long start) {
         int bytes = copy.read(start, stride);
         for (int offset = 0; chain.extend(stride, offset, bytes - offset) == Chain.Link.JOINED; ) {
             offset += chain.batch().length();
             lastCrc = chain.batch().crc();
             lastEpoch = chain.batch().epoch();
+            compareAtEnds(copy, chain.batch().position(), chain.position());
         }
         long reached = chain.position();
+        if (reached > start) {
+            read.add(copy);
+            readTo = Math.max(readTo, reached);
+        }
         if (reached == start + stride.capacity()) {
             return true;
         }
