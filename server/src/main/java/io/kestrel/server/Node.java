@@ -51,7 +51,7 @@ import java.util.stream.IntStream;
 
 /**
  * A voting member of a cluster, put together from its workers. The caller runs each on a thread of its own, and stops
- * the process if any of them throws.
+ * the process if any of them throws anything but {@link ImportNeeded}.
  */
 public final class Node implements AutoCloseable {
     private final Counters counters = new Counters();
@@ -243,6 +243,7 @@ public final class Node implements AutoCloseable {
                 vitals);
         core = new Core(node, coreNetwork, peers, parts, storage, archives, mode);
         workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), core));
+        workers.add(new CommitRecorder(host.clock(), resources.network(), storage, writer));
         Collections.addAll(workers, feeds);
     }
 
