@@ -15,7 +15,9 @@ which the relay gets in a ticket from a node, as in Kerberos. The node's answer 
 | Signed grants | Existing files have no public key, and a reader would still need fresh word that the relay is not revoked |
 | Readers ask the nodes directly | A reader behind relays may reach none |
 
-**Test.** `RelayKeyTest`, `GateTest.ticketGivesARelayASecretThatIsWorthlessElsewhere` and `KeysIT.olderKeysStillWorkButTheRootInAnOlderRelaysKeyOpensNothing`.
+A node's key whose secrets do not belong together is now refused when it is read. Such a node used to vote, and then never catch up.
+
+**Test.** `RelayKeyTest`, `KeyFileTest`, `GateTest.ticketGivesARelayASecretThatIsWorthlessElsewhere` and `KeysIT.olderKeysStillWorkButTheRootInAnOlderRelaysKeyOpensNothing`.
 
 **Cost.** Three messages. Getting in at a relay takes a round trip more to it, and one through it to a node. Each reader then costs a node two datagrams of 104 bytes every 5 seconds.
 After 15 seconds without a majority, readers over UDP leave their relays, and read from a node or wait: a relay that says "the cluster is down" cannot be told from one that is revoked.

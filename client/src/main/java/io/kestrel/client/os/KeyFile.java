@@ -28,11 +28,14 @@ public final class KeyFile {
                     client(table, "first_client"),
                     client(table, "last_client"));
             // Older files have a secret named read, and a relay's the root of all those. Neither opens anything now.
-            return new Key(
-                    Toml.identifier(table, "cluster"),
-                    grant,
-                    secret(table, "write"),
-                    grant.role() == Grant.Role.NODE ? secret(table, "root") : null);
+            Secret write = secret(table, "write");
+            Secret root = grant.role() == Grant.Role.NODE ? secret(table, "root") : null;
+            // A node with such a key would vote and follow, and then find no peer to let it catch up.
+            if (root != null && !Key.proof(root, grant).toHex().equals(write.toHex())) {
+                throw new KestrelException(
+                        "its lines do not belong together; copy the key again from where it was made.");
+            }
+            return new Key(Toml.identifier(table, "cluster"), grant, write, root);
         });
     }
 

@@ -32,6 +32,13 @@ class KeyFileTest {
     }
 
     @Test
+    void aNodesKeyThatItsPeersFeedsWouldRejectIsRefused() {
+        Path file = folder.resolve(KeyFile.NODE);
+        KeyFile.write(file, new Key(-5, nodeKey.grant(), nodeKey.read(), nodeKey.root()));
+        assertThatThrownBy(() -> KeyFile.read(file)).hasMessageContaining("copy the key again");
+    }
+
+    @Test
     void aDamagedSecretIsNamedButNotShown() throws IOException {
         Path file = folder.resolve(KeyFile.NODE);
         KeyFile.write(file, nodeKey);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.Memory;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -78,12 +79,13 @@ class InboxTest {
         Files.delete(plain);
         Descriptors.resize(file, BYTES);
         pass(connect(), "plain", file);
+        pass(connect(), "unsealed", unsealedMemfd());
         offer("short", BYTES / 2).close();
         Path sealed = Path.of("/proc/self/fd/" + keep(SealedFile.create("read-only", BYTES)));
         pass(connect(), "read-only", keep(Descriptors.open(sealed, Descriptors.O_RDONLY)));
         offer("sound", BYTES).close();
 
-        assertThat(List.of("plain", "short", "read-only")).allMatch(name -> inbox.take(name) == null);
+        assertThat(List.of("plain", "unsealed", "short", "read-only")).allMatch(name -> inbox.take(name) == null);
         inbox.take("sound").close();
     }
 
@@ -124,6 +126,17 @@ class InboxTest {
         UnixSockets.send(socket, name, file);
         while (UnixSockets.receive(socket, Descriptors::close) == null) {
             UnixSockets.awaitInput(socket, List.of(), 100);
+        }
+    }
+
+    /** One that takes seals, but has none against shrinking. */
+    private int unsealedMemfd() {
+        int allowSealing = 2;
+        try (Arena arena = Arena.ofConfined()) {
+            int file = keep(LibcFunction.named("memfd_create")
+                    .attempt(arena.allocateFrom("unsealed").address(), allowSealing));
+            Descriptors.resize(file, BYTES);
+            return file;
         }
     }
 
