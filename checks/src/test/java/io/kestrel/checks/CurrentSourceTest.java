@@ -3,10 +3,12 @@ package io.kestrel.checks;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Message;
+import io.kestrel.client.NodeState;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Upstream;
 import io.kestrel.client.Via;
@@ -21,11 +23,17 @@ import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.os.ForwardingNetwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source that is stale does not pass for current, and readers do not stay with one that supplies nothing. All times are virtual. */
@@ -91,7 +99,6 @@ class CurrentSourceTest implements Subscriber.Handler {
         requireStartsAtTheEnd(subscriber);
     }
 
-    @KnownIssue("wrong-5")
     @Test
     void liveStartAtAFollowerThatHasJustBeenCutOffIsNotInThePast() {
         rig.world.runFor(SECOND);
@@ -101,6 +108,50 @@ class CurrentSourceTest implements Subscriber.Handler {
         sender.publish(3);
 
         requireStartsAtTheEnd(subscribe(followerHost, From.LIVE, Via.SHM, rig.cluster.feedAddress(follower)));
+    }
+
+    @Test
+    void norIsOneOverUdp() {
+        rig.world.runFor(SECOND);
+        Machine leader = rig.hosts.get(rig.leader());
+        rig.fabric.cut(leader, followerHost);
+        rig.world.after(50 * MS, () -> rig.fabric.mend(leader, followerHost));
+        sender.publish(3);
+
+        requireStartsAtTheEnd(subscribe(rig.outside, From.LIVE, Via.UDP, rig.cluster.feedAddress(follower)));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SHM", "UDP"})
+    void liveStartBehindARelayThatHasJustBeenCutOffIsNotInThePast(Via via) {
+        Machine parent = rig.fabric.addMachine();
+        Machine child = rig.fabric.addMachine();
+        rig.await("the parent is current", startRelay(parent)::isCurrent);
+        startRelay(child, parent.address(RELAY_PORT));
+        rig.world.runFor(2 * SECOND);
+        rig.hosts.forEach(node -> rig.fabric.cut(node, parent));
+        rig.world.after(60 * MS, () -> rig.hosts.forEach(node -> rig.fabric.mend(node, parent)));
+        sender.publish(3);
+
+        requireStartsAtTheEnd(subscribe(child, From.LIVE, via, child.address(RELAY_PORT)));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SHM", "UDP"})
+    void liveStartAtALeaderThatHasJustBeenDeposedIsNotInThePast(Via via) {
+        rig.world.runFor(SECOND);
+        int old = rig.leader();
+        Machine host = rig.hosts.get(old);
+        rig.hosts.forEach(other -> rig.fabric.cut(other, host));
+        rig.hosts.forEach(other -> rig.fabric.cut(host, other));
+        sender.publish(3);
+        assertThat(rig.nodes[old].state().role()).isEqualTo(NodeState.Role.LEADER);
+        rig.world.after(300 * MS, () -> {
+            rig.hosts.forEach(other -> rig.fabric.mend(other, host));
+            rig.hosts.forEach(other -> rig.fabric.mend(host, other));
+        });
+
+        requireStartsAtTheEnd(subscribe(host, From.LIVE, via, rig.cluster.feedAddress(old)));
     }
 
     @Test
@@ -173,6 +224,8 @@ class CurrentSourceTest implements Subscriber.Handler {
                         .mapToLong(node -> node.counters().get(Counter.SUBSCRIBERS))
                         .sum())
                 .isEqualTo(1);
+        Subscriber subscriber = subscribe(parent, From.LIVE, Via.SHM, parent.address(RELAY_PORT));
+        assertThat(rig.world.runUntil(subscriber::isLocated, 500 * MS)).isTrue();
     }
 
     @ParameterizedTest
@@ -269,6 +322,61 @@ class CurrentSourceTest implements Subscriber.Handler {
         }
     }
 
+    @ParameterizedTest(name = "every {0} ms")
+    @ValueSource(ints = {3000, 4500})
+    void subscriberThatIsDrainedEveryFewSecondsOutlivesItsSource(int periodMs) {
+        Host host = rig.outside.start("periodic job").host();
+        List<Long> feeds = List.of(rig.cluster.feedAddress(follower), rig.cluster.feedAddress(rig.leader()));
+        Subscriber subscriber = new Subscriber(
+                host,
+                host.networks().get(),
+                rig.cluster,
+                rig.key(Grant.Role.SUBSCRIBE, 0),
+                From.LIVE,
+                new Subscriber.Options(Via.UDP, feeds));
+        rig.await("it has found its place", () -> subscriber.poll(this) == 0 && subscriber.isLocated());
+
+        for (int round = 1; round <= 20; round++) {
+            if (round == 12) {
+                rig.programs[follower].kill();
+            }
+            sender.publish(1);
+            rig.world.runFor(periodMs * MS);
+            while (subscriber.poll(this) > 0) {
+                rig.world.runFor(MS);
+            }
+            assertThat(delivered).hasSize(round);
+        }
+    }
+
+    @Test
+    void subscriberThatIsShortOfDescriptorsSaysSoAndThenGoesOn() {
+        Host host = followerHost.start("subscriber").host();
+        Network network = host.networks().get();
+        AtomicBoolean isShort = new AtomicBoolean();
+        Network scarce = new ForwardingNetwork(network, address -> {
+            if (isShort.get()) {
+                throw new UncheckedIOException(new IOException("Too many open files"));
+            }
+            return network.open(address);
+        });
+        Subscriber subscriber = new Subscriber(
+                host, scarce, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0), From.LIVE, Subscriber.Options.DEFAULTS);
+        rig.world.runFor(SECOND);
+        rig.world.runUntil(() -> subscriber.poll(this) < 0, SECOND);
+        isShort.set(true);
+        rig.programs[follower].kill();
+        rig.world.runFor(SECOND);
+
+        assertThatThrownBy(() -> subscriber.poll(this))
+                .isInstanceOf(KestrelException.class)
+                .hasMessageContaining("Too many open files");
+
+        isShort.set(false);
+        sender.publish(1);
+        rig.await("it gets the message", () -> subscriber.poll(this) == 0 && delivered.size() == 1);
+    }
+
     @Test
     void pauseInTheMiddleOfAPollMakesNothingLookOlder() {
         sender.publish(1);
@@ -347,6 +455,25 @@ class CurrentSourceTest implements Subscriber.Handler {
         rig.start(away);
 
         rig.await("it has caught up", () -> rig.nodes[away].state().commit() > sender.positions.get(300L));
+    }
+
+    @Test
+    void catchUpLeavesAFollowerWhoseDiskIsSlowerThanTheStream() {
+        int away = (follower + 1) % Rig.NODES;
+        rig.programs[away].kill();
+        sender.publish(3000);
+        rig.drives.get(follower).slowReadsBy(200 * MS);
+        for (int i = 0; i < 20_000; i++) {
+            rig.world.after(MS * i, sender::offer);
+        }
+
+        rig.start(away);
+
+        assertThat(rig.world.runUntil(
+                        () -> rig.nodes[away].state().commit()
+                                > rig.nodes[rig.leader()].state().commit() - 50_000,
+                        15 * SECOND))
+                .isTrue();
     }
 
     @Test

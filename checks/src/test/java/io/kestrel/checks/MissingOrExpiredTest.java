@@ -23,12 +23,15 @@ import java.util.List;
 import java.util.TreeMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only what is on record as expired, and is kept by no node, is skipped or called expired. The rest is missing. */
 class MissingOrExpiredTest {
     private static final int SEGMENT = Disaster.SEGMENT_BYTES;
     private static final From EARLIEST_TIME = new From(From.Kind.TIME, 1);
 
+    private long electionTimeoutNs;
     private Disaster cluster;
     private TreeMap<Long, String> acknowledged;
 
@@ -69,7 +72,6 @@ class MissingOrExpiredTest {
         requireStartIsMissing(feeds(0));
     }
 
-    @KnownIssue("wrong-3")
     @Test
     void whatOnlyANodeThatIsDownKeepsIsNotSkipped() {
         publishWithBudgets(12, 12, 1000);
@@ -81,6 +83,95 @@ class MissingOrExpiredTest {
         assertThat(reader.error != null || reader.delivered.containsKey(acknowledged.firstKey()))
                 .as("it gets the first message, or an error")
                 .isTrue();
+    }
+
+    @Test
+    void whatOnlyANodeThatIsDownKeepsIsMissingAfterTheOthersRestart() {
+        publishWithBudgets(12, 12, 1000);
+        cluster.sites.getLast().kill();
+        cluster.sites.subList(0, 2).forEach(site -> restart(site, 12L * SEGMENT, true));
+
+        requireStartIsMissing(feeds(0, 1, 2));
+    }
+
+    @Test
+    void nodeThatIsDownAndKeepsNoMoreThanAnotherDoesNotHideTheStart() {
+        publishWithBudgets(12, 12, 12);
+        cluster.sites.getLast().kill();
+        acknowledged.putAll(cluster.writer(2).publish(1000).acknowledged);
+        cluster.sites.subList(0, 2).forEach(site -> restart(site, 12L * SEGMENT, true));
+
+        requireStartHasExpired(cluster.sites.getFirst().state().oldest());
+    }
+
+    @Test
+    void expiryBySizeWithoutABudgetKeepsWhatTheDiskHolds() {
+        cluster = new Disaster(1, 3, false);
+        cluster.sites.forEach(site -> restart(site, Long.MAX_VALUE, true));
+        cluster.sites.forEach(site -> site.drive.fill(20L * SEGMENT));
+
+        Disaster.Writer writer = cluster.writer(1);
+        for (int i = 0; i < 30; i++) {
+            acknowledged = writer.publish(100).acknowledged;
+            cluster.world.runFor(50 * MS);
+        }
+
+        assertThat(acknowledged).hasSize(3000);
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() < acknowledged.lastKey() - 8L * SEGMENT);
+    }
+
+    @Test
+    void whatANodeKeptWhenItDiedIsNotCalledMissingOnceTheOthersLetItGo() {
+        electionTimeoutNs = 500 * MS;
+        publishWithBudgets(12, 12, 12);
+        Site follower = cluster.sites.stream()
+                .filter(site -> !site.is(NodeState.Role.LEADER))
+                .findFirst()
+                .orElseThrow();
+        follower.kill();
+        acknowledged = cluster.writer(2).publish(300).acknowledged;
+
+        assertThat(read(From.START, feeds(0, 1, 2)).error).isNull();
+    }
+
+    @Test
+    void readerAtAGapThatExpiryBySizeLeftDoesNotHideWhatTheStoreHasBeforeIt() {
+        publishWithColdTier();
+        cluster.sites.forEach(site -> restart(site, 16L * SEGMENT, true));
+        long inGap = cluster.writer(2).publish(3000).acknowledged.lastKey() - 30L * SEGMENT;
+        restartAllAsFounded();
+        cluster.writer(3).publish(1000);
+        cluster.new Reader(cluster.outside, From.position(inGap), feeds(0, 1, 2)).awaitOrError(Long.MAX_VALUE);
+        cluster.world.runFor(SECOND);
+
+        assertThat(read(From.START, feeds(0, 1, 2)).delivered).containsKey(acknowledged.firstKey());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatWentBySizeBeforeThereWasAStoreHasStillExpiredAfterARestoreOrAnUpgrade(boolean isUpgrade) {
+        cluster = new Disaster(1, 3, true);
+        cluster.sites.forEach(site -> restart(site, 16L * SEGMENT, true));
+        publish();
+        restartAllAsFounded();
+        cluster.writer(2).publish(2000);
+        cluster.world.runFor(11 * SECOND);
+        for (Site site : cluster.sites) {
+            if (isUpgrade) {
+                site.kill();
+                List.of(Expiry.FILE, "store").forEach(site.drive.folder()::lose);
+                cluster.bucket.objects().keySet().removeIf(name -> Index.segmentOf(name) < 0);
+            } else {
+                site.wipe();
+            }
+        }
+
+        cluster.sites.forEach(site ->
+                site.start(cluster.cluster, isUpgrade || site.id > 0 ? StartMode.NORMAL : StartMode.acceptLossIn(0)));
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
+
+        assertThat(read(From.START, feeds(0, 1, 2)).error).isNull();
     }
 
     @Test
@@ -180,10 +271,30 @@ class MissingOrExpiredTest {
     }
 
     @Test
-    void leaderThatKeepsLessThanItsPeersCallsNoRetryExpiredOrSequenced() {
+    void leaderWhosePeersCannotReadWhatOnlyTheyKeepCallsNoRetryExpiredOrSequenced() {
         leadWithTheSmallestArchive();
+        cluster.sites.forEach(site -> site.hold("disk-reader", site.id == 0 ? 0 : 3600 * SECOND));
 
         assertThat(retryOfTheFirstNumber()).containsExactly(Failure.MISSING);
+    }
+
+    @Test
+    void waitsBeforeRetriesAreCalledMissingDoNotAddUp() {
+        cluster = new Disaster(1, 3, false);
+        cluster.sites.forEach(site -> restart(site, (site.id == 0 ? 12L : 1000L) * SEGMENT, true));
+        List<Integer> clients = List.of(2, 3, 4, 5);
+        clients.forEach(client -> cluster.writer(client).publish(1));
+        publish();
+        letTheFirstNodeLead();
+        cluster.sites.forEach(site -> site.hold("disk-reader", site.id == 0 ? 0 : 3600 * SECOND));
+        assertThat(retryOfTheFirstNumber()).containsExactly(Failure.MISSING);
+        long startedNs = cluster.world.nowNs();
+
+        assertThat(clients)
+                .allMatch(client ->
+                        cluster.writer(client).retry(1, "other").failures.contains(Failure.MISSING));
+
+        assertThat(cluster.world.nowNs() - startedNs).isLessThan(3 * SECOND);
     }
 
     @Test
@@ -214,11 +325,14 @@ class MissingOrExpiredTest {
     }
 
     @Test
-    @KnownIssue("wrong-3")
     void leaderThatKeepsLessThanItsPeersComparesARetryWithTheirCopy() {
         leadWithTheSmallestArchive();
 
         assertThat(retryOfTheFirstNumber()).containsExactly(Failure.CONFLICT);
+        for (long position : List.of(acknowledged.lastKey() / 3, acknowledged.lastKey() / 2)) {
+            long seq = acknowledged.headMap(position).size();
+            assertThat(cluster.writer(1).retry(seq, "other bytes").failures).containsExactly(Failure.CONFLICT);
+        }
     }
 
     @Test
@@ -236,6 +350,10 @@ class MissingOrExpiredTest {
 
     private void leadWithTheSmallestArchive() {
         publishWithBudgets(12, 1000, 1000);
+        letTheFirstNodeLead();
+    }
+
+    private void letTheFirstNodeLead() {
         while (!cluster.sites.getFirst().is(NodeState.Role.LEADER)) {
             cluster.sites.stream()
                     .filter(site -> site.is(NodeState.Role.LEADER))
@@ -279,6 +397,11 @@ class MissingOrExpiredTest {
         return List.of(nodes).stream().map(cluster.cluster::feedAddress).toList();
     }
 
+    private void restartAllAsFounded() {
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+    }
+
     private void publishWithColdTier() {
         cluster = new Disaster(1, 3, true);
         publish();
@@ -303,7 +426,7 @@ class MissingOrExpiredTest {
                 usual.segmentBytes(),
                 usual.terms(),
                 usual.mtu(),
-                usual.electionTimeoutNs(),
+                electionTimeoutNs == 0 ? usual.electionTimeoutNs() : electionTimeoutNs,
                 usual.lanes(),
                 usual.spinNs(),
                 usual.sessionWindowBytes(),

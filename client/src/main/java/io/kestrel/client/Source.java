@@ -20,7 +20,7 @@ final class Source {
         STALE,
         /** It has more, but has lately supplied none of it. */
         STALLED,
-        /** It has lost touch with the leader, but has more. */
+        /** It has lost touch with the leader, but has more; or it is too slow for a catch-up. */
         USEFUL,
         LEADER,
         /** It has lately left this reader behind. */
@@ -61,6 +61,9 @@ final class Source {
     /** What was left of its lease then. */
     long currentForNs;
 
+    /** All that the cluster had committed before this time, by this host's clock, is before {@link #commit}. */
+    long confirmedNs = Long.MIN_VALUE;
+
     /** The reader is a relay, and this source takes the stream from it. */
     boolean isDownstream;
     /** Its last offer was of another history than the reader's. */
@@ -72,11 +75,16 @@ final class Source {
 
     long crowdedUntilNs = Long.MIN_VALUE;
 
+    /** What it supplied in a second, when that was too little to gain on the stream; negative unless it has been found so. */
+    long slowBytesPerSecond = -1;
+
     /** It could not answer the present search, and is not asked again until the others have failed too. */
     boolean hasDeclined;
 
     /** Its last answer to the present search was that the place is missing. */
     boolean missesPlace;
+
+    private final CausalClock exchanges = new CausalClock();
 
     /** Since when an answer has been owed; {@link Long#MAX_VALUE} if none is. */
     private long askedSinceNs = Long.MAX_VALUE;
@@ -123,6 +131,7 @@ final class Source {
     void onSession(Session opened, long nowNs) {
         session = opened;
         serial = 0;
+        exchanges.forget();
         onAnswer();
         askSoon(nowNs);
     }
@@ -169,6 +178,10 @@ final class Source {
         clock.onAnswer(offer.echoNs(), offer.timeNs(), nowNs);
         offeredNs = clock.toLocalNs(offer.timeNs());
         currentForNs = TimeUnit.MILLISECONDS.toNanos(offer.currentForMs());
+        exchanges.onAnswer(offer.echoNs(), offer.timeNs());
+        confirmedNs = offer.confirmedAgoMs() < 0
+                ? Long.MIN_VALUE
+                : exchanges.localNsBefore(offer.timeNs() - TimeUnit.MILLISECONDS.toNanos(offer.confirmedAgoMs()));
     }
 
     /** Tells it to forget this reader. */
@@ -222,6 +235,9 @@ final class Source {
                 return Fitness.TRAILING_RELAY;
             }
             return commit > Math.max(needed, 0) ? Fitness.USEFUL : Fitness.STALE;
+        }
+        if (slowBytesPerSecond >= 0) {
+            return Fitness.USEFUL;
         }
         Fitness asFollower = nowNs < crowdedUntilNs ? Fitness.CROWDED_FOLLOWER : Fitness.FOLLOWER;
         return has(Feeds.RELAY) ? Fitness.RELAY : has(Feeds.LEADING) ? Fitness.LEADER : asFollower;

@@ -9,11 +9,11 @@ import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
-import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -39,8 +39,8 @@ public final class Subscriber implements AutoCloseable {
     /** A node that is not current but still moves is given this long, as all its readers would otherwise cross the network for a hiccup. */
     private static final long TRAILING_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
-    /** After such a gap between polls its sessions may have timed out, and nothing would be waiting in its socket. */
-    private static final long LONG_GAP_NS = Feeds.SESSION_TIMEOUT_NS / 2;
+    /** A reader that comes back after such a gap must be able to change its source at once, or it would take a poll for each step. */
+    private static final long LONG_GAP_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long RETURN_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long NOT_RETURNING = Long.MIN_VALUE;
@@ -83,6 +83,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private final NanoClock clock;
+    private final long createdNs;
     private final long standstillNs;
     private final From from;
     private final Via via;
@@ -120,7 +121,9 @@ public final class Subscriber implements AutoCloseable {
         Geometry geometry = cluster.settings().geometry();
         this.standstillNs = 4 * cluster.settings().electionTimeoutNs();
         this.from = from;
-        this.polledNs = clock.nanoTime();
+        this.createdNs = clock.nanoTime();
+        this.polledNs = createdNs;
+        this.busyNs = createdNs;
         this.via = options.via();
         this.upstreams = () -> new Upstream(
                 host,
@@ -156,7 +159,7 @@ public final class Subscriber implements AutoCloseable {
         } finally {
             polling = false;
             // The source may have changed, and the lag may be asked for before the next poll.
-            if (located && !cursor.isClosed()) {
+            if (located && !cursor.isClosed() && !isAdrift()) {
                 backlog.readFrom(local.terms() != null ? local.terms().commitTimes() : upstream.commitTimes());
             }
         }
@@ -171,6 +174,9 @@ public final class Subscriber implements AutoCloseable {
             work = locate(nowNs);
         } else if (cursor.isInBatch()) {
             cursor.deliver(handler);
+            work = 1;
+        } else if (isAdrift()) {
+            leaveMemory(nowNs);
             work = 1;
         } else {
             work = local.terms() != null ? pollMemory(handler, nowNs) : pollUpstream(handler, nowNs);
@@ -256,7 +262,7 @@ public final class Subscriber implements AutoCloseable {
 
     /** How the stream is being read at present. */
     public Via via() {
-        return local.terms() != null ? Via.SHM : Via.UDP;
+        return located && local.terms() != null ? Via.SHM : Via.UDP;
     }
 
     /** What a source has claimed to be wrong with this subscriber, if any has: a hint for an error message. */
@@ -325,17 +331,8 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private int locate(long nowNs) {
-        if (from.kind() == From.Kind.LIVE && local.tryAttach(-1, false, nowNs)) {
-            enter(local.laterHistory(nowNs));
-            long commit = local.terms().commit();
-            if (local.terms().isCurrent(nowNs) && local.isOfOwnHistory()) {
-                start(Place.at(commit));
-                upstream().seek(From.LIVE, nowNs);
-                passWantedUntilNs = nowNs + PASS_PATIENCE_NS;
-            } else {
-                local.close();
-            }
-            return 1;
+        if (from.kind() == From.Kind.LIVE && (local.terms() != null || local.tryAttach(-1, false, nowNs))) {
+            return locateInMemory(nowNs);
         }
         if (from.kind() == From.Kind.LIVE && via == Via.SHM) {
             return 0;
@@ -346,6 +343,26 @@ public final class Subscriber implements AutoCloseable {
         }
         start(place);
         upstream.follow(ring, place.batch(), nowNs);
+        return 1;
+    }
+
+    /** Waits for a confirmation that is later than this subscriber, as a feed does for one that asks it. */
+    private int locateInMemory(long nowNs) {
+        enter(local.laterHistory(nowNs));
+        TermBuffers terms = local.terms();
+        long confirmedNs = terms.confirmedNs();
+        long end = terms.confirmedEnd();
+        boolean isByAnotherClock = confirmedNs > clock.nanoTime();
+        if (isByAnotherClock || !terms.isCurrent(nowNs) || !local.isOfOwnHistory()) {
+            local.closeForAWhile(nowNs);
+            return 1;
+        }
+        if (confirmedNs <= createdNs) {
+            return 0;
+        }
+        start(Place.at(end));
+        upstream().seek(From.LIVE, nowNs);
+        passWantedUntilNs = nowNs + PASS_PATIENCE_NS;
         return 1;
     }
 
@@ -423,6 +440,11 @@ public final class Subscriber implements AutoCloseable {
         return true;
     }
 
+    /** Whether it has left shared memory and could not open a socket. */
+    private boolean isAdrift() {
+        return local.terms() == null && upstream == null;
+    }
+
     private void leaveMemory(long nowNs) {
         backlog.leaveSource(cursor.offset());
         local.close();
@@ -480,7 +502,14 @@ public final class Subscriber implements AutoCloseable {
 
     private Upstream upstream() {
         if (upstream == null) {
-            upstream = upstreams.get();
+            try {
+                upstream = upstreams.get();
+            } catch (UncheckedIOException e) {
+                throw new KestrelException(
+                        "This subscriber has no socket (" + e.getCause().getMessage()
+                                + "); mend that, and it goes on when it is next polled.",
+                        e);
+            }
             upstream.keepTo(cursor.history().id());
             upstream.showPass(pass);
         }

@@ -2,31 +2,44 @@ package io.kestrel.server;
 
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
+import io.kestrel.log.Memory;
 import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.replay.ReadContext;
 import io.kestrel.server.replay.ReadRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.IntArrayQueue;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Has retries that are too old for memory looked up by the {@link ArchiveReader}, and remembers the latest answers. It belongs
- * to the core's thread and is asked over and over, so it allocates only to start a search. It lasts for one epoch, so that
- * nothing is remembered from a history that has been given up.
+ * Has retries that are too old for memory looked up by the {@link ArchiveReader}, or else by {@link PeerRecalls}, and remembers the latest answers. It belongs
+ * to the core's thread and is asked over and over, so it allocates only to start a search.
  */
 final class Recalls {
     private static final int MAX_KEPT = 256;
-    private static final int MAX_KEPT_BYTES = 8 << 20;
+    private static final int KEPT_RUNS = 32;
     private static final int MAX_PENDING = 8;
     private static final long NO_SEQ = 0;
+    /** Nodes expire a segment moments apart, and hear of it later still, so nothing is called missing sooner than this. */
+    private static final long PEERS_NS = TimeUnit.SECONDS.toNanos(2);
+    /** After this the peers are asked again, as one that keeps more may have come back. */
+    private static final long ASK_AGAIN_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** @param coldThrough once it has gone to the cold tier, the client's last number that is only there */
-    private record Search(int client, AtomicLong coldThrough, ReadRequest<Recall> lookup) {}
+    private record Search(int client, AtomicLong coldThrough, ReadRequest<Recall> lookup, int forgotten) {}
+
+    private record PeerSearch(int client, long seq, CompletableFuture<Recall> result, int forgotten) {}
 
     private final ArchiveReader archive;
+    private final PeerRecalls peers;
+    private final RecallBuffers pool;
     private final Counters counters;
+    /** Holds the frames of the kept recalls, each new one in the place of the oldest. */
+    private final UnsafeBuffer ring;
     /** Oldest first. */
     private final List<Recall> kept = new ArrayList<>();
 
@@ -36,35 +49,64 @@ final class Recalls {
     /** The number that each of those last asked for. */
     private final Long2LongHashMap wanted = new Long2LongHashMap(NO_SEQ);
 
-    private int keptBytes;
+    private PeerSearch atPeers;
+    private long peersFailedUntilNs = Long.MIN_VALUE;
+    /** The stream before this was lacked though it had not expired; and when that has lasted long enough to be believed. */
+    private long lackedEnd;
 
-    Recalls(ArchiveReader archive, Counters counters) {
+    private long missingFromNs;
+    /** Where in the ring the next recall goes. */
+    private int ringAt;
+
+    /** How often {@link #forget} has been called. A search that began before the last time counts for nothing. */
+    private int forgotten;
+
+    Recalls(ArchiveReader archive, PeerRecalls peers, RecallBuffers pool, Memory memory, Counters counters) {
+        this.pool = pool;
+        this.ring = memory.allocate(KEPT_RUNS * pool.runBytes);
         this.archive = archive;
+        this.peers = peers;
         this.counters = counters;
     }
 
-    /** Null if the answer is not at hand; the caller asks again later. */
-    Recall find(int client, long seq) {
-        keepFinished();
-        long oldest = archive.oldest();
-        for (int i = kept.size() - 1; i >= 0; i--) {
-            if (kept.get(i).covers(client, seq, oldest)) {
-                return kept.get(i);
+    /** At the start of each epoch, so that nothing is remembered from a history that has been given up. */
+    void forget() {
+        forgotten++;
+        kept.clear();
+    }
+
+    /**
+     * Null if the answer is not at hand; the caller asks again later. A client that retries one number after another, as a
+     * twin that lags does, has its next run read ahead, up to its {@code lastSeq}.
+     */
+    Recall find(int client, long seq, long lastSeq, long nowNs) {
+        keepFinished(nowNs);
+        Recall recall = keptFor(client, seq, nowNs);
+        if (recall == null) {
+            want(client, seq);
+        } else if (!recall.isFollowed && recall.hasRunUpTo(seq)) {
+            recall.isFollowed = true;
+            if (recall.nextSeq() <= lastSeq && keptFor(client, recall.nextSeq(), nowNs) == null) {
+                want(client, recall.nextSeq());
             }
         }
-        if (!isPending(client, seq) && wanted.put(client, seq) == NO_SEQ) {
-            waiting.addInt(client);
+        return recall;
+    }
+
+    /** For a number that the recall lacks, though it is past {@code expiredEnd}: whether it is too soon to call it missing. */
+    boolean awaitsPeers(Recall recall, int client, long seq, long expiredEnd, long nowNs) {
+        if (recall.staleNs == Long.MAX_VALUE && nowNs >= peersFailedUntilNs) {
+            if (atPeers == null && peers.isFree()) {
+                atPeers = new PeerSearch(client, seq, peers.search(client, seq, recall.oldest()), forgotten);
+            }
+            return true;
         }
-        while (!waiting.isEmpty() && pendingOnDisk() < MAX_PENDING) {
-            int next = waiting.pollInt();
-            counters.increment(Counter.ARCHIVE_LOOKUPS);
-            long nextSeq = wanted.remove(next);
-            AtomicLong coldThrough = new AtomicLong();
-            ReadRequest<Recall> lookup =
-                    archive.lookUp(context -> search(context, next, nextSeq, coldThrough), Recall.NOTHING, null);
-            pending.add(new Search(next, coldThrough, lookup));
+        // One wait for all, as each holds up a whole connection.
+        if (lackedEnd <= expiredEnd) {
+            lackedEnd = recall.oldest();
+            missingFromNs = nowNs + PEERS_NS;
         }
-        return null;
+        return nowNs < missingFromNs;
     }
 
     /** Of what a search lacked, only what is before this has expired. Negative while this node cannot tell. */
@@ -72,9 +114,44 @@ final class Recalls {
         return archive.expiredEnd();
     }
 
+    private Recall keptFor(int client, long seq, long nowNs) {
+        long oldest = archive.oldest();
+        for (int i = kept.size() - 1; i >= 0; i--) {
+            Recall recall = kept.get(i);
+            if (recall.covers(client, seq, oldest) && nowNs < recall.staleNs) {
+                return recall;
+            }
+        }
+        return null;
+    }
+
+    private void want(int client, long seq) {
+        if (!isPending(client, seq) && wanted.put(client, seq) == NO_SEQ) {
+            waiting.addInt(client);
+        }
+        while (!waiting.isEmpty() && pendingOnDisk() < MAX_PENDING) {
+            int next = waiting.pollInt();
+            counters.increment(Counter.ARCHIVE_LOOKUPS);
+            long nextSeq = wanted.remove(next);
+            Recall.Last before = lastBefore(next, nextSeq);
+            AtomicLong coldThrough = new AtomicLong();
+            ReadRequest<Recall> lookup = archive.lookUp(
+                    context -> search(context, next, nextSeq, before, coldThrough), Recall.NOTHING, null);
+            pending.add(new Search(next, coldThrough, lookup, forgotten));
+        }
+    }
+
+    private Recall.Last lastBefore(int client, long seq) {
+        Recall.Last before = null;
+        for (int i = kept.size() - 1; i >= 0 && before == null; i--) {
+            before = kept.get(i).lastBefore(client, seq);
+        }
+        return before;
+    }
+
     /** On a reader's thread. Returns null if the answer lies in the cold tier. */
-    private static Recall search(ReadContext context, int client, long seq, AtomicLong coldThrough) {
-        Recall recall = Recall.search(context.reader(), context.stride(), client, seq);
+    private Recall search(ReadContext context, int client, long seq, Recall.Last before, AtomicLong coldThrough) {
+        Recall recall = Recall.search(pool, context.reader(), context.stride(), client, seq, before);
         if (recall.lacks(seq) && context.coldTierHasMore()) {
             coldThrough.set(recall.lastSeqBefore());
             return null;
@@ -82,21 +159,41 @@ final class Recalls {
         return recall;
     }
 
-    private void keepFinished() {
+    private void keepFinished(long nowNs) {
+        if (atPeers != null && atPeers.result.isDone()) {
+            Recall found = atPeers.result.join();
+            if (!found.covers(atPeers.client, atPeers.seq, Long.MAX_VALUE)) {
+                peersFailedUntilNs = nowNs + ASK_AGAIN_NS;
+            } else if (found.lacks(atPeers.seq)) {
+                found.staleNs = nowNs + ASK_AGAIN_NS;
+            }
+            keep(found, atPeers.forgotten);
+            atPeers = null;
+        }
         for (int i = 0; i < pending.size(); ) {
             if (pending.get(i).lookup.isDone()) {
-                keep(pending.remove(i).lookup.result());
+                Search done = pending.remove(i);
+                keep(done.lookup.result(), done.forgotten);
             } else {
                 i++;
             }
         }
     }
 
-    private void keep(Recall recall) {
-        kept.add(recall);
-        keptBytes += recall.frames().capacity();
-        while (kept.size() > MAX_KEPT || keptBytes > MAX_KEPT_BYTES) {
-            keptBytes -= kept.removeFirst().frames().capacity();
+    private void keep(Recall recall, int forgottenThen) {
+        int at = ringAt + recall.keptBytes() > ring.capacity() ? 0 : ringAt;
+        ringAt = at + recall.keptBytes();
+        for (int i = kept.size() - 1; i >= 0; i--) {
+            if (kept.get(i).liesIn(at, ringAt)) {
+                kept.remove(i);
+            }
+        }
+        recall.moveTo(ring, at);
+        if (forgottenThen == forgotten) {
+            kept.add(recall);
+        }
+        if (kept.size() > MAX_KEPT) {
+            kept.removeFirst();
         }
     }
 
@@ -104,7 +201,9 @@ final class Recalls {
     private boolean isPending(int client, long seq) {
         for (int i = 0; i < pending.size(); i++) {
             Search search = pending.get(i);
-            if (search.client == client && (!search.lookup.isCold() || seq <= search.coldThrough.get())) {
+            if (search.client == client
+                    && search.forgotten == forgotten
+                    && (!search.lookup.isCold() || seq <= search.coldThrough.get())) {
                 return true;
             }
         }

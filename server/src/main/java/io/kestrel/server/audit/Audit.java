@@ -10,6 +10,7 @@ import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -79,11 +80,13 @@ public final class Audit {
      * Checks the bytes from that position's segment on. Before that, only imprints are followed, from the kept head.
      *
      * @param position as clients are shown it in that history, or else an offset, as an audit reports it
+     * @param owedFrom some copy must have all from here on
      * @throws Finding if anything is wrong
      */
-    Result run(long position, History history, Progress progress) {
+    Result run(long position, History history, long owedFrom, Progress progress) {
         long from = history.offsetOf(position) == History.LOST ? position : history.offsetOf(position);
         long oldest = copies.stream().mapToLong(Copy::start).min().orElseThrow();
+        requireNoGapFrom(Math.max(owedFrom, geometry.segmentStart(from)), from);
         long start = Math.max(oldest, geometry.segmentStart(from));
         long segment = kept == null ? start : Math.min(start, geometry.segmentStart(Math.max(0, kept.position() - 1)));
         readFrom = start;
@@ -109,6 +112,20 @@ public final class Audit {
                         .filter(copy -> read.isEmpty() || read.contains(copy))
                         .map(Copy::name)
                         .toList());
+    }
+
+    /** A trailing node's end and the others' start may leave a gap too. One that ends by {@code wantedFrom} does not matter. */
+    private void requireNoGapFrom(long position, long wantedFrom) {
+        long held = position;
+        for (Copy copy :
+                copies.stream().sorted(Comparator.comparingLong(Copy::start)).toList()) {
+            if (copy.start() > Math.max(held, wantedFrom)) {
+                throw new Finding(
+                        held,
+                        "no node has it, and it has not expired; `--from " + copy.start() + "` checks what is left");
+            }
+            held = Math.max(held, copy.end());
+        }
     }
 
     private long end() {

@@ -36,9 +36,10 @@ class AuditTest {
 
     @Test
     void rangeThatNoCopyHoldsIsNotCalledIntact() {
-        Audit.Result result = audit(copy("trailing", 0, 500, 1), copy("level", 2 * SEGMENT, 2 * SEGMENT + 500, 1));
+        Copy[] copies = {copy("trailing", 0, 500, 1), copy("level", 2 * SEGMENT, 2 * SEGMENT + 500, 1)};
 
-        assertThat(result.start()).isEqualTo(2 * SEGMENT);
+        assertThat(audit(2 * SEGMENT, copies).start()).isEqualTo(2 * SEGMENT);
+        assertThatThrownBy(() -> audit(SEGMENT, copies)).hasMessageContaining("has not expired");
     }
 
     @Test
@@ -49,8 +50,12 @@ class AuditTest {
     }
 
     private Audit.Result audit(Copy... copies) {
+        return audit(Long.MAX_VALUE, copies);
+    }
+
+    private Audit.Result audit(long owedFrom, Copy... copies) {
         return new Audit(GEOMETRY, new HostMemory(folder), List.of(copies), null)
-                .run(0, History.ORIGINAL, (_, _, _) -> {});
+                .run(0, History.ORIGINAL, owedFrom, (_, _, _) -> {});
     }
 
     /** Markers that bear that time, from the stream's start to about that end. */
