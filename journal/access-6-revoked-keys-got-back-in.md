@@ -20,7 +20,7 @@ while it had any source, and now needs a chain of sources that ends at a current
 ## A running reader was new to the node that was left
 
 A node remembered whom it had let in, but a reader that is content with its source speaks to no other. Now each node gives a reader a *pass*, a tag over its key's ID that any node can check, and the
-table of known readers is gone. A pass survives a node's restart, and a reader that starts in shared memory fetches one. It admits no more than keeping a session open did.
+table of known readers is gone. A pass survives a node's restart, and a reader that starts in shared memory fetches one, and tries again every 30 s until it has one. It admits no more than keeping a session open did.
 `sub` says why it waits if it is turned away all the same. **Test:** `RevocationTest.readerWhoseSourceDiesWithTheMajorityTurnsToANodeThatHasNeverMetIt` and
 `readerThatHasOnlyUsedSharedMemoryTurnsToANodeThatHasSinceRestarted`. **Cost:** 8 bytes in `Hello` and `Welcome`, and one handshake for a live reader of shared memory.
 
@@ -30,6 +30,7 @@ table of known readers is gone. A pass survives a node's restart, and a reader t
 
 **Fix.** One rule, in `RevokedKeys`: no process forgets a committed revocation, nodes pass on those that a log lacks, and the leader appends them again. They come from a peer's log, from the cold tier,
 from a relay, and from the file that `key revoke` now keeps. A relay brings a node's proof, or any relay's key could revoke all others.
+An independent check made one replayed answer to a relay go back and forth between two nodes, so an answer is now marked as one.
 
 **Test.** `RevocationAfterLossTest`, with one record left each time, and `KeysIT.operatorsOwnNoteKeepsAKeyRevokedThoughEveryDiskThatKnewIsLost`.
 

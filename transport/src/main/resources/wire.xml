@@ -85,6 +85,7 @@
     <field name="relayKeyId" id="4" type="int64"/>
     <field name="relayFirstClient" id="5" type="int32"/>
     <field name="relayLastClient" id="6" type="int32"/>
+    <field name="isAnswer" id="7" type="int8" description="Or a replayed answer would go back and forth between two nodes"/>
   </sbe:message>
 
   <!-- Between a connection and a lane, both ways. -->

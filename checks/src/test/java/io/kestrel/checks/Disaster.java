@@ -334,6 +334,10 @@ final class Disaster {
         assertThat(world.runUntil(condition, 20 * World.SECOND)).as(what).isTrue();
     }
 
+    Key key(Grant grant) {
+        return nodeKey.issue(grant);
+    }
+
     Key key(Grant.Role role, int client) {
         return nodeKey.issue(new Grant(world.random().nextLong(), role, client, client));
     }

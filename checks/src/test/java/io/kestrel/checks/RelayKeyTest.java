@@ -2,6 +2,7 @@ package io.kestrel.checks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
@@ -24,6 +25,7 @@ import io.kestrel.transport.wire.OfferEncoder;
 import io.kestrel.transport.wire.TicketDecoder;
 import io.kestrel.transport.wire.TicketRequestDecoder;
 import io.kestrel.transport.wire.TicketRequestEncoder;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -183,6 +185,40 @@ class RelayKeyTest {
 
         assertThat(rig.world.runUntil(() -> read.size() == 2, 10 * World.MS)).isTrue();
         assertThat(forwarded[0]).isLessThan(110_000);
+    }
+
+    @Test
+    void renewalsOfThousandsOfKeysLeaveANodeLittleGarbage() {
+        List<Datagram> requests = new ArrayList<>();
+        for (int i = 0; i < 5000; i++) {
+            Key key = rig.key(Grant.Role.SUBSCRIBE, 0);
+            forger.wire
+                    .beginPadded(new TicketRequestEncoder())
+                    .relayKeyId(relayKey.grant().keyId())
+                    .clusterId(rig.cluster.id())
+                    .keyId(key.grant().keyId())
+                    .role(Grant.Role.SUBSCRIBE.ordinal());
+            byte[] bytes = new byte[forger.wire.finish(new Seal(key.read()))];
+            forger.wire.out().getBytes(0, bytes);
+            requests.add(new Datagram(relay, rig.cluster.feedAddress(rig.follower()), bytes));
+        }
+        int[] tickets = {0};
+        forger.onEach(new TicketDecoder(), _ -> tickets[0]++);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long[] allocatedBytes = new long[2];
+
+        for (int round = 0; round < allocatedBytes.length; round++) {
+            long before = threads.getCurrentThreadAllocatedBytes();
+            for (Datagram request : requests) {
+                rig.fabric.deliver(request, 0);
+                rig.world.runFor(20 * World.US);
+            }
+            rig.world.runFor(10 * World.MS);
+            allocatedBytes[round] = threads.getCurrentThreadAllocatedBytes() - before;
+        }
+
+        assertThat(tickets[0]).isEqualTo(2 * requests.size());
+        assertThat(allocatedBytes[1]).isLessThan(allocatedBytes[0] / 3);
     }
 
     private void askEveryNode() {

@@ -21,6 +21,7 @@ import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ReceiptEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** A key is revoked in a part of the stream that is then lost. One record of that is enough to keep it out. All times are virtual. */
@@ -97,6 +98,29 @@ class RevocationAfterLossTest {
         subscribe(honest);
 
         cluster.await("it reads", () -> !read.isEmpty());
+    }
+
+    @Test
+    void answerToAReceiptIsNoRequest() {
+        revoke(false);
+        Key ofNodes = cluster.key(new Grant(0, Grant.Role.RELAY, 0, 0));
+        List<Datagram> answers = new ArrayList<>();
+        Wire wire = new Wire(1472);
+        cluster.fabric.tap(datagram -> {
+            if (wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length)
+                    == ReceiptEncoder.TEMPLATE_ID) {
+                answers.add(datagram);
+            }
+        });
+        wire.beginPadded(new ReceiptEncoder()).revokedKeyId(leaked.grant().keyId());
+        byte[] request = new byte[wire.finish(new Seal(ofNodes.read()))];
+        wire.out().getBytes(0, request);
+
+        cluster.fabric.deliver(
+                new Datagram(cluster.cluster.feedAddress(1), cluster.cluster.feedAddress(0), request), 0);
+        cluster.world.runFor(100 * World.MS);
+
+        assertThat(answers).hasSize(1);
     }
 
     private void revoke(boolean hasColdTier) {

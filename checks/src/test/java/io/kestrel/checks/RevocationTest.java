@@ -197,14 +197,21 @@ class RevocationTest {
         loseSourceAndMajority(rig.follower(), rig.leader());
     }
 
-    @Test
-    void readerThatHasOnlyUsedSharedMemoryTurnsToANodeThatHasSinceRestarted() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readerThatHasOnlyUsedSharedMemoryTurnsToANodeThatHasSinceRestarted(boolean startsSlowly) {
         Sender sender = new Sender(rig, rig.outside, LEAKED).awaitOpen();
         rig.world.runFor(World.SECOND);
         int leader = rig.leader();
         Program program = rig.hosts.get(rig.follower()).start("subscriber");
         List<Long> read = new ArrayList<>();
         Subscriber reader = rig.subscribe(program, From.LIVE, Subscriber.Options.DEFAULTS, it -> read.add(it.seq()));
+        rig.await("it has its place", reader::isLocated);
+        if (startsSlowly) {
+            program.pause();
+            rig.world.runFor(6 * World.SECOND);
+            program.resume();
+        }
         rig.world.runFor(15 * World.SECOND);
         assertThat(reader.via()).isEqualTo(Via.SHM);
         program.pause();

@@ -11,6 +11,7 @@ import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.From;
 import io.kestrel.soupbintcp.Users;
+import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.File;
@@ -168,6 +169,31 @@ class SoupBinTcpIT {
             assertThat(reader.awaitEnd().received).isEmpty();
         }
         assertThat(cluster.replay("--client=9", "--client=10")).isEmpty();
+    }
+
+    @Test
+    void aPublisherMaySendALargeBatchBeforeItReadsAnyAnswer() throws IOException {
+        addUser("batch", "--role=publish", "--client=50");
+        int messages = 60_000;
+        int packetBytes = 200;
+        ByteBuffer batch = ByteBuffer.allocate(messages * (2 + packetBytes));
+        for (long seq = 1; seq <= messages; seq++) {
+            batch.putShort((short) packetBytes).put((byte) 'U').putLong(seq).put(new byte[packetBytes - 9]);
+        }
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {
+            socket.setSoTimeout((int) Run.PATIENCE.toMillis());
+            DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+            socket.getOutputStream().write(loginRequest("batch", "50"));
+
+            socket.getOutputStream().write(batch.array());
+
+            for (long seq = 1; seq <= messages; ) {
+                ByteBuffer packet = ByteBuffer.wrap(in.readNBytes(in.readUnsignedShort()));
+                if (packet.get() == 'S') {
+                    assertThat(packet.getLong()).isEqualTo(seq++);
+                }
+            }
+        }
     }
 
     @Test

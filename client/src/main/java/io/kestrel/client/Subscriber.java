@@ -45,8 +45,12 @@ public final class Subscriber implements AutoCloseable {
     private static final long RETURN_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long NOT_RETURNING = Long.MIN_VALUE;
 
-    /** How long a reader that starts in shared memory goes on asking for a pass. */
-    private static final long PASS_PATIENCE_NS = TimeUnit.SECONDS.toNanos(5);
+    /** A reader of shared memory asks for a pass for so long at a time, and rests in between, as it may be able to reach no node. */
+    private static final long PASS_TRY_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long PASS_REST_NS = TimeUnit.SECONDS.toNanos(30);
+    /** A longer gap between polls is the caller's own, and does not count as asking. */
+    private static final long PASS_STEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -106,7 +110,8 @@ public final class Subscriber implements AutoCloseable {
     /** As {@link Upstream#pass}, of the upstreams that have been closed. */
     private long pass;
 
-    private long passWantedUntilNs;
+    private long passAskedForNs;
+    private long passDueNs = Long.MIN_VALUE;
     private long polledNs;
     private long returnedNs = NOT_RETURNING;
     private boolean polling;
@@ -361,8 +366,7 @@ public final class Subscriber implements AutoCloseable {
             return 0;
         }
         start(Place.at(end));
-        upstream().seek(From.LIVE, nowNs);
-        passWantedUntilNs = nowNs + PASS_PATIENCE_NS;
+        stopUpstream();
         return 1;
     }
 
@@ -374,8 +378,8 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private int pollMemory(Handler handler, long nowNs) {
-        if (upstream != null) {
-            awaitPass(nowNs);
+        if (pass == 0 && nowNs >= passDueNs) {
+            askForPass(nowNs);
         }
         TermBuffers terms = local.terms();
         long start = chain.position();
@@ -415,10 +419,21 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /** A reader that has only ever used shared memory would be new to every node, should its own die with the majority. */
-    private void awaitPass(long nowNs) {
+    private void askForPass(long nowNs) {
+        if (upstream == null) {
+            try {
+                upstream().seek(From.LIVE, nowNs);
+            } catch (KestrelException noSocket) {
+                passDueNs = nowNs + PASS_REST_NS;
+                return;
+            }
+        }
         upstream.poll(0, nowNs);
-        if (upstream.pass() != 0 || nowNs >= passWantedUntilNs) {
+        passAskedForNs += Math.min(nowNs - polledNs, PASS_STEP_NS);
+        if (upstream.pass() != 0 || passAskedForNs >= PASS_TRY_NS) {
             stopUpstream();
+            passAskedForNs = 0;
+            passDueNs = nowNs + PASS_REST_NS;
         }
     }
 

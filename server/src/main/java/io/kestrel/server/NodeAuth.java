@@ -14,6 +14,7 @@ import io.kestrel.transport.wire.TicketEncoder;
 import io.kestrel.transport.wire.TicketRequestDecoder;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Checks readers' keys on a node, and issues their passes and their tickets for relays.
@@ -24,11 +25,26 @@ import java.util.SequencedMap;
  */
 final class NodeAuth implements ReaderAuth {
     /** Every reader of a relay renews its ticket every few seconds, and making one leaves kilobytes of garbage. */
-    private static final int MAX_CACHED = 2048;
+    private static final int MAX_CACHED = 1 << 14;
+
+    /** Renewals come round in a cycle, so in a full cache only what is out of use gives way, or every look-up would miss. */
+    private static final long UNUSED_NS = TimeUnit.SECONDS.toNanos(30);
 
     private record Pair(Grant reader, Grant relay) {}
 
-    private record Issued(Seal seal, byte[] ticket, long pass) {}
+    /** About 2 KB. */
+    private static final class Issued {
+        final Seal seal;
+        final byte[] ticket;
+        final long pass;
+        long usedNs;
+
+        Issued(Seal seal, byte[] ticket, long pass) {
+            this.seal = seal;
+            this.ticket = ticket;
+            this.pass = pass;
+        }
+    }
 
     private final Feed feed;
     private final Wire wire;
@@ -68,20 +84,23 @@ final class NodeAuth implements ReaderAuth {
 
     @Override
     public boolean onRequest(int type, long from, long nowNs) {
-        return type == ReceiptDecoder.TEMPLATE_ID ? onReceipt(from) : onTicketRequest(from);
+        return type == ReceiptDecoder.TEMPLATE_ID ? onReceipt(from, nowNs) : onTicketRequest(from, nowNs);
     }
 
     /** See {@link Receipts}. A proof is good whoever brings it, even a relay that has been revoked itself. */
-    private boolean onReceipt(long from) {
+    private boolean onReceipt(long from, long nowNs) {
         ReceiptDecoder in = new ReceiptDecoder();
-        if (!wire.read(in)) {
+        if (!wire.read(in) || in.isAnswer() != 0) {
             return false;
         }
         Grant relay = new Grant(in.relayKeyId(), Grant.Role.RELAY, in.relayFirstClient(), in.relayLastClient());
-        Seal seal = new Seal(nodeKey.issue(relay).read());
+        Pair pair = new Pair(relay, relay);
+        Issued issued = cache.get(pair);
+        Seal seal = issued != null ? issued.seal : new Seal(nodeKey.issue(relay).read());
         if (!wire.bears(seal)) {
             return false;
         }
+        use(pair, issued, seal, nowNs);
         long keyId = in.revokedKeyId();
         long proof = nodeKey.root().derive("revoked", keyId).firstWord() | 1;
         if (in.proof() == proof) {
@@ -91,13 +110,14 @@ final class NodeAuth implements ReaderAuth {
             wire.beginPadded(new ReceiptEncoder())
                     .session(in.session())
                     .revokedKeyId(keyId)
-                    .proof(proof);
+                    .proof(proof)
+                    .isAnswer(Wire.flag(true));
             wire.send(feed.socket, from, seal);
         }
         return true;
     }
 
-    private boolean onTicketRequest(long from) {
+    private boolean onTicketRequest(long from, long nowNs) {
         Grant reader = wire.read(request)
                 ? Grant.decode(request.keyId(), request.role(), request.firstClient(), request.lastClient())
                 : null;
@@ -117,11 +137,12 @@ final class NodeAuth implements ReaderAuth {
                     feed.hintSeal);
             return false;
         }
+        issued = use(pair, issued, seal, nowNs);
         Rejection rejection = screen(reader, relay);
         if (rejection != null) {
             reject(from, rejection, seal);
         } else {
-            send(from, relay, issued != null ? issued : issue(pair, seal));
+            send(from, relay, issued);
         }
         return true;
     }
@@ -137,12 +158,18 @@ final class NodeAuth implements ReaderAuth {
         return feed.absence.isInTouch() ? null : Rejection.OUT_OF_TOUCH;
     }
 
-    private Issued issue(Pair pair, Seal seal) {
-        byte[] ticket = nodeKey.issue(pair.reader).ticketFor(nodeKey.issue(pair.relay));
-        Issued issued = new Issued(seal, ticket, passFor(pair.reader));
-        cache.put(pair, issued);
-        if (cache.size() > MAX_CACHED) {
+    /** For a request that bore the seal. {@code cached} may be null. */
+    private Issued use(Pair pair, Issued cached, Seal seal, long nowNs) {
+        Issued issued = cached != null
+                ? cached
+                : new Issued(
+                        seal, nodeKey.issue(pair.reader).ticketFor(nodeKey.issue(pair.relay)), passFor(pair.reader));
+        issued.usedNs = nowNs;
+        while (cached == null && !cache.isEmpty() && nowNs - cache.firstEntry().getValue().usedNs > UNUSED_NS) {
             cache.pollFirstEntry();
+        }
+        if (cached != null || cache.size() < MAX_CACHED) {
+            cache.putLast(pair, issued);
         }
         return issued;
     }

@@ -70,7 +70,7 @@ final class Receipts {
 
     /** Takes the open datagram, and returns false unless it is an answer to this relay. */
     boolean onReceipt() {
-        if (!wire.read(in) || in.session() != (nonce ^ in.revokedKeyId()) || !wire.bears(seal)) {
+        if (!wire.read(in) || in.isAnswer() == 0 || in.session() != (nonce ^ in.revokedKeyId()) || !wire.bears(seal)) {
             return false;
         }
         if (in.proof() != NO_PROOF) {

@@ -9,28 +9,19 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /**
  * One client ID as a session: packet n acknowledges that client's message n. So the number that a SoupBinTCP client
  * keeps for reconnecting is also that of the first message that it must send again.
  */
 final class Publishing implements Service {
-    private static final int MAX_UNANSWERED = 4096;
-
     private final Gateway gateway;
     private final long first;
-    private final BlockingQueue<CompletableFuture<Outcome>> unanswered = new ArrayBlockingQueue<>(MAX_UNANSWERED);
+    private final Answers answers;
     private final Allowance allowance = new Allowance();
     /** The receiving thread's. */
     private long expected;
-    /** The sending thread's: taken from the queue, and not yet answered. */
-    private CompletableFuture<Outcome> oldest;
 
     Publishing(Kestrel kestrel, PublisherName name, long requested) {
         this.gateway = name.resumes()
@@ -39,6 +30,7 @@ final class Publishing implements Service {
         long unused = awaitOpen(gateway, requested) + 1;
         this.first = requested == 0 ? unused : requested;
         this.expected = first;
+        this.answers = new Answers(first);
     }
 
     @Override
@@ -59,39 +51,34 @@ final class Publishing implements Service {
         }
         int bytes = payload.length;
         allowance.take(bytes);
-        CompletableFuture<Outcome> outcome =
-                gateway.publishAsync(expected++, Arrays.copyOfRange(payload, Long.BYTES, bytes));
-        // An unknown message is still kept, and resent, until the session has ended.
-        var _ = outcome.thenAccept(done -> {
+        answers.expect();
+        long seq = expected++;
+        var _ = publish(seq, Arrays.copyOfRange(payload, Long.BYTES, bytes)).thenAccept(done -> {
+            // An unknown message is still kept, and resent, until the session has ended.
             if (!(done instanceof Outcome.Unknown)) {
                 allowance.giveBack(bytes);
             }
+            answers.settle(seq, done);
         });
-        unanswered.put(outcome);
     }
 
     @Override
     public Optional<byte[]> next(Duration patience) throws InterruptedException {
-        if (oldest == null) {
-            oldest = unanswered.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
-        }
-        if (oldest == null || (patience.isZero() && !oldest.isDone())) {
-            return Optional.empty();
-        }
-        try {
-            Outcome outcome = oldest.get(patience.toNanos(), TimeUnit.NANOSECONDS);
-            oldest = null;
-            return Optional.of(acknowledge(outcome));
-        } catch (TimeoutException e) {
-            return Optional.empty();
-        } catch (ExecutionException e) {
-            throw new IllegalStateException("a gateway's future never fails", e);
-        }
+        return answers.take(patience).map(Publishing::acknowledge);
     }
 
     @Override
     public boolean owesAnswers() {
-        return oldest != null || !unanswered.isEmpty();
+        return !answers.isEmpty();
+    }
+
+    private CompletableFuture<Outcome> publish(long seq, byte[] message) {
+        try {
+            return gateway.publishAsync(seq, message);
+        } catch (RuntimeException e) {
+            answers.withdrawLast();
+            throw e;
+        }
     }
 
     /** Returns the client's last number. A login that comes too late must not be tried again, so it is told so in the same word. */

@@ -27,6 +27,9 @@ public final class Seal {
     /** A seal keeps the masks for this much, which covers the usual MTU. There is a seal for each session, so longer ones are shared. */
     private static final int OWN_MASK_BYTES = 1536;
 
+    /** Many seals only ever see a handshake, or the renewal of a ticket. */
+    private static final int SHORT_MASK_BYTES = 128;
+
     private static final long ARRAY = BufferUtil.ARRAY_BASE_OFFSET;
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -155,9 +158,9 @@ public final class Seal {
 
     private byte[] masksFor(int bytes, Scratch scratch) {
         if (bytes <= OWN_MASK_BYTES) {
-            if (masks == null) {
-                masks = new byte[OWN_MASK_BYTES];
-                makeMasks(masks, OWN_MASK_BYTES);
+            if (masks == null || masks.length < bytes) {
+                masks = new byte[bytes <= SHORT_MASK_BYTES ? SHORT_MASK_BYTES : OWN_MASK_BYTES];
+                makeMasks(masks, masks.length);
             }
             return masks;
         }
