@@ -19,6 +19,8 @@ A node's key whose secrets do not belong together is now refused when it is read
 
 An independent check of this found that over 2,048 keys made every renewal miss the node's cache, which left 21 MB of garbage a second. It now holds 16,384, in up to 32 MB, and drops only what is out of use.
 
+It also found that a relay's own SoupBinTCP sessions stopped believing it when it was cut off, which guards nothing, so their tickets do not expire. A relay that is turned away now logs why.
+
 **Test.** `RelayKeyTest`, `KeyFileTest`, `GateTest.ticketGivesARelayASecretThatIsWorthlessElsewhere` and `KeysIT.olderKeysStillWorkButTheRootInAnOlderRelaysKeyOpensNothing`.
 
 **Cost.** Three messages. Getting in at a relay takes a round trip more to it, and one through it to a node. Each reader then costs a node two datagrams of 104 bytes every 5 seconds.

@@ -197,6 +197,44 @@ class SoupBinTcpIT {
     }
 
     @Test
+    void aReaderGetsWhatItsRelayHoldsLongAfterTheNodesHaveStopped() throws IOException, InterruptedException {
+        int messages = 300;
+        try (Socket socket = new Socket()) {
+            socket.setReceiveBufferSize(16 << 10);
+            socket.setSoTimeout((int) Run.PATIENCE.toMillis());
+            socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1));
+            DataInputStream in = new DataInputStream(socket.getInputStream());
+            DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+            out.writeUTF("L" + String.format(Locale.ROOT, "%-6s%-10s%10s%20d", "feed", PASSWORDS.get("feed"), "", 0));
+            assertThat(nextPacket(in)).startsWith("A");
+            long first = cluster.publish(42, ("x".repeat(5_000) + "\n").repeat(messages));
+            out.writeUTF("R");
+            cluster.replay("--via=udp", "--client=0", "--relay=127.0.0.1:" + port);
+            signalNodes("STOP");
+            try {
+                // Longer than a ticket lasts.
+                for (int second = 0; second < 18; second++) {
+                    out.writeUTF("R");
+                    Thread.sleep(1000);
+                }
+
+                for (int got = 0, heartbeats = 0; got < messages; ) {
+                    String packet = nextPacket(in);
+                    got += packet.startsWith("S") ? 1 : 0;
+                    heartbeats += packet.startsWith("H") ? 1 : 0;
+                    assertThat(heartbeats)
+                            .as("heartbeats after %d messages from %d", got, first)
+                            .isLessThan(60);
+                    out.writeUTF("R");
+                }
+            } finally {
+                signalNodes("CONT");
+            }
+        }
+        cluster.awaitHealthy();
+    }
+
+    @Test
     void guessesAtAPasswordAreLimited() throws IOException {
         addUser("target", "--role=subscribe");
         StringBuilder codes = new StringBuilder();

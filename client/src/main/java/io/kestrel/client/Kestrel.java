@@ -54,6 +54,7 @@ public final class Kestrel implements AutoCloseable {
     private final Map<Boolean, Running> byTwinship = new HashMap<>();
 
     private final Set<Thread> owners = ConcurrentHashMap.newKeySet();
+    private long ownRelay;
     private boolean closed;
 
     private Kestrel(Cluster cluster, Key key, Options options) {
@@ -116,6 +117,14 @@ public final class Kestrel implements AutoCloseable {
     }
 
     /**
+     * Only for code that runs inside the relay with that address: later subscriptions go on believing it when no node vouches for
+     * it. Any other program would be misled by whoever holds that relay's key after it is revoked.
+     */
+    public synchronized void trustOwnRelay(long address) {
+        ownRelay = address;
+    }
+
+    /**
      * Waits until the starting place has been found.
      *
      * @throws KestrelException if it is not in the stream, or nothing answers within the timeout
@@ -126,6 +135,7 @@ public final class Kestrel implements AutoCloseable {
             requireOpen();
             subscriptions.removeIf(Subscription::isClosed);
             subscription = new Subscription(host, cluster, key, from, options);
+            subscription.trustRelay(ownRelay);
             subscriptions.add(subscription);
         }
         subscription.locate();

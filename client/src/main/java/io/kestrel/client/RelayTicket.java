@@ -33,6 +33,9 @@ final class RelayTicket {
     private final ReferralDecoder referral = new ReferralDecoder();
     private final TicketDecoder answer = new TicketDecoder();
 
+    /** The relay is the reader's own process. */
+    boolean isTrusted;
+
     /** What the reader shares with the nodes; null until the source has called itself a relay. */
     private Seal seal;
     /** Null unless it holds a ticket. */
@@ -51,7 +54,7 @@ final class RelayTicket {
 
     /** Returns true if it has just given up its ticket, and the session that rests on it must end. */
     boolean expire(long nowNs) {
-        if (relay == null || nowNs < expiresNs) {
+        if (relay == null || nowNs < expiresNs || isTrusted) {
             return false;
         }
         relay = null;
@@ -60,7 +63,7 @@ final class RelayTicket {
     }
 
     void renewIfDue(long nowNs) {
-        if (relay != null && nowNs >= renewalDueNs) {
+        if (relay != null && nowNs >= renewalDueNs && !isTrusted) {
             renewalDueNs = nowNs + RETRY_NS;
             ask(relay.keyId(), relay.firstClient(), relay.lastClient(), nowNs);
         }

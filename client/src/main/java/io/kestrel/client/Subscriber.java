@@ -110,6 +110,7 @@ public final class Subscriber implements AutoCloseable {
     /** As {@link Upstream#pass}, of the upstreams that have been closed. */
     private long pass;
 
+    private long trustedRelay;
     private long passAskedForNs;
     private long passDueNs = Long.MIN_VALUE;
     private long polledNs;
@@ -249,6 +250,11 @@ public final class Subscriber implements AutoCloseable {
     /** What {@link #backlog} calls that position. */
     long offsetOf(long position) {
         return cursor.history().offsetOf(position);
+    }
+
+    /** Before the first poll: as {@link Kestrel#trustOwnRelay}. */
+    void trustRelay(long address) {
+        trustedRelay = address;
     }
 
     Backlog backlog() {
@@ -527,6 +533,7 @@ public final class Subscriber implements AutoCloseable {
             }
             upstream.keepTo(cursor.history().id());
             upstream.showPass(pass);
+            upstream.trustRelay(trustedRelay);
         }
         return upstream;
     }

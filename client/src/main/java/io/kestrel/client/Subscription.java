@@ -148,6 +148,10 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         }
     }
 
+    void trustRelay(long address) {
+        subscriber.trustRelay(address);
+    }
+
     boolean isClosed() {
         return closed;
     }

@@ -144,6 +144,13 @@ public final class Upstream implements AutoCloseable {
         return pass;
     }
 
+    /** A ticket for the source with that address never expires. */
+    void trustRelay(long address) {
+        for (Source source : scout.sources) {
+            source.ticket.isTrusted = source.address == address;
+        }
+    }
+
     /** Does nothing if that is 0. */
     void showPass(long given) {
         if (given != 0) {

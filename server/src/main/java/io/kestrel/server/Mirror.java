@@ -24,6 +24,8 @@ final class Mirror implements Worker {
     private static final int MAX_WINDOW_BYTES = 4 << 20;
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(5);
+
     /** Ample for finding another source, even over links that are full. */
     private static final long SEARCH_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -43,6 +45,7 @@ final class Mirror implements Worker {
     private int[] relays = new int[Feeds.MAX_HOPS];
     private boolean located;
     private long nowNs;
+    private long warningDueNs = Long.MIN_VALUE;
     private long hopefulUntilNs = Long.MIN_VALUE;
 
     Mirror(
@@ -92,6 +95,7 @@ final class Mirror implements Worker {
         int work = located ? copy() : locate();
         passOnPath();
         feed.setSource(upstream.sourceAddress());
+        warnIfTurnedAway();
         return work;
     }
 
@@ -120,6 +124,16 @@ final class Mirror implements Worker {
                 relays = relays.clone();
                 relays[hop] = upstream.relayAt(hop - 1);
                 feed.setRelays(relays);
+            }
+        }
+    }
+
+    /** Its readers leave it for the nodes, and nothing else would say why. */
+    private void warnIfTurnedAway() {
+        if (nowNs >= warningDueNs) {
+            warningDueNs = nowNs + WARNING_GAP_NS;
+            if (!upstream.isServed()) {
+                upstream.rejection().ifPresent(why -> LOG.warn("A source turned this relay away, as {}", why.advice()));
             }
         }
     }

@@ -56,7 +56,7 @@ public final class SoupServer implements AutoCloseable {
     private final AtomicLong ended = new AtomicLong();
     private final Set<Link> links = ConcurrentHashMap.newKeySet();
 
-    /** Sessions read from the cluster's relays if they can, and otherwise from its nodes. */
+    /** The cluster lists one relay, which is this process. Sessions read from that if they can, and otherwise from its nodes. */
     public SoupServer(Cluster cluster, long address, Users users, LongPredicate isRevoked) {
         this.isRevoked = isRevoked;
         this.cluster = cluster;
@@ -188,6 +188,7 @@ public final class SoupServer implements AutoCloseable {
             reject(link, SESSION_NOT_AVAILABLE, "The connection was closed before its login could be carried out.");
         } else {
             try (Kestrel kestrel = Kestrel.connect(cluster, key, OPTIONS)) {
+                cluster.relays().forEach(kestrel::trustOwnRelay);
                 Service service = reads
                         ? new Reading(kestrel, streamName, login.next())
                         : new Publishing(kestrel, name, login.next());

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the revoked keys in the cold tier, which would otherwise learn of one only when its segment is full, perhaps days later.
- * Each node writes an object of its own, and only after it has read them all, so no write loses what another has stored.
+ * Each node writes an object of its own, and only after it has read that, so no write loses what was stored.
  */
 public final class StoredRevocations {
     private static final Logger LOG = LoggerFactory.getLogger(StoredRevocations.class);
@@ -29,8 +29,10 @@ public final class StoredRevocations {
     private final RevokedKeys revoked;
     private final UnsafeBuffer buffer;
 
-    /** That of the store that has been read; null until one has. */
+    /** That of the store from which all objects have been read, and this node's own; null until they have. */
     private StoreIdentity readFrom;
+
+    private StoreIdentity ownReadFrom;
 
     private long[] stored = {};
     private long dueNs = Long.MIN_VALUE;
@@ -47,12 +49,13 @@ public final class StoredRevocations {
     /** Takes a step, and returns whether there was one. Failures are left to the cold tier's upkeep to report. */
     public boolean advance() {
         long[] keyIds = revoked.forGood();
-        boolean isRead = Objects.equals(readFrom, identity.get());
-        if (node.nowNs() < dueNs || identity.get() == null || (isRead && Arrays.equals(keyIds, stored))) {
+        StoreIdentity present = identity.get();
+        boolean mustWrite = Objects.equals(ownReadFrom, present) && !Arrays.equals(keyIds, stored);
+        if (node.nowNs() < dueNs || present == null || (!mustWrite && present.equals(readFrom))) {
             return false;
         }
         try {
-            if (isRead) {
+            if (mustWrite) {
                 write(keyIds);
             } else {
                 read();
@@ -64,13 +67,24 @@ public final class StoredRevocations {
         }
     }
 
-    /** Waits for the store, and throws if it fails. */
+    /** Waits for the store. An object that cannot be read hides no other, but this throws in the end. */
     public void read() {
         StoreIdentity before = identity.get();
+        UncheckedIOException failure = null;
         for (int writer = 0; writer < Admissions.MAX_NODES; writer++) {
-            long[] keyIds = read(name(writer));
-            revoked.remember(keyIds);
-            stored = writer == node.id() ? keyIds : stored;
+            try {
+                long[] keyIds = read(name(writer));
+                revoked.remember(keyIds);
+                if (writer == node.id()) {
+                    stored = keyIds;
+                    ownReadFrom = before;
+                }
+            } catch (UncheckedIOException e) {
+                failure = e;
+            }
+        }
+        if (failure != null) {
+            throw failure;
         }
         readFrom = before;
     }
