@@ -16,8 +16,8 @@ final class CommitRecorder implements Worker {
     private static final Logger LOG = LoggerFactory.getLogger(CommitRecorder.class);
     private static final long GAP_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
-    /** On a slow disk the gap grows with the time that a write takes, so that the log keeps nine tenths of the disk. */
-    private static final int GAP_PER_WRITE_TIME = 9;
+    /** On a slow disk the gap grows with the time that a write takes, so that the log keeps three quarters of the disk. */
+    private static final int GAP_PER_WRITE_TIME = 3;
 
     private static final long NOT_WRITING = Long.MIN_VALUE;
 
@@ -27,6 +27,7 @@ final class CommitRecorder implements Worker {
     private final DiskWriter writer;
 
     private long startedNs = NOT_WRITING;
+    private long lastWriteNs;
     private long dueNs = Long.MIN_VALUE;
     private boolean isFailing;
 
@@ -46,7 +47,10 @@ final class CommitRecorder implements Worker {
     public int doWork() {
         long nowNs = clock.nanoTime();
         if (startedNs != NOT_WRITING) {
-            dueNs = nowNs + Math.clamp(GAP_PER_WRITE_TIME * (nowNs - startedNs), GAP_NS, RETRY_NS);
+            // The quicker of two, so that one stall does not hold the record back.
+            long writeNs = Math.min(lastWriteNs, nowNs - startedNs);
+            lastWriteNs = nowNs - startedNs;
+            dueNs = nowNs + Math.clamp(GAP_PER_WRITE_TIME * writeNs, GAP_NS, RETRY_NS);
             startedNs = NOT_WRITING;
         }
         if (nowNs < dueNs) {
