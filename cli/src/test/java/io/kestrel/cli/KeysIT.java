@@ -115,6 +115,17 @@ class KeysIT {
     }
 
     @Test
+    void subDoesNotPassADeadRelayOffAsWorking() {
+        cluster.publish(8, "unread\n");
+        String relay = "127.0.0.1:" + ProcessCluster.freePorts(1);
+
+        Run sub = cluster.run("sub", "--from=start", "--to-end", "--timeout=5s", "--relay", relay);
+
+        assertThat(sub.exitCode()).isOne();
+        assertThat(sub.stdout()).isEmpty();
+    }
+
+    @Test
     void operatorsOwnNoteKeepsAKeyRevokedThoughEveryDiskThatKnewIsLost() {
         try (ProcessCluster lost = ProcessCluster.started(3)) {
             Path key = lost.folder.resolve("leaked.key");

@@ -105,7 +105,7 @@ public final class Ledger implements Appender.Checkpoints {
         if (lastFound == null || lastFound.id != id) {
             lastFound = byId.get(id);
         }
-        return lastFound;
+        return lastFound == null ? null : lastFound.requireIntact();
     }
 
     /** No ID that has had a message can ever be freed, so a key with a wide range must leave a reserve for the others. */
@@ -227,6 +227,7 @@ public final class Ledger implements Appender.Checkpoints {
         freeable -= client.isFreeable() ? 1 : 0;
         client.remember(seq, position);
         client.lastSeq = seq;
+        client.onChanged();
     }
 
     /**
@@ -264,6 +265,7 @@ public final class Ledger implements Appender.Checkpoints {
         Client client = client(id) == null ? add(new Client(id)) : client(id);
         client.generation = generation;
         client.token = token;
+        client.onChanged();
         client.beganNs = beganNs;
         client.beganIsByOwnClock = false;
         setOpener(client, opener);
@@ -303,6 +305,7 @@ public final class Ledger implements Appender.Checkpoints {
             if (batch.type() == Frame.MESSAGE && client != null) {
                 freeable += client.lastSeq > 0 && batch.seq() == 1 && client.opener != 0 ? 1 : 0;
                 client.lastSeq = Math.min(client.lastSeq, batch.seq() - 1);
+                client.onChanged();
                 client.firstRecent = Math.min(client.firstRecent, client.lastSeq + 1);
             } else if (batch.type() == Frame.FENCE && client != null && batch.seq() <= client.generation) {
                 undoFence(batch);
@@ -334,7 +337,7 @@ public final class Ledger implements Appender.Checkpoints {
         buffer.putInt(at + 8, revoked.size());
         at += COUNTS_BYTES;
         for (int i = 0; i < clients.size(); i++, at += CLIENT_BYTES) {
-            Client client = clients.get(i);
+            Client client = clients.get(i).requireIntact();
             buffer.putInt(at, client.id);
             buffer.putInt(at + 4, client.generation);
             buffer.putLong(at + 8, client.token);
@@ -390,6 +393,7 @@ public final class Ledger implements Appender.Checkpoints {
             client.generation = buffer.getInt(at + 4);
             client.token = buffer.getLong(at + 8);
             client.lastSeq = buffer.getLong(at + 16);
+            client.onChanged();
             client.firstRecent = client.lastSeq + 1;
             add(client);
         }
