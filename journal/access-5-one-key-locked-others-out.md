@@ -21,5 +21,8 @@
 
 Tests: `GreedyKeyTest.revokingAKeyFreesTheClientIdsThatItNeverUsedAndNoOthers` and `keyThatUsesEveryClientIdItCanLeavesRoomForNarrowKeys`; `LedgerTest.freeingIdsIsUndoneAndRestoredLikeAllElse`.
 
-A fence has 48 bytes for 32, and an ID without a message takes 8 more in a checkpoint. Of the 32,768 IDs, wide keys can open 28,672, or about 22,800 if none has had a message. IDs that an earlier release
-opened are never freed, nor are those that a narrow key opens once the table is an eighth full: noting its key too left no room for 400 gateways that open at once on the simulator's small strides.
+A fence has 48 bytes for 32, and an ID without a message takes 8 more in a checkpoint. Of the 32,768 IDs, wide keys can open 28,672, or about 22,800 if none has had a message. IDs that a narrow key opens
+once the table is an eighth full are never freed: noting its key too left no room for 400 gateways that open at once on the simulator's small strides.
+
+An independent check filled the table with 20dc3a8 and then upgraded. That release did not note keys, but none of its publishers can talk to this one, so the next revocation of any key frees all its IDs that have had
+no message (`LedgerTest.revocationFreesTheUnusedIdsOfAnEarlierReleaseUnlessThatWroteIt`). If the culprit was revoked before the upgrade, make a key and revoke that.

@@ -10,7 +10,7 @@
 | Over an uplink of 1 Mbit/s, every message ended as unknown. | Only a queue at the leader lowered the credit, so ten seconds' worth was accepted, and each message that overdrew made room for another. | The connection limits its credit to what its link delivers (`UplinkLimit`), and what is overdrawn counts against the waiting room. | `SlowClusterTest.gatewayWhoseOwnLinkIsTheLimitIsHeldBackUntilNothingTimesOut` |
 | On a slow cluster, a busy gateway's own messages timed out, on a tenth of the simulator's seeds. | Its waiting room was three credits, and grew when the leader tried a higher credit, though nothing went any faster. | The room does not grow while messages take over an eighth of their timeout. | `SlowClusterTest.runawayGatewayDoesNotMakeTheOthersOfItsClientTimeOut`, over seeds with `-Drig.seed` |
 
-The limit allows for the round trip, or on a distant link it would outlast the squeeze (`UplinkLimitTest`).
+The limit allows for the round trip, or on a distant link it would outlast the squeeze, and it does not grow while it is not used (`UplinkLimitTest`).
 
 **Cost.** What a gateway accepts before it has measured a thin link, up to 1 MiB, may still time out. In an outage that has lasted a timeout, messages beyond the credit are refused at once, where some were sent and stayed unknown. A long gap whose repair is lost twice takes more rounds.
 A round trip must still be shorter than a cookie lasts, which is 4 to 8 s.

@@ -25,3 +25,4 @@ An independent check of 20dc3a8 also saw the waits of 2 s add up, one for each c
 
 A further check hung one peer's disk, and the search gave up before its `Upstream` had left that peer. It now outlasts that, and after 3 s goes on without holding up any connection
 (`MissingOrExpiredTest.retryIsComparedWithOnePeersCopyThoughTheOthersDiskHangs`).
+It also ran four such clients at once, and two starved. Clients now queue for the search, which keeps its sessions and reads on from a client's last run (`MissingOrExpiredTest.clientsTakeTurnsAtThePeers`).

@@ -210,6 +210,13 @@ final class Disaster {
             }
         }
 
+        /** Offers that text under a number that has been used, without waiting. */
+        void sendAs(long seq, String payload) {
+            UnsafeBuffer bytes = new UnsafeBuffer(payload.getBytes(StandardCharsets.US_ASCII));
+            offered.put(seq, payload);
+            unanswered += publisher.offer(seq, bytes, 0, bytes.capacity()) == Publisher.Offer.ACCEPTED ? 1 : 0;
+        }
+
         Writer(int client) {
             program = outside.start("publisher " + client);
             Network network = program.host().networks().get();

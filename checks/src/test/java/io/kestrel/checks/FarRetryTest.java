@@ -1,7 +1,6 @@
 package io.kestrel.checks;
 
 import static io.kestrel.sim.world.World.MS;
-import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.Counter;
@@ -12,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** Many distant gateways retry old numbers at once. All times are virtual. */
 class FarRetryTest {
-    private static final int GATEWAYS = 100;
+    private static final int GATEWAYS = 150;
 
     @Test
     void whatWasLookedUpForOneIsKeptUntilItAsksAgain() {
@@ -22,11 +21,11 @@ class FarRetryTest {
                 .mapToObj(id -> new Sender(rig, far, id).awaitOpen().publish(60))
                 .toList();
         new Sender(rig, rig.outside, GATEWAYS).awaitOpen().publish(300);
-        rig.moveAway(far, 100 * MS);
+        rig.moveAway(far, 400 * MS);
         crowd.forEach(sender -> sender.positions.clear());
 
         crowd.forEach(sender -> assertThat(sender.offerAs(1)).isTrue());
-        rig.world.runFor(4 * SECOND);
+        rig.world.runFor(4500 * MS);
 
         assertThat(crowd).allMatch(sender -> sender.positions.containsKey(1L));
         assertThat(rig.nodes[rig.leader()].counters().get(Counter.ARCHIVE_LOOKUPS))

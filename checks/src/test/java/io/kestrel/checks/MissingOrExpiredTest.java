@@ -21,6 +21,7 @@ import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.FoundDecoder;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -315,6 +316,25 @@ class MissingOrExpiredTest {
             long seq = acknowledged.headMap(position).size();
             assertThat(cluster.writer(1).retry(seq, "other bytes").failures).containsExactly(Failure.CONFLICT);
         }
+    }
+
+    @Test
+    void clientsTakeTurnsAtThePeers() {
+        cluster = new Disaster(1, 3, false);
+        cluster.sites.forEach(site -> restart(site, (site.id == 0 ? 12L : 1000L) * SEGMENT, true));
+        List<Integer> clients = List.of(2, 3, 4, 5);
+        clients.forEach(client -> cluster.writer(client).publish(250));
+        publish();
+        letTheFirstNodeLead();
+        List<Disaster.Writer> writers = clients.stream().map(cluster::writer).toList();
+        cluster.world.runFor(SECOND);
+
+        writers.forEach(writer -> LongStream.rangeClosed(1, 250).forEach(seq -> writer.sendAs(seq, "x")));
+
+        cluster.await("one is done", () -> writers.stream().anyMatch(writer -> writer.failures.size() == 250));
+        assertThat(writers)
+                .allSatisfy(writer ->
+                        assertThat(writer.failures).hasSizeGreaterThan(125).containsOnly(Failure.CONFLICT));
     }
 
     @Test

@@ -31,6 +31,9 @@ public final class Ledger implements Appender.Checkpoints {
     private static final int BEGAN = 16;
     private static final int OPENER = 32;
 
+    /** In a revocation's client: earlier releases wrote 0, and freed nothing. */
+    private static final int FREES_IDS = 1;
+
     /** One part in this many of the client table is kept for keys with few client IDs. */
     private static final int RESERVE_DIVISOR = 8;
 
@@ -40,6 +43,10 @@ public final class Ledger implements Appender.Checkpoints {
     private static final int BEGAN_BYTES = 4;
 
     private static final int BEGAN_SHIFT = 28;
+    /** Not 0, which marks an earlier release's holder. */
+    private static final long LONG_AGO_NS = 1;
+    /** The same in a checkpoint. */
+    private static final int LONG_AGO = -2;
     /** In the bit below those: its {@link Client#opener} follows. */
     private static final int HAS_OPENER = 1;
 
@@ -190,7 +197,12 @@ public final class Ledger implements Appender.Checkpoints {
                 case Frame.MESSAGE -> onMessage(client(batch.client()), batch.seq(), batch.framePosition());
                 case Frame.FENCE -> setHolder(batch, (int) batch.seq(), NEW_HOLDER);
                 case Frame.TWIN -> onTwin(client(batch.client()), batch.seq(), batch.epoch(), batch.position());
-                case Frame.REVOCATION -> onRevocation(batch.seq(), batch.framePosition());
+                case Frame.REVOCATION -> {
+                    if (batch.client() == FREES_IDS) {
+                        freeIds(batch.seq(), batch.framePosition());
+                    }
+                    onRevocation(batch.seq(), batch.framePosition());
+                }
                 case Frame.MARKER -> onCommit(Math.min(batch.seq(), batch.position()));
                 case Frame.CHECKPOINT -> onCheckpoint(batch);
                 default -> {}
@@ -246,16 +258,17 @@ public final class Ledger implements Appender.Checkpoints {
     public Client appendFence(Appender appender, int id, long token, long beganNs, long keyId) {
         Client old = client(id);
         int generation = old == null ? 1 : old.generation + 1;
+        long notedNs = Math.max(LONG_AGO_NS, beganNs);
         long opener = old == null || old.opener == keyId ? keyId : 0;
         int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, generation, FENCE_BYTES));
         MutableDirectBuffer buffer = appender.buffer();
         buffer.putLong(payload + NEW_HOLDER, token);
         buffer.putLong(payload + OLD_HOLDER, old == null ? 0 : old.token);
-        buffer.putLong(payload + BEGAN + NEW_HOLDER, beganNs);
+        buffer.putLong(payload + BEGAN + NEW_HOLDER, notedNs);
         buffer.putLong(payload + BEGAN + OLD_HOLDER, old == null ? 0 : old.beganNs);
         buffer.putLong(payload + OPENER + NEW_HOLDER, opener);
         buffer.putLong(payload + OPENER + OLD_HOLDER, old == null ? 0 : old.opener);
-        Client client = setHolder(id, generation, token, beganNs, opener);
+        Client client = setHolder(id, generation, token, notedNs, opener);
         client.beganIsByOwnClock = true;
         return client;
     }
@@ -272,16 +285,17 @@ public final class Ledger implements Appender.Checkpoints {
         return client;
     }
 
-    /** Frees the client IDs that only this key has opened, and that have had no message, so no number is forgotten. */
+    /**
+     * Frees the client IDs that have had no message, so that no number is forgotten, if only this key has opened them. Those
+     * that an earlier release opened go too: it did not note the key, and none of its publishers can talk to this release.
+     */
+    public void appendRevocation(Appender appender, long keyId) {
+        long position = appender.claim(Frame.REVOCATION, FREES_IDS, keyId, 0);
+        freeIds(keyId, position);
+        onRevocation(keyId, position);
+    }
+
     public void onRevocation(long keyId, long position) {
-        for (int i = 0; i < clients.size() && freeable > 0; i++) {
-            Client client = clients.get(i);
-            if (client.opener == keyId && client.isFreeable()) {
-                client.freedAt = position;
-                freed.add(client);
-                remove(i--);
-            }
-        }
         revoked.addLong(keyId);
         revokedKeys.onLogged(keyId);
         if (position >= commit) {
@@ -350,7 +364,9 @@ public final class Ledger implements Appender.Checkpoints {
                 i < clients.size() && at + tailBytes(clients.get(i)) <= end;
                 at += tailBytes(clients.get(i++))) {
             Client client = clients.get(i);
-            buffer.putInt(at, (int) (client.beganNs >> BEGAN_SHIFT) << 1 | (client.isFreeable() ? HAS_OPENER : 0));
+            int began = (int) (client.beganNs >> BEGAN_SHIFT) << 1;
+            began = began == 0 && client.beganNs != 0 ? LONG_AGO : began;
+            buffer.putInt(at, began | (client.isFreeable() ? HAS_OPENER : 0));
             if (client.isFreeable()) {
                 buffer.putLong(at + BEGAN_BYTES, client.opener);
             }
@@ -399,10 +415,16 @@ public final class Ledger implements Appender.Checkpoints {
         }
         int end = offset + batch.payloadBytes();
         long now = batch.timeNs() >> BEGAN_SHIFT;
+        if (at < end) {
+            // A holder whose time found no room may still be alive.
+            clients.forEach(client -> client.beganNs = LONG_AGO_NS);
+        }
         for (int i = 0; i < clients.size() && at + BEGAN_BYTES <= end; at += tailBytes(clients.get(i++))) {
             Client client = clients.get(i);
             int began = buffer.getInt(at) & ~HAS_OPENER;
-            client.beganNs = began == 0 ? 0 : now - (((int) now << 1) - began >> 1) << BEGAN_SHIFT;
+            client.beganNs = began == 0
+                    ? 0
+                    : began == LONG_AGO ? LONG_AGO_NS : now - (((int) now << 1) - began >> 1) << BEGAN_SHIFT;
             setOpener(client, (buffer.getInt(at) & HAS_OPENER) == 0 ? 0 : buffer.getLong(at + BEGAN_BYTES));
         }
         revokedKeys.onLogged(revoked.toLongArray());
@@ -418,6 +440,17 @@ public final class Ledger implements Appender.Checkpoints {
         revokedKeys.onCommitted(keys);
         firstUncommittedRevocation =
                 uncommittedRevocations.isEmpty() ? Long.MAX_VALUE : uncommittedRevocations.minValue();
+    }
+
+    private void freeIds(long keyId, long position) {
+        for (int i = 0; i < clients.size(); i++) {
+            Client client = clients.get(i);
+            if (client.lastSeq == 0 && (client.opener == keyId || client.beganNs == 0)) {
+                client.freedAt = position;
+                freed.add(client);
+                remove(i--);
+            }
+        }
     }
 
     private int clientsBytes() {
@@ -465,7 +498,7 @@ public final class Ledger implements Appender.Checkpoints {
                 fence.client(),
                 generation,
                 word(fence, holder),
-                word(fence, BEGAN + holder),
+                fence.payloadBytes() < FENCE_BYTES ? 0 : word(fence, BEGAN + holder),
                 word(fence, OPENER + holder));
     }
 

@@ -121,6 +121,37 @@ class LedgerTest {
     }
 
     @Test
+    void revocationFreesTheUnusedIdsOfAnEarlierReleaseUnlessThatWroteIt() {
+        TermBuffers terms = TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(4096, 4)]), 4096);
+        Ledger leader = new Ledger(42, GEOMETRY);
+        Chain chain = new Chain(GEOMETRY);
+        Appender appender = new Appender(GEOMETRY, terms, chain, leader, () -> 1L << 60, 1);
+        for (int id = 1; id <= 3; id++) {
+            int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, 1, 32));
+            appender.buffer().setMemory(payload, 32, (byte) 1);
+        }
+        appender.claim(Frame.REVOCATION, 0, 77, 0);
+        appender.claim(Frame.MESSAGE, 1, 1, 1);
+        appender.flush();
+        leader.apply(chain.batch());
+        leader.appendFence(appender, 2, -1, 0, 5);
+        while (appender.position() < GEOMETRY.segmentBytes()) {
+            leader.appendMarker(appender, 1);
+        }
+        leader.appendRevocation(appender, 78);
+        appender.flush();
+
+        Ledger restored = new Ledger(42, GEOMETRY);
+        for (long at = GEOMETRY.segmentBytes(); at < chain.position(); ) {
+            Batch batch = new Batch().wrap(terms.ring().buffer(), terms.ring().offset(at));
+            restored.apply(batch);
+            at = batch.end();
+        }
+        assertThat(List.of(leader, restored))
+                .allMatch(ledger -> ledger.client(1) != null && ledger.client(2) != null && ledger.client(3) == null);
+    }
+
+    @Test
     void defaultGeometryHoldsAllItsClientsOnceTheyHaveHadMessages() {
         Ledger ledger = new Ledger(42, Geometry.of(64 << 20));
         int count = 0;
@@ -219,7 +250,7 @@ class LedgerTest {
             Client client = leader.client(id);
             int dice = random.nextInt(100);
             if (dice < 3 && leader.hasRoomForRevocation(true)) {
-                leader.onRevocation(firstLiveKey, appender.claim(Frame.REVOCATION, 0, firstLiveKey, 0));
+                leader.appendRevocation(appender, firstLiveKey);
                 everRevoked.add(firstLiveKey++);
             } else if (dice < 4 && client != null) {
                 long seq = client.lastSeq() + 1;
@@ -245,7 +276,7 @@ class LedgerTest {
             } else if (freesIds) {
                 appendToFree(appender, random, id);
             } else if (dice < 22 && leader.hasRoomForRevocation(true)) {
-                leader.onRevocation(word, appender.claim(Frame.REVOCATION, 0, word, 0));
+                leader.appendRevocation(appender, word);
                 everRevoked.add(word);
             } else if (dice < 30) {
                 leader.appendFence(appender, id, word, 0, 1);

@@ -22,9 +22,12 @@ final class PeerRecalls implements Worker {
     /** How long the peers may send nothing: time for the {@link Upstream} to leave two that have stalled. */
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(8);
 
+    /** The sessions are kept for this long, as one search often follows another. */
+    private static final long LINGER_NS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(10);
 
-    private record Job(int client, long seq, long end, CompletableFuture<Recall> result) {}
+    private record Job(int client, long seq, Recall.Last before, long end, CompletableFuture<Recall> result) {}
 
     private final Context node;
     private final RecallBuffers pool;
@@ -39,8 +42,12 @@ final class PeerRecalls implements Worker {
 
     private Upstream upstream;
     private boolean isSearching;
+    private boolean isConnected;
     /** Null until the peers have said where their stream starts. */
     private Recall recall;
+
+    /** The end of the stride that was last asked for. */
+    private long limit;
 
     private long received;
     private long deadlineNs;
@@ -54,14 +61,9 @@ final class PeerRecalls implements Worker {
         this.archives = archives;
     }
 
-    /** For the core's thread, as is {@link #search}. */
-    boolean isFree() {
-        return job == null;
-    }
-
-    /** Begins a search of the stream before {@code end}. */
-    CompletableFuture<Recall> search(int client, long seq, long end) {
-        Job next = new Job(client, seq, end, new CompletableFuture<>());
+    /** For the core's thread, once the last has its result: begins a search of the stream before {@code end}. The client's previous message is {@code before}, unless that is null. */
+    CompletableFuture<Recall> search(int client, long seq, Recall.Last before, long end) {
+        Job next = new Job(client, seq, before, end, new CompletableFuture<>());
         job = next;
         network.wake();
         return next.result;
@@ -80,7 +82,7 @@ final class PeerRecalls implements Worker {
     @Override
     public long patienceNs() {
         long nowNs = node.nowNs();
-        return !isSearching ? IDLE_NS : Math.max(nowNs, Math.min(deadlineNs, upstream.dueNs())) - nowNs;
+        return !isConnected ? IDLE_NS : Math.max(nowNs, Math.min(deadlineNs, upstream.dueNs())) - nowNs;
     }
 
     @Override
@@ -92,8 +94,12 @@ final class PeerRecalls implements Worker {
     public int doWork() {
         long nowNs = node.nowNs();
         if (job == null) {
+            if (isConnected && nowNs >= deadlineNs) {
+                isConnected = false;
+                upstream.stop();
+            }
             // Datagrams that come late would keep the thread from sleeping.
-            return upstream == null ? 0 : upstream.poll(0, nowNs);
+            return upstream == null ? 0 : upstream.poll(limit, nowNs);
         }
         if (upstream == null) {
             ring = new Ring(node.host().memory().allocate(geometry.strideBytes()));
@@ -101,24 +107,25 @@ final class PeerRecalls implements Worker {
         }
         if (!isSearching) {
             isSearching = true;
+            isConnected = true;
             upstream.keepTo(terms.historyId());
-            upstream.seek(From.START, nowNs);
-            deadlineNs = nowNs + PATIENCE_NS;
+            recall = job.before == null ? null : Recall.after(pool, job.client, job.seq, job.before);
+            ask(nowNs);
         }
         if (!(recall == null ? findStart(nowNs) : fetch(nowNs))) {
             return 0;
         }
-        if (recall.wanted() == Recall.DONE) {
-            CompletableFuture<Recall> result = job.result;
-            upstream.stop();
-            isSearching = false;
-            result.complete(recall);
+        if (recall.wanted() == Recall.DONE && recall.readOn() && recall.keptBytes() == 0) {
             recall = null;
-            job = null;
+        }
+        if (recall == null || recall.wanted() != Recall.DONE) {
+            ask(nowNs);
         } else {
-            received = recall.wanted();
-            upstream.follow(ring, received, nowNs);
-            deadlineNs = nowNs + PATIENCE_NS;
+            isSearching = false;
+            deadlineNs = nowNs + LINGER_NS;
+            CompletableFuture<Recall> result = job.result;
+            job = null;
+            result.complete(recall);
         }
         return 1;
     }
@@ -126,6 +133,17 @@ final class PeerRecalls implements Worker {
     void close() {
         if (upstream != null) {
             upstream.close();
+        }
+    }
+
+    private void ask(long nowNs) {
+        deadlineNs = nowNs + PATIENCE_NS;
+        if (recall == null) {
+            upstream.seek(From.START, nowNs);
+        } else {
+            received = recall.wanted();
+            limit = received + geometry.strideBytes();
+            upstream.follow(ring, received, nowNs);
         }
     }
 

@@ -88,17 +88,23 @@ final class Recall {
     static Recall search(
             RecallBuffers pool, StreamReader reader, UnsafeBuffer stride, int client, long seq, Last before) {
         if (before != null) {
-            Recall recall = new Recall(pool, client, seq, 0, 0);
-            recall.step = Step.COLLECT;
-            recall.low = pool.geometry.segmentStart(before.position);
-            recall.wanted = pool.geometry.strideStart(before.position);
-            recall.seenThrough = before.position;
-            recall.twin = before.twin;
+            Recall recall = after(pool, client, seq, before);
             if (recall.readFrom(reader, stride).count > 0) {
                 return recall;
             }
         }
         return new Recall(pool, client, seq, reader.oldest(), reader.commit()).readFrom(reader, stride);
+    }
+
+    /** Begins a search that reads on from that message, to the end of its segment at most. */
+    static Recall after(RecallBuffers pool, int client, long seq, Last before) {
+        Recall recall = new Recall(pool, client, seq, 0, 0);
+        recall.step = Step.COLLECT;
+        recall.low = pool.geometry.segmentStart(before.position);
+        recall.wanted = pool.geometry.strideStart(before.position);
+        recall.seenThrough = before.position;
+        recall.twin = before.twin;
+        return recall;
     }
 
     /** The stride that the search needs next, or {@link #DONE}. */

@@ -53,6 +53,12 @@ final class Recalls {
     /** The number that each of those last asked for. */
     private final Long2LongHashMap wanted = new Long2LongHashMap(NO_SEQ);
 
+    /** As {@link #waiting} and {@link #wanted}, for the peers, and when each client last asked. */
+    private final IntArrayQueue waitingForPeers = new IntArrayQueue();
+
+    private final Long2LongHashMap wantedFromPeers = new Long2LongHashMap(NO_SEQ);
+    private final Long2LongHashMap askedForPeersNs = new Long2LongHashMap(Long.MIN_VALUE);
+
     private PeerSearch atPeers;
     private long peersFailedUntilNs = Long.MIN_VALUE;
     /** The stream before this was lacked though it had not expired; and when that has lasted long enough to be believed. */
@@ -103,9 +109,7 @@ final class Recalls {
     /** For a number that the recall lacks, though it is past {@code expiredEnd}: whether it is too soon to call it missing. */
     boolean awaitsPeers(Recall recall, int client, long seq, long expiredEnd, long nowNs) {
         if (recall.staleNs == Long.MAX_VALUE && nowNs >= peersFailedUntilNs) {
-            if (atPeers == null && peers.isFree()) {
-                atPeers = new PeerSearch(client, seq, nowNs, peers.search(client, seq, recall.oldest()), forgotten);
-            }
+            wantFromPeers(client, seq, nowNs);
             return atPeers == null || nowNs - atPeers.askedNs < SLOW_PEERS_NS;
         }
         // One wait for all, as each holds up a whole connection.
@@ -145,6 +149,24 @@ final class Recalls {
             ReadRequest<Recall> lookup = archive.lookUp(
                     context -> search(context, next, nextSeq, before, coldThrough), Recall.NOTHING, null);
             pending.add(new Search(next, coldThrough, lookup, forgotten));
+        }
+    }
+
+    private void wantFromPeers(int client, long seq, long nowNs) {
+        if (atPeers == null || atPeers.client != client) {
+            askedForPeersNs.put(client, nowNs);
+            if (wantedFromPeers.put(client, seq) == NO_SEQ) {
+                waitingForPeers.addInt(client);
+            }
+        }
+        while (atPeers == null && !waitingForPeers.isEmpty()) {
+            int next = waitingForPeers.pollInt();
+            long nextSeq = wantedFromPeers.remove(next);
+            if (nowNs - askedForPeersNs.remove(next) < CLAIM_NS) {
+                CompletableFuture<Recall> result =
+                        peers.search(next, nextSeq, lastBefore(next, nextSeq), archive.oldest());
+                atPeers = new PeerSearch(next, nextSeq, nowNs, result, forgotten);
+            }
         }
     }
 

@@ -303,7 +303,7 @@ final class Registrar {
             if (!ledger.hasRoomForRevocation(client == Request.FROM_RESERVE)) {
                 return Answer.FULL;
             }
-            ledger.onRevocation(argument, appender.claim(Frame.REVOCATION, 0, argument, 0));
+            ledger.appendRevocation(appender, argument);
         }
         return Answer.DONE;
     }

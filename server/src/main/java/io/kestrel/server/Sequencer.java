@@ -145,7 +145,7 @@ final class Sequencer {
             return 0;
         }
         long keyId = unlogged[0];
-        ledger.onRevocation(keyId, appender.claim(Frame.REVOCATION, 0, keyId, 0));
+        ledger.appendRevocation(appender, keyId);
         appender.flush();
         unstatedEnd = replica.end();
         replica.onAppended();

@@ -60,7 +60,9 @@ public final class UplinkLimit {
             long allowedNs = roundTripNs + intervalNs / LIMITS_PER_INTERVAL;
             long carried = (long) ((double) moved * allowedNs / (nowNs - startedNs + 1));
             boolean queueStands = moved > 0 && moved < waitingAtStart;
-            long grown = bytes + bytes / (2 * waiting > carried ? BUSY_GROWTH_DIVISOR : IDLE_GROWTH_DIVISOR);
+            long growth = bytes / (2 * waiting > carried ? BUSY_GROWTH_DIVISOR : IDLE_GROWTH_DIVISOR);
+            // A limit that was not used shows nothing about the link (RFC 7661).
+            long grown = bytes + (2 * moved >= bytes ? growth : 0);
             long wanted = queueStands && queueStood ? carried : Math.max(carried, grown);
             bytes = Math.clamp(wanted, MIN_BYTES, NONE);
             queueStood = queueStands;

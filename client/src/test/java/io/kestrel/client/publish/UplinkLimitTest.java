@@ -24,6 +24,18 @@ class UplinkLimitTest {
         assertThat(limit.bytes()).isGreaterThan(CREDIT_BYTES);
     }
 
+    @Test
+    void limitDoesNotGrowWhileNothingIsSent() {
+        send(60, 20_000);
+        long learned = limit.bytes();
+
+        for (int second = 0; second < 60; second++, nowNs += 1000 * MS) {
+            limit.poll(delivered, 0, nowNs);
+        }
+
+        assertThat(limit.bytes()).isLessThan(2 * learned);
+    }
+
     private void send(long linkBytesPerMs, int durationMs) {
         for (int ms = 0; ms < durationMs; ms++, nowNs += MS) {
             long waiting = Math.min(CREDIT_BYTES, limit.bytes());
