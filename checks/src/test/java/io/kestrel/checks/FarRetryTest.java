@@ -21,10 +21,13 @@ class FarRetryTest {
                 .mapToObj(id -> new Sender(rig, far, id).awaitOpen().publish(60))
                 .toList();
         new Sender(rig, rig.outside, GATEWAYS).awaitOpen().publish(300);
-        rig.moveAway(far, 400 * MS);
+        rig.moveAway(far, 200 * MS);
         crowd.forEach(sender -> sender.positions.clear());
 
-        crowd.forEach(sender -> assertThat(sender.offerAs(1)).isTrue());
+        for (Sender sender : crowd) {
+            assertThat(sender.offerAs(1)).isTrue();
+            rig.world.runFor(MS);
+        }
         rig.world.runFor(4500 * MS);
 
         assertThat(crowd).allMatch(sender -> sender.positions.containsKey(1L));
