@@ -8,6 +8,9 @@
 
 **Fix.** An invitation counts only if it is to a later history, or to one that has a leader.
 
-**Test.** `AcceptLossMishapTest.secondTryAfterAFounderWasRestartedDoesNotFallBackToTheFirst`.
+**Nearby.** A founder that has missed its invitation joins with the flag if that loses nothing. It judged that by one peer of the new history, which might be an empty one, and then waited for good. It now
+goes by the peer that has the log.
+
+**Test.** `AcceptLossMishapTest.secondTryAfterAFounderWasRestartedDoesNotFallBackToTheFirst`, and the one after it.
 
 **Cost.** None.

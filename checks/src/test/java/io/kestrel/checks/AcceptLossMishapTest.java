@@ -63,6 +63,30 @@ class AcceptLossMishapTest extends LossScenario {
                 .isTrue();
     }
 
+    /** Of the two that are in the new history, only the second has the log that it starts from. */
+    @Test
+    void founderThatMissedItsInvitationJoinsWithTheFlagWhicheverPeerHasTheLog() {
+        cluster = new Disaster(1, 5, false);
+        writer = cluster.writer(1).publish(100);
+        Folder old = site(0).backUp();
+        writer.publish(100);
+        cluster.world.runFor(SECOND / 10);
+        List.of(1, 3, 4).forEach(id -> site(id).wipe());
+        site(0).comeBackWith(old);
+        site(0).start();
+        site(1).start();
+        flag(2);
+        cluster.world.runFor(9900 * World.MS);
+        site(0).kill();
+        cluster.await("node 1 has joined", () -> site(1).state().history() != 0);
+
+        flag(0);
+
+        assertThat(cluster.world.runUntil(cluster::hasLeader, 25 * SECOND))
+                .as(describe())
+                .isTrue();
+    }
+
     /** Two accepted losses; the clock of the first one's founder was an hour fast. */
     @Test
     void diskOfAnEarlierHistoryWithAHigherIdDoesNotOverrule() {

@@ -188,7 +188,8 @@ final class LossAcceptance {
                 .filter(other -> other.hasLeader()
                         || other.history().id() > replica.history().id())
                 .max(Comparator.comparing(Announcement::hasLeader)
-                        .thenComparingLong(other -> other.history().id()))
+                        .thenComparingLong(other -> other.history().id())
+                        .thenComparing(other -> other.log().equals(LogEnd.founding(other.history()))))
                 .orElse(null);
         if (invitation != null) {
             join(invitation.history(), invitation.founding(), survivors, nowNs);
