@@ -17,4 +17,4 @@ while the connection waited. A search now reads on from the last one's end, and 
 Tests: `RecallTest.searchThatGoesOnFromTheLastReadsNothingBeforeThat`, `OldRetryTest.retriesOfOneNumberAfterAnotherHaveTheNextRunReadAhead`. One run may be read in vain.
 
 **Distant retries pushed each other out.** With 100 gateways a tenth of a second away, each one's result was overwritten before it asked again. No search now begins that could overwrite a result
-of the last second which its client has not had (`FarRetryTest`).
+which its client has yet to fetch. At first that held for a second, so the results for a process that had died held everybody up. A client that has missed three of its own round trips, and 100 ms, now counts as gone (`Waiters`, `FarRetryTest`).

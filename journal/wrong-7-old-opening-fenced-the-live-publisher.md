@@ -28,5 +28,6 @@ A SoupBinTCP client that logged in again after a lost connection was a new publi
 the low bits of the publisher's token, and a login with it opens only if the holder has those bits (`Kestrel.resume`). So Login Accepted no longer echoes the client ID, and `OPEN` has 8 more bytes. A login with
 the bare ID still takes over, as that is how a standby asks. Tests: `FencingTest.publisherIsResumedAnyNumberOfTimesUntilAnotherHasTakenOver`, `SoupBinTcpIT.aLoginUnderTheAcceptedNameResumesItsPublisherAndFencesNoSuccessor`.
 
-A further independent check showed that a resumed publisher counted as newer than a standby which was still opening. It now keeps its first time. Its own sessions are ordered by a time that only the leader notes, so across a change of leader
-either of two that are logging in at once may win (`FencingTest.resumedPublisherIsNoNewerThanAStandbyThatIsStillOpening`, `resumptionThatWasHeldUpDoesNotFenceALaterOne`).
+A further independent check showed that a resumed publisher counted as newer than a standby which was still opening. It now keeps its first time. Its own sessions are ordered by a second time, which each has in its token.
+So both times are in the log and its checkpoints, and both are written as they came. A first version kept the second only in the leader's memory, and wrote the first back less the tolerance, and the next check broke both.
+Tests: `FencingTest.resumedPublisherIsNoNewerThanAStandbyThatIsStillOpening`, `resumptionThatWasHeldUpDoesNotFenceALaterOne`, `publisherGrowsNoOlderByBeingResumedUnderOneLeaderAfterAnother`.

@@ -120,18 +120,42 @@ class FencingTest {
         assertThat(patient.publish(standby, "one")).isInstanceOf(Outcome.Sequenced.class);
     }
 
-    @Test
-    void resumptionThatWasHeldUpDoesNotFenceALaterOne() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumptionThatWasHeldUpDoesNotFenceALaterOne(boolean leaderChanges) {
         Caller original = first.awaitOpen(first.client.gateway(1));
         Desk patient = new Desk(rig, 60 * SECOND).cutOff();
         Caller abandoned = patient.client.resume(original);
-        rig.world.runFor(SECOND);
+        rig.world.runFor(leaderChanges ? 3 * SECOND : 20 * MS);
         Caller live = first.awaitOpen(first.client.resume(original));
+        if (leaderChanges) {
+            rig.programs[rig.leader()].kill();
+        }
 
         patient.mend();
 
         assertThat(patient.publish(abandoned, "stale")).isInstanceOf(Outcome.Refused.class);
         assertThat(first.publish(live, "one")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void publisherGrowsNoOlderByBeingResumedUnderOneLeaderAfterAnother() {
+        Desk patient = new Desk(rig, 60 * SECOND).cutOff();
+        Caller older = patient.client.gateway(1);
+        rig.world.runFor(3 * SECOND);
+        Caller newer = first.awaitOpen(first.client.gateway(1));
+        for (int round = 0; round < 3; round++) {
+            int leader = rig.leader();
+            rig.programs[leader].kill();
+            newer = first.awaitOpen(first.client.resume(newer));
+            rig.start(leader);
+            rig.world.runFor(SECOND);
+        }
+
+        patient.mend();
+
+        assertThat(patient.publish(older, "stale")).isInstanceOf(Outcome.Refused.class);
+        assertThat(first.publish(newer, "one")).isInstanceOf(Outcome.Sequenced.class);
     }
 
     @Test

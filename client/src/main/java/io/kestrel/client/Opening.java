@@ -39,7 +39,12 @@ final class Opening {
 
     /** A single publisher's token. */
     long tokenFrom(long random) {
-        return (resumeCode == ANEW ? random : random - Open.resumeCode(random) + resumeCode) | Long.MIN_VALUE;
+        return Open.token(resumeCode == ANEW ? random : random - Open.resumeCode(random) + resumeCode);
+    }
+
+    /** A single publisher's token, once it has a ticket. */
+    long tokenWith(long token, long ticket, long nowNs) {
+        return resumes() && ticket != Open.NO_TICKET ? Open.resumptionToken(token, ticket, nowNs - beganNs) : token;
     }
 
     /** Whether it may have the ID only as its holder's successor. */

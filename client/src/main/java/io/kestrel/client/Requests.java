@@ -389,6 +389,7 @@ final class Requests {
 
     private void addOpen(Publisher publisher, long ticket) {
         long nowNs = host.clock().nanoTime();
+        publisher.token = publisher.opening.tokenWith(publisher.token, ticket, nowNs);
         // Generations are used again after a loss, so a twin needs a new token. With its old one it can only rejoin.
         boolean isNewTwin = publisher.twin && ticket != Open.NO_TICKET && !mayStillHold(publisher, ticket);
         long token = isNewTwin ? Open.generation(ticket) + 1L : publisher.token;

@@ -7,15 +7,14 @@ public final class Client {
 
     static final int FIRST_RECENT = 16;
 
-    /** The leader's note, which is not in the log: when the session began that last resumed the holder, or 0. */
-    public long resumedNs;
-
     final int id;
     int generation;
     long token;
     long beganNs;
     /** False if {@code beganNs} was read from the log. */
     boolean beganIsByOwnClock;
+    /** Whether this node appended the last fence. */
+    boolean fenceIsOwn;
 
     /** The ID of the key that made all of its fences, or 0. */
     long opener;
@@ -87,6 +86,11 @@ public final class Client {
      */
     public long beganNs() {
         return beganIsByOwnClock ? beganNs : Math.max(0, beganNs - 2 * MajorityClock.TOLERANCE_NS);
+    }
+
+    /** The same for a time that came with the last fence. */
+    public long byOwnClockNs(long timeNs) {
+        return fenceIsOwn ? timeNs : timeNs - 2 * MajorityClock.TOLERANCE_NS;
     }
 
     public long lastSeq() {

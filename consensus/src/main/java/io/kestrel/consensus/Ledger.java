@@ -271,7 +271,14 @@ public final class Ledger implements Appender.Checkpoints {
         buffer.putLong(payload + OPENER + OLD_HOLDER, old == null ? 0 : old.opener);
         Client client = setHolder(id, generation, token, notedNs, opener);
         client.beganIsByOwnClock = true;
+        client.fenceIsOwn = true;
         return client;
+    }
+
+    /** A fence for the same publisher, which stays exactly as old as it was. */
+    public void appendResumption(Appender appender, Client client, long token, long keyId) {
+        boolean isByOwnClock = client.beganIsByOwnClock;
+        appendFence(appender, client.id, token, client.beganNs, keyId).beganIsByOwnClock = isByOwnClock;
     }
 
     Client setHolder(int id, int generation, long token, long beganNs, long opener) {
@@ -282,7 +289,7 @@ public final class Ledger implements Appender.Checkpoints {
         client.beganNs = beganNs;
         client.beganIsByOwnClock = false;
         setOpener(client, opener);
-        client.resumedNs = 0;
+        client.fenceIsOwn = false;
         client.twin = 0;
         return client;
     }

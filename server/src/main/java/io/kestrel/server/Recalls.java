@@ -11,8 +11,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.agrona.collections.IntArrayQueue;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -23,13 +21,10 @@ final class Recalls {
     private static final int MAX_KEPT = 256;
     private static final int KEPT_RUNS = 32;
     private static final int MAX_PENDING = 8;
-    private static final long NO_SEQ = 0;
     /** Nodes expire a segment moments apart, and hear of it later still, so nothing is called missing sooner than this. */
     private static final long PEERS_NS = TimeUnit.SECONDS.toNanos(2);
     /** After this a search at the peers goes on, for a later retry, but holds up no connection. */
     private static final long SLOW_PEERS_NS = TimeUnit.SECONDS.toNanos(3);
-    /** How long a recall is kept for a client that has yet to come back for it, however many others want searches. */
-    private static final long CLAIM_NS = TimeUnit.SECONDS.toNanos(1);
     /** After this the peers are asked again, as one that keeps more may have come back. */
     private static final long ASK_AGAIN_NS = TimeUnit.SECONDS.toNanos(3);
 
@@ -48,16 +43,8 @@ final class Recalls {
     private final List<Recall> kept = new ArrayList<>();
 
     private final List<Search> pending = new ArrayList<>();
-    /** The clients that wait for a search. First come, first served, or the same few would always win. */
-    private final IntArrayQueue waiting = new IntArrayQueue();
-    /** The number that each of those last asked for. */
-    private final Long2LongHashMap wanted = new Long2LongHashMap(NO_SEQ);
-
-    /** As {@link #waiting} and {@link #wanted}, for the peers, and when each client last asked. */
-    private final IntArrayQueue waitingForPeers = new IntArrayQueue();
-
-    private final Long2LongHashMap wantedFromPeers = new Long2LongHashMap(NO_SEQ);
-    private final Long2LongHashMap askedForPeersNs = new Long2LongHashMap(Long.MIN_VALUE);
+    private final Waiters waiting = new Waiters();
+    private final Waiters waitingForPeers = new Waiters();
 
     private PeerSearch atPeers;
     private long peersFailedUntilNs = Long.MIN_VALUE;
@@ -137,13 +124,14 @@ final class Recalls {
     }
 
     private void want(int client, long seq, long nowNs) {
-        if (!isPending(client, seq) && wanted.put(client, seq) == NO_SEQ) {
-            waiting.addInt(client);
-        }
+        waiting.onAsked(client, seq, !isPending(client, seq), nowNs);
         while (!waiting.isEmpty() && pendingOnDisk() < MAX_PENDING && hasRoomForAnother(nowNs)) {
-            int next = waiting.pollInt();
+            int next = waiting.next(nowNs);
+            if (next == Waiters.NOBODY) {
+                return;
+            }
             counters.increment(Counter.ARCHIVE_LOOKUPS);
-            long nextSeq = wanted.remove(next);
+            long nextSeq = waiting.seq();
             Recall.Last before = lastBefore(next, nextSeq);
             AtomicLong coldThrough = new AtomicLong();
             ReadRequest<Recall> lookup = archive.lookUp(
@@ -153,20 +141,12 @@ final class Recalls {
     }
 
     private void wantFromPeers(int client, long seq, long nowNs) {
-        if (atPeers == null || atPeers.client != client) {
-            askedForPeersNs.put(client, nowNs);
-            if (wantedFromPeers.put(client, seq) == NO_SEQ) {
-                waitingForPeers.addInt(client);
-            }
-        }
-        while (atPeers == null && !waitingForPeers.isEmpty()) {
-            int next = waitingForPeers.pollInt();
-            long nextSeq = wantedFromPeers.remove(next);
-            if (nowNs - askedForPeersNs.remove(next) < CLAIM_NS) {
-                CompletableFuture<Recall> result =
-                        peers.search(next, nextSeq, lastBefore(next, nextSeq), archive.oldest());
-                atPeers = new PeerSearch(next, nextSeq, nowNs, result, forgotten);
-            }
+        waitingForPeers.onAsked(client, seq, atPeers == null || atPeers.client != client, nowNs);
+        int next = atPeers == null ? waitingForPeers.next(nowNs) : Waiters.NOBODY;
+        if (next != Waiters.NOBODY) {
+            long nextSeq = waitingForPeers.seq();
+            CompletableFuture<Recall> result = peers.search(next, nextSeq, lastBefore(next, nextSeq), archive.oldest());
+            atPeers = new PeerSearch(next, nextSeq, nowNs, result, forgotten);
         }
     }
 
@@ -217,7 +197,7 @@ final class Recalls {
                 Search done = pending.remove(i);
                 Recall found = done.lookup.result();
                 if (found.keptBytes() > 0 && !found.readOn()) {
-                    found.unclaimedUntilNs = nowNs + CLAIM_NS;
+                    found.unclaimedUntilNs = waiting.goneNs(done.client);
                 }
                 keep(found, done.forgotten);
             } else {

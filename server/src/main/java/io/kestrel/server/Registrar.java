@@ -243,7 +243,8 @@ final class Registrar {
         // To all others a resumed publisher is as old as ever. Only its own sessions are ordered by when they began.
         boolean resumes = Open.has(in, at, Open.RESUMES);
         boolean isResumed = resumes && hasResumeCodeOf(client, token);
-        long rivalBeganNs = isResumed ? Math.max(holderBeganNs, client.resumedNs) : holderBeganNs;
+        long resumedNs = isResumed ? client.byOwnClockNs(Open.resumedNs(client.token(), timeNs)) : 0;
+        long rivalBeganNs = Math.max(holderBeganNs, resumedNs > timeNs ? 0 : resumedNs);
         boolean isOlder = rivalBeganNs > 0 && timeNs - waitedNs < rivalBeganNs;
         boolean onlyRejoins = token > 0 && token <= generation;
         if (!holds && (isOlder || onlyRejoins)) {
@@ -266,10 +267,13 @@ final class Registrar {
             return roomWasMeasuredFor(token) ? Answer.FULL : Answer.AGAIN;
         }
         // Even a repeated request appends a fence, because only its commit shows that the last number is final.
-        long beganNs = isResumed ? holderBeganNs : Math.max(issuedNs - waitedNs, holds ? holderBeganNs : 0);
-        boolean notesKey = client != null || !isNarrow || ledger.hasRoomForEveryOpener();
-        Client opened = ledger.appendFence(appender, id, holds ? client.token() : token, beganNs, notesKey ? keyId : 0);
-        opened.resumedNs = isResumed ? issuedNs - waitedNs : 0;
+        if (isResumed) {
+            ledger.appendResumption(appender, client, token, keyId);
+        } else {
+            long beganNs = Math.max(issuedNs - waitedNs, holds ? holderBeganNs : 0);
+            boolean notesKey = client != null || !isNarrow || ledger.hasRoomForEveryOpener();
+            ledger.appendFence(appender, id, holds ? client.token() : token, beganNs, notesKey ? keyId : 0);
+        }
         if (client != null && !holds) {
             takenOver.addLong((long) id << Integer.SIZE | client.generation());
         }

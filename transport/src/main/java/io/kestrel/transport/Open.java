@@ -27,6 +27,11 @@ public final class Open {
     /** As many as fit in a SoupBinTCP session's name, beside the client ID. */
     public static final int RESUME_CODE_BITS = 19;
 
+    /** In a token: it resumes a publisher, and the 32 bits above its resume code are a ticket's time, at which it began. */
+    private static final long RESUMPTION = 1L << 62;
+
+    private static final long RESUMPTION_TIME = 0xFFFF_FFFFL << RESUME_CODE_BITS;
+
     private static final int WAITED_NS = Request.HEADER_BYTES;
     private static final int VALID_NS = WAITED_NS + Long.BYTES;
     private static final int FIRST_SEQ = VALID_NS + Long.BYTES;
@@ -58,6 +63,28 @@ public final class Open {
 
     public static boolean has(Ring ring, long request, int option) {
         return (ring.getLong(request + OPTIONS) & option) != 0;
+    }
+
+    /** A single publisher's token, which says nothing of when it began. */
+    public static long token(long random) {
+        return random & ~RESUMPTION | Long.MIN_VALUE;
+    }
+
+    /**
+     * That token, saying when its resumption began, unless it does already. The fence of a resumption keeps the publisher's
+     * first time, so this is where the log has the time by which two resumptions are ordered.
+     */
+    public static long resumptionToken(long token, long ticket, long waitedNs) {
+        long beganMs = (ticket >>> Integer.SIZE) - Math.ceilDiv(waitedNs, MILLISECOND_NS);
+        return (token & RESUMPTION) != 0
+                ? token
+                : token & ~RESUMPTION_TIME | RESUMPTION | beganMs << RESUME_CODE_BITS & RESUMPTION_TIME;
+    }
+
+    /** When the resumption with that token began at the earliest; 0 if it is none. After 24 days the time wraps round to the future. */
+    public static long resumedNs(long token, long timeNs) {
+        long beganNs = issuedNs(token >>> RESUME_CODE_BITS << Integer.SIZE, timeNs);
+        return token < 0 && (token & RESUMPTION) != 0 ? beganNs : 0;
     }
 
     /** The low bits of a single publisher's token, which it hands on to whatever resumes it. */

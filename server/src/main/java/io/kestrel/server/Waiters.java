@@ -1,0 +1,63 @@
+package io.kestrel.server;
+
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntArrayQueue;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * The clients that wait for a search, each for the number that it last asked for. First come, first served, or the same few
+ * would always win. A client asks again once a round trip, so one that has missed a few of its turns is taken to be gone.
+ */
+final class Waiters {
+    /** From {@link #next}. */
+    static final int NOBODY = -1;
+
+    private static final long NO_SEQ = 0;
+    private static final long NEVER = Long.MIN_VALUE;
+    private static final int GAPS_OF_PATIENCE = 3;
+    private static final long MIN_PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** After a longer silence, a client's next request is a new one, and says nothing of its round trip. */
+    private static final long MAX_GAP_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final IntArrayQueue queue = new IntArrayQueue();
+    private final Long2LongHashMap wanted = new Long2LongHashMap(NO_SEQ);
+    private final Long2LongHashMap askedNs = new Long2LongHashMap(NEVER);
+    private final Long2LongHashMap gapsNs = new Long2LongHashMap(NEVER);
+
+    private long seq;
+
+    /** @param needsSearch false if one is under way for it already */
+    void onAsked(int client, long wantedSeq, boolean needsSearch, long nowNs) {
+        long beforeNs = askedNs.put(client, nowNs);
+        gapsNs.put(client, beforeNs == NEVER || nowNs - beforeNs > MAX_GAP_NS ? 0 : nowNs - beforeNs);
+        if (needsSearch && wanted.put(client, wantedSeq) == NO_SEQ) {
+            queue.addInt(client);
+        }
+    }
+
+    /** Takes the next client that is still there, or returns {@link #NOBODY}. */
+    int next(long nowNs) {
+        while (!queue.isEmpty()) {
+            int client = queue.pollInt();
+            seq = wanted.remove(client);
+            if (nowNs < goneNs(client)) {
+                return client;
+            }
+        }
+        return NOBODY;
+    }
+
+    /** What the client that {@link #next} returned wants. */
+    long seq() {
+        return seq;
+    }
+
+    boolean isEmpty() {
+        return queue.isEmpty();
+    }
+
+    /** When a client that has asked is taken to be gone, unless it asks again. */
+    long goneNs(int client) {
+        return askedNs.get(client) + Math.max(MIN_PATIENCE_NS, GAPS_OF_PATIENCE * gapsNs.get(client));
+    }
+}
