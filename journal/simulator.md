@@ -104,4 +104,4 @@ harness chose its ports elsewhere, a change that an independent reader accepted.
 At 8dfa85b it passed in the same way (seeds 99000 to 99300): 7.6M messages, and at most 3.8 s without service. So it did at a87bf1b (seeds 100000 to 100300), with 7.7M messages.
 
 **A twin that lagged was taken for a hang.** About one seed in a thousand ended with "no progress" until every publisher had finished. In each, a twin was over a thousand numbers behind, all of them expired. It was answered at once and
-rightly, but the simulator offered one number every 5 ms, and wanted an acknowledgment within 5 s. Such a twin now offers 32 at a time. The demand and its limit are the same.
+rightly, but the simulator offered one number every 5 ms, and wanted an acknowledgment within 5 s. Such a twin now offers 32 at a time, until it reaches what must be kept. The demand and its limit are the same.

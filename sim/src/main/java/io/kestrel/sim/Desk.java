@@ -78,10 +78,16 @@ final class Desk {
     void sayLastWord() {
         if (!isFinished() && check.unanswered() == 0) {
             acknowledgedBeforeLastWord = check.acknowledged();
-            for (int left = twin && check.wasLastToldExpired() ? EXPIRED_BURST : 1; left > 0; left--) {
+            int left = twin && check.wasLastToldExpired() && mayHaveExpired(publisher.nextSeq()) ? EXPIRED_BURST : 1;
+            do {
                 publish();
-            }
+            } while (--left > 0 && mayHaveExpired(publisher.nextSeq()));
         }
+    }
+
+    private boolean mayHaveExpired(long seq) {
+        var entries = venue.chronicle.entries(publisher.client());
+        return seq <= entries.size() && entries.get((int) seq - 1).position() < venue.chronicle.keptFrom();
     }
 
     boolean isFinished() {
