@@ -6,11 +6,11 @@
 
 **Cause.** A holder kept the lease while its uploads advanced at all, on the ground that a slow store gains nothing by another uploader. That assumed that all hosts see the store alike.
 
-**Fix.** A follower takes the lease when room is short, and the stream's pace over 10 s is under half of the best that it has seen since it last held the lease or led. So each tries once for each slowdown, and one that
-does better keeps it. The new holder takes the lease before the old one lets go, so uploads do not pause.
+**Fix.** A follower takes the lease when room is short, and the stream's pace over 10 s is under half of the best that it has seen since it last had its turn. So each tries once for each slowdown, and one that
+does better keeps it. The new holder takes the lease before the old one lets go, so uploads do not pause. An independent check found that nobody relieved the only running follower. The leader then does, for ten minutes.
 
 Letting the lease go round for as long as room stays short was tried first. With a store that is slow for all, each change repeated the uploads under way, and `SlowStoreScenarioTest` showed stalls of over a second.
 
 **Test.** `UploadLeaseTest.otherFollowerTriesOnceWhenAShortageHasHalvedThePace`. `SlowStoreScenarioTest` took the node that had uploaded most for the uploader, and now asks who holds the lease.
 
-**Cost.** When the store becomes slow for all, the lease changes hands once for each other follower. A slow path that costs less than half of the pace is not noticed.
+**Cost.** When the store becomes slow for all, the lease changes hands once for each other follower. A slow path that costs less than half of the pace is not noticed, and the leader does not step in if two followers are slow.

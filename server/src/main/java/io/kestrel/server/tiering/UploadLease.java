@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 /**
  * Decides whether this node is the one that uploads. The holder keeps the lease for as long as it answers its peers and
  * is fit to upload, whoever leads; a vacant lease goes to the first fit follower, and to the leader only if there is none.
- * The holder's own path to the store may be what is slow, so when a shortage of room has halved the stream's pace, each other follower tries once.
+ * The holder's own path to the store may be what is slow, so when a shortage of room has halved the stream's pace, each other follower tries once, or the leader if there is none.
  *
  * <p>The lease is renewed by the accounts that nodes exchange anyway, so it needs no room in the log. It is no lock: two
  * holders only do some work twice, until the one with the lower lease number hears of the other. For any thread.
@@ -25,6 +25,8 @@ public final class UploadLease {
     private static final int TIMEOUTS_UNTIL_HUNG = 1000;
 
     private static final long PACE_WINDOW_NS = TimeUnit.SECONDS.toNanos(10);
+    /** How long a leader keeps a lease that it has taken from a slow follower, before that one is tried again. */
+    private static final long RELIEF_NS = TimeUnit.MINUTES.toNanos(10);
 
     private static final int MAX_SEGMENTS_BEHIND = ColdTier.WINDOW_SEGMENTS / 4;
 
@@ -43,9 +45,10 @@ public final class UploadLease {
     private long claimDueNs = Long.MAX_VALUE;
     private long windowBeganNs;
     private long windowBeganAt;
-    /** The most that the stream has grown in one window since this node last led or held the lease. */
+    /** The most that the stream has grown in one window since this node last had its turn, or as leader left that to a follower. */
     private long bestPaceBytes;
 
+    private long relievesUntilNs = Long.MIN_VALUE;
     private boolean isHung;
     private long storedNs;
     private long keptUpNs;
@@ -86,22 +89,25 @@ public final class UploadLease {
         long nowNs = node.nowNs();
         judgeFitness(agreedEnd, storedEnd, nowNs);
         long rival = peers.furthest(Account::uploadLease);
-        boolean takesOver = hasPaceHalved(leads, rival, agreedEnd, nowNs)
-                && isFit
-                && storedEnd < agreedEnd
-                && roomIsShort.getAsBoolean();
+        boolean isHalved = hasPaceHalved(leads, rival, agreedEnd, nowNs);
         highestNumber = Math.max(highestNumber, rival);
         boolean isFirst = true;
-        boolean hasFitFollower = false;
+        int fitFollowers = 0;
         for (int id = 0; id < node.cluster().size(); id++) {
             Account peer = peers.live(id);
             if (peer != null && peer.fitToUpload()) {
                 isFirst &= isFit && (peer.leads() == leads ? node.id() < id : peer.leads());
-                hasFitFollower |= !peer.leads();
+                fitFollowers += peer.leads() ? 0 : 1;
             }
         }
+        boolean takesOver = isHalved
+                && isFit
+                && storedEnd < agreedEnd
+                && roomIsShort.getAsBoolean()
+                && (!leads || fitFollowers <= 1);
+        relievesUntilNs = takesOver && leads ? nowNs + RELIEF_NS : relievesUntilNs;
         // Uploads cost a leader cores and bandwidth. It passes them on only when the store can afford the pause.
-        boolean passesOn = leads && hasFitFollower && !roomIsShort.getAsBoolean();
+        boolean passesOn = leads && fitFollowers > 0 && !roomIsShort.getAsBoolean() && nowNs >= relievesUntilNs;
         if (number > 0 && (!isFit || rival > number || (passesOn && !isUploading.getAsBoolean()))) {
             hold(0);
         }
@@ -119,7 +125,7 @@ public final class UploadLease {
     private boolean hasPaceHalved(boolean leads, long rival, long agreedEnd, long nowNs) {
         long paceBytes = agreedEnd - windowBeganAt;
         boolean isOver = nowNs - windowBeganNs >= PACE_WINDOW_NS + timeoutsNs(node.id() * TIMEOUTS_BEFORE_CLAIM);
-        boolean watches = !leads && number == 0;
+        boolean watches = number == 0 && !(leads && rival > highestNumber && roomIsShort.getAsBoolean());
         boolean restarts = !watches || !isFit || rival <= 0 || rival > highestNumber;
         if (isOver || restarts) {
             windowBeganNs = nowNs;

@@ -167,6 +167,20 @@ class UploadLeaseTest {
     }
 
     @Test
+    void leaderRelievesTheOnlyFollowerAndDoesNotHandBackAtOnce() {
+        members.get(2).isPaused = true;
+        flow(30, 4);
+
+        flow(25, 1);
+        assertThat(members.get(0).lease.mayUpload()).isTrue();
+
+        roomIsShort = false;
+        isUploading = false;
+        flow(60, 4);
+        assertThat(uploaders()).containsExactly(0);
+    }
+
+    @Test
     void streamThatSlowsWhileRoomIsAmpleMovesNoLease() {
         roomIsShort = false;
         flow(30, 4);
