@@ -210,6 +210,13 @@ final class Disaster {
             }
         }
 
+        /** Offers that text under a number that has been used, without waiting. */
+        void sendAs(long seq, String payload) {
+            UnsafeBuffer bytes = new UnsafeBuffer(payload.getBytes(StandardCharsets.US_ASCII));
+            offered.put(seq, payload);
+            unanswered += publisher.offer(seq, bytes, 0, bytes.capacity()) == Publisher.Offer.ACCEPTED ? 1 : 0;
+        }
+
         Writer(int client) {
             program = outside.start("publisher " + client);
             Network network = program.host().networks().get();
@@ -332,6 +339,10 @@ final class Disaster {
 
     void await(String what, BooleanSupplier condition) {
         assertThat(world.runUntil(condition, 20 * World.SECOND)).as(what).isTrue();
+    }
+
+    Key key(Grant grant) {
+        return nodeKey.issue(grant);
     }
 
     Key key(Grant.Role role, int client) {

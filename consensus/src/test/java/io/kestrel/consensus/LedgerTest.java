@@ -1,6 +1,7 @@
 package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.log.Appender;
 import io.kestrel.log.Batch;
@@ -48,6 +49,24 @@ class LedgerTest {
         Ledger restored = history.replay((long) segment * GEOMETRY.segmentBytes(), Long.MAX_VALUE);
 
         assertThat(describe(restored, history)).isEqualTo(describe(history.leader, history));
+    }
+
+    @Property(tries = 200)
+    void bitThatFlipsInAClientsLineIsNeitherUsedNorWrittenDown(
+            @ForAll @IntRange(max = 2) int field, @ForAll @IntRange(max = 63) int bit) {
+        Ledger ledger = new Ledger(42, GEOMETRY);
+        Client client = ledger.setHolder(1, 1, -7, 0, 0);
+        ledger.onMessage(client, 1, 64);
+
+        switch (field) {
+            case 0 -> client.lastSeq ^= 1L << bit;
+            case 1 -> client.token ^= 1L << bit;
+            default -> client.generation ^= 1 << bit;
+        }
+
+        assertThatThrownBy(() -> ledger.client(1)).hasMessageContaining("has changed in this node's memory");
+        assertThatThrownBy(() -> ledger.writeCheckpoint(new UnsafeBuffer(new byte[1024]), 0))
+                .hasMessageContaining("has changed in this node's memory");
     }
 
     @Test
@@ -118,6 +137,37 @@ class LedgerTest {
         Ledger untouched = history.replay(0, cut);
         assertThat(describe(undone, history)).isEqualTo(describe(untouched, history));
         assertThat(describe(restored, history)).isEqualTo(describe(untouched, history));
+    }
+
+    @Test
+    void revocationFreesTheUnusedIdsOfAnEarlierReleaseUnlessThatWroteIt() {
+        TermBuffers terms = TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(4096, 4)]), 4096);
+        Ledger leader = new Ledger(42, GEOMETRY);
+        Chain chain = new Chain(GEOMETRY);
+        Appender appender = new Appender(GEOMETRY, terms, chain, leader, () -> 1L << 60, 1);
+        for (int id = 1; id <= 3; id++) {
+            int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, 1, 32));
+            appender.buffer().setMemory(payload, 32, (byte) 1);
+        }
+        appender.claim(Frame.REVOCATION, 0, 77, 0);
+        appender.claim(Frame.MESSAGE, 1, 1, 1);
+        appender.flush();
+        leader.apply(chain.batch());
+        leader.appendFence(appender, 2, -1, 0, 5);
+        while (appender.position() < GEOMETRY.segmentBytes()) {
+            leader.appendMarker(appender, 1);
+        }
+        leader.appendRevocation(appender, 78);
+        appender.flush();
+
+        Ledger restored = new Ledger(42, GEOMETRY);
+        for (long at = GEOMETRY.segmentBytes(); at < chain.position(); ) {
+            Batch batch = new Batch().wrap(terms.ring().buffer(), terms.ring().offset(at));
+            restored.apply(batch);
+            at = batch.end();
+        }
+        assertThat(List.of(leader, restored))
+                .allMatch(ledger -> ledger.client(1) != null && ledger.client(2) != null && ledger.client(3) == null);
     }
 
     @Test
@@ -219,7 +269,7 @@ class LedgerTest {
             Client client = leader.client(id);
             int dice = random.nextInt(100);
             if (dice < 3 && leader.hasRoomForRevocation(true)) {
-                leader.onRevocation(firstLiveKey, appender.claim(Frame.REVOCATION, 0, firstLiveKey, 0));
+                leader.appendRevocation(appender, firstLiveKey);
                 everRevoked.add(firstLiveKey++);
             } else if (dice < 4 && client != null) {
                 long seq = client.lastSeq() + 1;
@@ -245,7 +295,7 @@ class LedgerTest {
             } else if (freesIds) {
                 appendToFree(appender, random, id);
             } else if (dice < 22 && leader.hasRoomForRevocation(true)) {
-                leader.onRevocation(word, appender.claim(Frame.REVOCATION, 0, word, 0));
+                leader.appendRevocation(appender, word);
                 everRevoked.add(word);
             } else if (dice < 30) {
                 leader.appendFence(appender, id, word, 0, 1);
