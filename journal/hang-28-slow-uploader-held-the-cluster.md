@@ -13,4 +13,4 @@ Letting the lease go round for as long as room stays short was tried first. With
 
 **Test.** `UploadLeaseTest.otherFollowerTriesOnceWhenAShortageHasHalvedThePace`. `SlowStoreScenarioTest` took the node that had uploaded most for the uploader, and now asks who holds the lease.
 
-**Cost.** When the store becomes slow for all, the lease changes hands once for each other follower. A slow path that costs less than half of the pace is not noticed, and the leader does not step in if two followers are slow.
+**Cost.** When the store becomes slow for all, the lease changes hands once for each other follower. A slow path that costs less than half of the pace is not noticed, nor one on a stream of under two segments in 10 s, and the leader does not step in if two followers are slow.

@@ -249,10 +249,11 @@ class SlowStoreScenarioTest {
     }
 
     private Member leaseHolder() {
-        return stage.venue.members.stream()
+        List<Member> holders = stage.venue.members.stream()
                 .filter(member -> member.count(Counter.UPLOAD_LEASE_HELD) > 0)
-                .findAny()
-                .orElseThrow();
+                .toList();
+        assertThat(holders).hasSize(1);
+        return holders.getFirst();
     }
 
     private static long uploads(Member member) {

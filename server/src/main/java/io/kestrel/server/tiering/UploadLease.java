@@ -100,11 +100,10 @@ public final class UploadLease {
                 fitFollowers += peer.leads() ? 0 : 1;
             }
         }
-        boolean takesOver = isHalved
-                && isFit
-                && storedEnd < agreedEnd
-                && roomIsShort.getAsBoolean()
-                && (!leads || fitFollowers <= 1);
+        // A node that is slow to find what its peers have stored would do no better.
+        boolean isInStep = isFit && storedEnd + node.geometry().segmentBytes() >= peers.storedEnd();
+        boolean isHeldUp = isHalved && storedEnd < agreedEnd && roomIsShort.getAsBoolean();
+        boolean takesOver = isHeldUp && isInStep && (!leads || fitFollowers <= 1);
         relievesUntilNs = takesOver && leads ? nowNs + RELIEF_NS : relievesUntilNs;
         // Uploads cost a leader cores and bandwidth. It passes them on only when the store can afford the pause.
         boolean passesOn = leads && fitFollowers > 0 && !roomIsShort.getAsBoolean() && nowNs >= relievesUntilNs;
