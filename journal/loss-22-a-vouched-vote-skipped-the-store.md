@@ -8,7 +8,10 @@
 
 **Fix.** A vote says whether its standing rests on the operator's word. If such a voter has not heard of a comparison since its host booted, the winner owes one.
 
-**Test.** `ColdCheckTest.voteThatRestsOnTheOperatorsWordMakesTheWinnerCompare`.
+**A second way.** An independent check woke a suspended leader beside such a copy, which followed it with no election at all. A vouched node that owes the comparison now follows only a leader that it has voted for, that
+owes it too, or that a majority has confirmed since. Any other leader gives up within four timeouts, and there is an election.
+
+**Test.** `ColdCheckTest.voteThatRestsOnTheOperatorsWordMakesTheWinnerCompare`, and the two after it. The model has neither way.
 
 **Cost.** One byte in `Vote`. With the store down, `--trust-disk` may need `--skip-cold-check` too, as it already did when the vouched node won.
 

@@ -149,6 +149,41 @@ class ColdCheckTest extends LossScenario {
         cluster.await("a node stops", () -> cluster.sites.stream().anyMatch(site -> site.lastWords != null));
     }
 
+    @Test
+    void leaderThatWakesBesideAVouchedOldCopyIsFoundOut() {
+        begin(1, true);
+        Site woken = leader();
+        Site vouched = site((woken.id + 1) % 3);
+        List<Site> others = cluster.sites.stream().filter(site -> site != woken).toList();
+        Folder old = vouched.backUp();
+        others.forEach(other -> cluster.fabric.cut(other.host, woken.host));
+        woken.hold("", 4 * SECOND);
+        writer.publish(300).program.kill();
+        cluster.world.runFor(SECOND);
+        others.forEach(Site::wipe);
+        vouched.comeBackWith(old);
+        vouched.start(cluster.cluster, StartMode.TRUST_DISK);
+        others.forEach(other -> cluster.fabric.mend(other.host, woken.host));
+
+        cluster.await("a node stops", () -> cluster.sites.stream().anyMatch(site -> site.lastWords != null));
+    }
+
+    @Test
+    void vouchedNodeFollowsALeaderThatHasAMajorityWithoutItThoughTheStoreIsOut() {
+        begin(1, true);
+        Site led = leader();
+        Site vouched = site((led.id + 1) % 3);
+        cluster.bucket.trouble(_ -> true, 1, 0);
+        vouched.comeBackWith(vouched.backUp());
+        vouched.start(cluster.cluster, StartMode.TRUST_DISK);
+        cluster.world.runFor(SECOND / 2);
+
+        site((led.id + 2) % 3).kill();
+
+        assertThat(writer.publish(10).failures).isEmpty();
+        assertThat(leader()).isSameAs(led);
+    }
+
     /** For all that the follower can tell, it is looking at a bare mount point. */
     @Test
     void followerThatFindsTheStoreEmptyClearsNothingForItsLeader() {

@@ -86,6 +86,12 @@ final class Core implements Worker, Election.Member {
     private long leaderlessSinceNs;
     private long vitalsDueNs = Long.MIN_VALUE;
     private int dataReceived;
+    /** The latest in which this process has granted a vote. */
+    private int votedEpoch;
+
+    private int firstHeardEpoch;
+    /** By the clock of that epoch's leader. */
+    private long firstHeartbeatNs;
     /** Of this epoch's voters in good standing: whether any has yet to hear that the log was compared with the cold tier. */
     private boolean voterOwesComparison;
     /** And whether such a one has only the operator's word for its disk. */
@@ -222,6 +228,7 @@ final class Core implements Worker, Election.Member {
 
     @Override
     public void send(int to, Vote vote) {
+        votedEpoch = vote.granted() && vote.round() != Canvass.Round.TRIAL ? vote.epoch() : votedEpoch;
         peers.send(to, vote, parts.coldTierCheck.isOwed(), election.vouching() != Vouching.NONE);
     }
 
@@ -387,6 +394,9 @@ final class Core implements Worker, Election.Member {
     private boolean onLeaderMessage(int type, int sender) {
         if (type == HeartbeatDecoder.TEMPLATE_ID && wire.read(heartbeat)) {
             if (follower == null || sender != election.leader()) {
+                if (!mayFollow()) {
+                    return true;
+                }
                 election.onLeader(sender, nowNs);
                 follower = new Follower(node, parts, peers, election, catchUp);
             }
@@ -409,6 +419,24 @@ final class Core implements Worker, Election.Member {
             }
         }
         return true;
+    }
+
+    /**
+     * A node that has only the operator's word for its disk could give a deposed leader a majority again, and with no election
+     * nobody would compare with the cold tier. So it follows a leader that it has voted for, that owes the comparison, or that a
+     * majority has confirmed since this node first heard it. Any other soon gives up, and an election follows.
+     */
+    private boolean mayFollow() {
+        if (firstHeardEpoch != election.epoch()) {
+            firstHeardEpoch = election.epoch();
+            firstHeartbeatNs = heartbeat.timeNs();
+        }
+        long confirmedNs = heartbeat.timeNs() + heartbeat.currentForNs() - SharedStream.leaseNs(node.settings());
+        return election.vouching() != Vouching.UNNUMBERED
+                || !parts.coldTierCheck.isOwed()
+                || votedEpoch == election.epoch()
+                || heartbeat.owesComparison() != 0
+                || (heartbeat.currentForNs() > 0 && confirmedNs > firstHeartbeatNs);
     }
 
     private boolean onCanvass() {
