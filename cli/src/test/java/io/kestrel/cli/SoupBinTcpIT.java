@@ -11,6 +11,7 @@ import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.From;
 import io.kestrel.soupbintcp.Users;
+import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.File;
@@ -168,6 +169,69 @@ class SoupBinTcpIT {
             assertThat(reader.awaitEnd().received).isEmpty();
         }
         assertThat(cluster.replay("--client=9", "--client=10")).isEmpty();
+    }
+
+    @Test
+    void aPublisherMaySendALargeBatchBeforeItReadsAnyAnswer() throws IOException {
+        addUser("batch", "--role=publish", "--client=50");
+        int messages = 60_000;
+        int packetBytes = 200;
+        ByteBuffer batch = ByteBuffer.allocate(messages * (2 + packetBytes));
+        for (long seq = 1; seq <= messages; seq++) {
+            batch.putShort((short) packetBytes).put((byte) 'U').putLong(seq).put(new byte[packetBytes - 9]);
+        }
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {
+            socket.setSoTimeout((int) Run.PATIENCE.toMillis());
+            DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+            socket.getOutputStream().write(loginRequest("batch", "50"));
+
+            socket.getOutputStream().write(batch.array());
+
+            for (long seq = 1; seq <= messages; ) {
+                ByteBuffer packet = ByteBuffer.wrap(in.readNBytes(in.readUnsignedShort()));
+                if (packet.get() == 'S') {
+                    assertThat(packet.getLong()).isEqualTo(seq++);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aReaderGetsWhatItsRelayHoldsLongAfterTheNodesHaveStopped() throws IOException, InterruptedException {
+        int messages = 300;
+        try (Socket socket = new Socket()) {
+            socket.setReceiveBufferSize(16 << 10);
+            socket.setSoTimeout((int) Run.PATIENCE.toMillis());
+            socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1));
+            DataInputStream in = new DataInputStream(socket.getInputStream());
+            DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+            out.writeUTF("L" + String.format(Locale.ROOT, "%-6s%-10s%10s%20d", "feed", PASSWORDS.get("feed"), "", 0));
+            assertThat(nextPacket(in)).startsWith("A");
+            long first = cluster.publish(42, ("x".repeat(5_000) + "\n").repeat(messages));
+            out.writeUTF("R");
+            cluster.replay("--via=udp", "--client=0", "--relay=127.0.0.1:" + port);
+            signalNodes("STOP");
+            try {
+                // Longer than a ticket lasts.
+                for (int second = 0; second < 18; second++) {
+                    out.writeUTF("R");
+                    Thread.sleep(1000);
+                }
+
+                for (int got = 0, heartbeats = 0; got < messages; ) {
+                    String packet = nextPacket(in);
+                    got += packet.startsWith("S") ? 1 : 0;
+                    heartbeats += packet.startsWith("H") ? 1 : 0;
+                    assertThat(heartbeats)
+                            .as("heartbeats after %d messages from %d", got, first)
+                            .isLessThan(60);
+                    out.writeUTF("R");
+                }
+            } finally {
+                signalNodes("CONT");
+            }
+        }
+        cluster.awaitHealthy();
     }
 
     @Test
