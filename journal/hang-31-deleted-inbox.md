@@ -11,3 +11,6 @@
 **Test.** `InboxTest.socketThatIsRemovedIsMadeAgain`; `HostileTest.publisherThatInsistsOnSharedMemoryOffersAgainAfterAFailure`, now also with no inbox.
 
 **Cost.** Five calls of `stat` a second for each lane, and a few a second for each node that a `Via.SHM` client cannot reach.
+
+**After the fix.** A further independent check removed the whole folder, which was then made again without the gateways' group. A process now makes it with the group and mode that it last saw
+(`HostMemoryTest.aFolderThatIsMadeAgainIsSharedAsItWas`). That takes some 25 more calls of `stat` a second for each lane.

@@ -131,12 +131,17 @@ public final class HostMemory implements Memory {
 
     @Override
     public Inbox openInbox(String name, int bytes) {
-        return new SocketInbox(() -> listen(name), () -> Files.notExists(path(name)), () -> remove(name), bytes);
+        return new SocketInbox(() -> listen(name), () -> isGone(name), () -> remove(name), bytes);
     }
 
     @Override
     public boolean hasInbox(String name) {
         return isTrusted() && Files.exists(path(name));
+    }
+
+    private boolean isGone(String name) {
+        folder.noteSharing();
+        return Files.notExists(path(name));
     }
 
     private int listen(String name) {

@@ -21,17 +21,35 @@ import java.util.stream.IntStream;
  * trusted if it is this user's, or if its owner has shared it with one of this user's groups. Only the owner writes
  * there: whoever could would be able to replace any file.
  */
-record SharedFolder(Path path) {
+final class SharedFolder {
     private static final int GROUP_READS = 0b000_100_000;
     private static final int GROUP_WRITES = 0b000_010_000;
     private static final int OTHERS_WRITE = 0b000_000_010;
+    private static final int PERMISSIONS = 0b111_111_111_111;
     private static final int ROOT = 0;
     private static final int MAX_GROUPS = 65_536;
     private static final LibcFunction GETEUID = LibcFunction.named("geteuid");
     private static final LibcFunction GETEGID = LibcFunction.named("getegid");
     private static final LibcFunction GETGROUPS = LibcFunction.named("getgroups");
 
+    private record Sharing(int group, int mode) {}
+
+    private final Path path;
+    /** How the folder was last seen to be shared, for when it must be made again; null if it has not been seen. */
+    private volatile Sharing sharing;
+
+    SharedFolder(Path path) {
+        this.path = path;
+    }
+
+    Path path() {
+        return path;
+    }
+
     void makeOrRefuse() throws IOException {
+        if (sharing != null && !Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+            remake(sharing);
+        }
         if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
             Files.createDirectories(
                     path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -47,6 +65,18 @@ record SharedFolder(Path path) {
         }
         if ((attribute("mode") & GROUP_WRITES) != 0) {
             Files.setAttribute(path, "unix:mode", attribute("mode") & ~GROUP_WRITES);
+        }
+        noteSharing();
+    }
+
+    /** The owner may share the folder, or stop sharing it, at any time. */
+    void noteSharing() {
+        try {
+            int mode = attribute("mode") & PERMISSIONS & ~GROUP_WRITES;
+            sharing =
+                    isTrusted() && attribute("uid") == GETEUID.call(0) ? new Sharing(attribute("gid"), mode) : sharing;
+        } catch (IOException e) {
+            // It is gone, and what was last seen stands.
         }
     }
 
@@ -86,6 +116,20 @@ record SharedFolder(Path path) {
             Files.setPosixFilePermissions(file, filePermissions());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot set the permissions of " + file + ": " + e, e);
+        }
+    }
+
+    /** It gets its name last, or another process could make files in it that the group cannot use. */
+    private void remake(Sharing as) throws IOException {
+        Path draft = Files.createTempDirectory(
+                Files.createDirectories(path.toAbsolutePath().getParent()), "kestrel-");
+        try {
+            Files.setAttribute(draft, "unix:gid", as.group);
+            Files.setAttribute(draft, "unix:mode", as.mode);
+            Files.move(draft, path);
+        } catch (IOException e) {
+            // Another process was first, or this user may not give it that group. The caller sees to both.
+            Files.delete(draft);
         }
     }
 

@@ -116,6 +116,20 @@ class HostMemoryTest {
     }
 
     @Test
+    void aFolderThatIsMadeAgainIsSharedAsItWas() throws IOException {
+        HostMemory memory = memory();
+        memory.makeFolder();
+        Files.setAttribute(folder(), "unix:mode", 0b010_111_101_000);
+        memory.makeFolder();
+        Files.delete(folder());
+
+        memory.create("witness", 64).close();
+
+        assertThat((Integer) Files.getAttribute(folder(), "unix:mode") & 0xFFF).isEqualTo(0b010_111_101_000);
+        assertThat(permissions(folder().resolve("witness"))).isEqualTo("rw-r-----");
+    }
+
+    @Test
     void aFileThatAnotherUserLeftIsNotMapped() throws IOException {
         assumeTrue(Files.getAttribute(parent, "unix:uid").equals(0), "only root can give a file away");
         memory().create("witness", 64).close();
