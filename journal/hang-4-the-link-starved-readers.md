@@ -10,6 +10,7 @@
 
 - Once cuts have taken three quarters of what the waiting traffic had, and the queue is still there, that traffic is paused. A queue of the node's own then drains. Delay that does not is ignored for 30 s,
   and the cuts are undone (`ForeignDelay`). Delay that comes and goes would pass that trial, so cuts are also undone when a queue has come back three times, each at a lower rate.
+- An independent check found that 15% of random loss starved readers in the same way. Loss that is still there at a third of the rate is now tolerated for 30 s (`ForeignLoss`).
 - A capacity that was found only once is probed again four times as fast, as one queue may have had any cause.
 - A reader says when it has been away from its socket, and such an answer times no round trip, as in Karn's algorithm.
 - The time that a datagram takes to send is no longer worked out from a rate that has been cut. At the floor that came to 30 ms, and hid the delay from the trial.

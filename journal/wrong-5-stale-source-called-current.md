@@ -28,3 +28,6 @@ turns it into the time of its own last report or demand that had been answered b
 **Test.** The four tests of `CurrentSourceTest` with a source that has just been cut off or deposed. The simulator holds every live reader of every run to it.
 
 **Cost.** A live start and `messageCount` take about three heartbeats, and 40 ms for each relay. Heartbeats are at most 50 ms apart. 16 more bytes in a `Heartbeat`, and 2 in an `Offer`.
+
+**A repair.** An independent check found that a follower whose reports were lost stayed current, but could confirm nothing, so live starts on its host failed. It now gets no lease, and a subscriber
+asks elsewhere after half a second without a confirmation in shared memory (`liveStartDoesNotWaitForAFollowerWhoseReportsAreLost`).

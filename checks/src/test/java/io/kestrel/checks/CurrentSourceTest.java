@@ -477,6 +477,42 @@ class CurrentSourceTest implements Subscriber.Handler {
     }
 
     @Test
+    void catchUpGoesBackToAFollowerThatWasSlowOnlyForAWhile() {
+        int away = (follower + 1) % Rig.NODES;
+        rig.programs[away].kill();
+        sender.publish(3000);
+        rig.drives.get(follower).slowReadsBy(300 * MS);
+        rig.drives.get(rig.leader()).slowReadsBy(200 * MS);
+        rig.world.after(7 * SECOND, () -> rig.drives.get(follower).slowReadsBy(0));
+        for (int i = 0; i < 40_000; i++) {
+            rig.world.after(MS * i, sender::offer);
+        }
+
+        rig.start(away);
+
+        assertThat(rig.world.runUntil(
+                        () -> rig.nodes[away].state().commit()
+                                > rig.nodes[rig.leader()].state().commit() - 50_000,
+                        35 * SECOND))
+                .isTrue();
+    }
+
+    @Test
+    void liveStartDoesNotWaitForAFollowerWhoseReportsAreLost() {
+        rig.world.runFor(SECOND);
+        rig.fabric.cut(followerHost, rig.hosts.get(rig.leader()));
+
+        Subscriber subscriber = subscribe(
+                followerHost,
+                From.LIVE,
+                Via.AUTO,
+                rig.cluster.feedAddress(follower),
+                rig.cluster.feedAddress((follower + 1) % Rig.NODES));
+
+        assertThat(rig.world.runUntil(subscriber::isLocated, 400 * MS)).isTrue();
+    }
+
+    @Test
     void startPastTheEndIsRefusedThoughTheSourceTrailsAMovingStream() {
         Machine far = rig.fabric.addMachine();
         rig.hosts.forEach(node -> {

@@ -94,6 +94,23 @@ class IdleLinkTest implements Subscriber.Handler {
     }
 
     @Test
+    void orWhenItLosesManyDatagramsAtRandom() {
+        Machine host = rig.hosts.get(follower);
+        rig.fabric.cut(host, audience);
+        rig.tap(datagram -> {
+            if (isOn(host, datagram.from()) && isOn(audience, datagram.to()) && !rig.world.chance(0.15)) {
+                rig.fabric.deliver(datagram, 50_000);
+            }
+        });
+        subscribe(follower, 6);
+
+        rig.world.runFor(10 * SECOND);
+
+        assertThat(subscribers.stream().map(subscriber -> end() - subscriber.position()))
+                .allMatch(bytes -> bytes < 1_000_000);
+    }
+
+    @Test
     void queueOnTheWayIntoTheLeaderStarvesNoReaderOfAFollower() {
         subscribe(follower, 1);
         rig.world.runFor(SECOND);
@@ -199,13 +216,16 @@ class IdleLinkTest implements Subscriber.Handler {
         }
     }
 
+    private static boolean isOn(Machine host, long address) {
+        return Address.ip(address) == Address.ip(host.address(0));
+    }
+
     /** However little is sent. The datagrams from one socket keep their order. */
     private void delay(Machine from, Machine to, LongSupplier delayNs) {
         Map<Long, Long> arrivalsNs = new HashMap<>();
         rig.fabric.cut(from, to);
         rig.tap(datagram -> {
-            if (Address.ip(datagram.from()) == Address.ip(from.address(0))
-                    && Address.ip(datagram.to()) == Address.ip(to.address(0))) {
+            if (isOn(from, datagram.from()) && isOn(to, datagram.to())) {
                 long nowNs = rig.world.nowNs();
                 rig.fabric.deliver(
                         datagram,

@@ -16,6 +16,7 @@ final class Scout {
     private static final long LACKING_IS_FINAL_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long MISSING_IS_FINAL_NS = TimeUnit.SECONDS.toNanos(3);
     private static final long SETTLING_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long FORGIVEN_NS = TimeUnit.SECONDS.toNanos(10);
     private static final long NEVER = Long.MAX_VALUE;
 
     /** In order of preference. */
@@ -75,12 +76,16 @@ final class Scout {
         active.crowdedUntilNs = avoidsCrowds && lag.isStranded() ? NEVER : Long.MIN_VALUE;
     }
 
-    /** The active source is too slow. Any other is tried, unless it has been found to be no faster. */
+    /** The active source is too slow. Any other is tried, unless it has lately been found to be no faster. */
     void onTooSlow(long bytesPerSecond) {
         for (Source source : sources) {
             boolean wasFaster = source.slowBytesPerSecond > bytesPerSecond + bytesPerSecond / 4;
-            source.slowBytesPerSecond = source == active ? bytesPerSecond : wasFaster ? -1 : source.slowBytesPerSecond;
+            if (wasFaster || nowNs - source.foundSlowNs > FORGIVEN_NS) {
+                source.slowBytesPerSecond = -1;
+            }
         }
+        active.slowBytesPerSecond = bytesPerSecond;
+        active.foundSlowNs = nowNs;
     }
 
     /** A source could not answer the search. Returns true if every node that might has long said that the place is missing. */

@@ -78,6 +78,8 @@ final class Source {
     /** What it supplied in a second, when that was too little to gain on the stream; negative unless it has been found so. */
     long slowBytesPerSecond = -1;
 
+    long foundSlowNs;
+
     /** It could not answer the present search, and is not asked again until the others have failed too. */
     boolean hasDeclined;
 

@@ -42,6 +42,9 @@ public final class Subscriber implements AutoCloseable {
     /** A reader that comes back after such a gap must be able to change its source at once, or it would take a poll for each step. */
     private static final long LONG_GAP_NS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Several times what a live start takes. The source on this host may be cut off, and current for seconds yet. */
+    private static final long CONFIRMATION_PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final long RETURN_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long NOT_RETURNING = Long.MIN_VALUE;
 
@@ -353,7 +356,8 @@ public final class Subscriber implements AutoCloseable {
         long confirmedNs = terms.confirmedNs();
         long end = terms.confirmedEnd();
         boolean isByAnotherClock = confirmedNs > clock.nanoTime();
-        if (isByAnotherClock || !terms.isCurrent(nowNs) || !local.isOfOwnHistory()) {
+        boolean isOverdue = confirmedNs <= createdNs && nowNs - createdNs > CONFIRMATION_PATIENCE_NS;
+        if (isByAnotherClock || isOverdue || !terms.isCurrent(nowNs) || !local.isOfOwnHistory()) {
             local.closeForAWhile(nowNs);
             return 1;
         }

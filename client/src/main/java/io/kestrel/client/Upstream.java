@@ -190,7 +190,12 @@ public final class Upstream implements AutoCloseable {
 
     /** What the present source supplies is too little: tries another, even the leader, and stays with the faster. */
     public void seekFasterSource(long bytesPerSecond) {
-        scout.onTooSlow(bytesPerSecond);
+        judge().onTooSlow(bytesPerSecond);
+    }
+
+    /** The present source supplies enough, whatever it did before. */
+    public void keepSource() {
+        scout.active().slowBytesPerSecond = -1;
     }
 
     /** The ring holds everything from the start of the flow to here. */

@@ -134,6 +134,8 @@ final class CatchUp {
                 && judgedBehindBytes - behindBytes < LEAST_GAIN * copiedBytes;
         if (isSlow && node.settings().catchUpPriority()) {
             upstream.seekFasterSource((long) (1e9 * copiedBytes / (nowNs - judgedNs)));
+        } else {
+            upstream.keepSource();
         }
         judgedNs = nowNs;
         judgedEnd = replica.end();

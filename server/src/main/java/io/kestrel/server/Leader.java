@@ -337,6 +337,8 @@ final class Leader {
         for (int peer = 0; peer < node.cluster().size(); peer++) {
             if (peer != node.id()) {
                 checkWhatIsAwaitedBy(peer, nowNs);
+                // A follower whose reports are lost can confirm no live start, so its readers had better go elsewhere.
+                boolean isHeard = quorum.isHeardSince(peer, nowNs - SharedStream.leaseNs(node.settings()));
                 peers.wire
                         .begin(heartbeat)
                         .sender(node.id())
@@ -350,7 +352,7 @@ final class Leader {
                         .admitAt(quorum.admitAt(peer))
                         .reportQueueNs(reportQueuesNs[peer])
                         .receiversTimeNs(nowNs + clockOffsetsNs[peer])
-                        .currentForNs(currentForNs)
+                        .currentForNs(isHeard ? currentForNs : 0)
                         .reportEchoNs(reportTimesNs[peer])
                         .confirmedNs(confirmedNs)
                         .mayOverdraw(Wire.flag(room.mustOverdraw(peer, replica.end())))

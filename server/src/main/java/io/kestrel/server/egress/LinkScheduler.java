@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * tokens only while none before it is waiting. Each
  * also has a small floor, so that none stops.
  *
- * <p>Cuts that do not shorten the delay are undone: see {@link ForeignDelay}.
+ * <p>Cuts that do not shorten the delay are undone: see {@link ForeignDelay}, and likewise {@link ForeignLoss}.
  */
 public final class LinkScheduler {
     /** Of a datagram's Ethernet, IP and UDP headers. */
@@ -55,6 +55,7 @@ public final class LinkScheduler {
     private final ReaderDelay readers = new ReaderDelay(jitter);
     private final ForeignDelay toPeers = new ForeignDelay();
     private final ForeignDelay toReaders = new ForeignDelay();
+    private final ForeignLoss losses = new ForeignLoss();
     private final AtomicLong sentBytes = new AtomicLong();
     private final Counters counters;
     private final int datagramBytes;
@@ -223,9 +224,17 @@ public final class LinkScheduler {
                 toPeers.ownNs(peerQueueNs == NONE ? 0 : latestPeerQueueNs, nowNs),
                 toReaders.ownNs(readers.latestQueueNs(), nowNs));
         long delayNs = Math.max(peersQueueNs, readersQueueNs);
-        long queueNs = Math.max(delayNs, readers.endRound(roundPacedBytes, nowNs));
+        long lossNs = readers.endRound(roundPacedBytes, losses.toleratedShare(nowNs), nowNs);
+        long queueNs = Math.max(delayNs, lossNs);
+        double offeredBytesPerNs =
+                isNarrow && rate.limitsLive() ? rate.bytesPerNs() : Math.max(rate.bytesPerNs(), roundBytes / roundNs);
 
-        if (onTrial != null) {
+        if (lossNs > 0
+                && onTrial == null
+                && !arePublishersHeld
+                && losses.onLoss(readers.lostShare(), offeredBytesPerNs, nowNs)) {
+            rate.undoCuts();
+        } else if (onTrial != null) {
             continueTrial(onTrial == toPeers ? peersDelayNs : readersDelayNs, nowNs);
         } else {
             rate.onRound(

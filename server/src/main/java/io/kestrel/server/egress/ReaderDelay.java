@@ -38,6 +38,7 @@ public final class ReaderDelay {
     private boolean hasAnswer;
     private long spanBytes;
     private long lostBytes;
+    private double lostShare;
 
     ReaderDelay(Jitter jitter) {
         this.jitter = jitter;
@@ -77,17 +78,23 @@ public final class ReaderDelay {
         return Math.max(0, leastQueueNs);
     }
 
+    /** Of the last span that has ended. */
+    double lostShare() {
+        return lostShare;
+    }
+
     boolean hasSample() {
         return hasAnswer || leastQueueNs >= 0 || lostBytes > LOSS_SPAN_BYTES;
     }
 
     /** Returns the queue that the losses stand for, if any, of the round in which that much was sent to readers. */
-    long endRound(long sentBytes, long nowNs) {
+    long endRound(long sentBytes, double toleratedLoss, long nowNs) {
         spanBytes += sentBytes;
-        boolean isLossy = lostBytes > FULL_LOSS * Math.max(LOSS_SPAN_BYTES, spanBytes);
+        boolean isLossy = lostBytes > (FULL_LOSS + toleratedLoss) * Math.max(LOSS_SPAN_BYTES, spanBytes);
         long queueNs =
                 isLossy && reference.trouble > FULL_LOSS && nowNs < reference.losesUntilNs ? LOSS_AS_QUEUE_NS : 0;
         if (isLossy || spanBytes >= LOSS_SPAN_BYTES) {
+            lostShare = (double) lostBytes / Math.max(1, spanBytes);
             spanBytes = 0;
             lostBytes = 0;
         }
