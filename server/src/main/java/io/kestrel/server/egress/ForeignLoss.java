@@ -13,6 +13,9 @@ final class ForeignLoss {
     /** What was lost before a cut is still being repaired for a while after it. */
     private static final long REPAIRED_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
+    /** So many spans must lose at the lower rate, as one may only be a probe that has overshot. */
+    private static final int SPANS = 5;
+
     private static final long QUIET_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long LIFETIME_NS = TimeUnit.SECONDS.toNanos(30);
 
@@ -22,6 +25,7 @@ final class ForeignLoss {
     /** The highest rate in the present run of losses, or 0 if there is none. */
     private double topBytesPerNs;
 
+    private int spans;
     private long runStartNs;
     private long lastNs;
 
@@ -29,15 +33,21 @@ final class ForeignLoss {
         return nowNs < toleratedUntilNs ? MARGIN * share : 0;
     }
 
+    /** A span has passed with next to no loss, so the cuts do help. */
+    void onClearSpan() {
+        topBytesPerNs = 0;
+    }
+
     /** That share was lost at that rate. Returns true if this shows that the cuts have been of no use. */
     boolean onLoss(double lostShare, double bytesPerNs, long nowNs) {
         if (topBytesPerNs == 0 || nowNs - lastNs > QUIET_NS) {
             topBytesPerNs = 0;
             runStartNs = nowNs;
+            spans = 0;
         }
         lastNs = nowNs;
         topBytesPerNs = lostShare < MAX_SHARE ? Math.max(topBytesPerNs, bytesPerNs) : 0;
-        if (CUT_FACTOR * bytesPerNs > topBytesPerNs || nowNs - runStartNs < REPAIRED_NS) {
+        if (CUT_FACTOR * bytesPerNs > topBytesPerNs || nowNs - runStartNs < REPAIRED_NS || ++spans < SPANS) {
             return false;
         }
         share = lostShare;

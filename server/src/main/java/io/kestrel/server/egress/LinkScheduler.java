@@ -224,7 +224,7 @@ public final class LinkScheduler {
                 toPeers.ownNs(peerQueueNs == NONE ? 0 : latestPeerQueueNs, nowNs),
                 toReaders.ownNs(readers.latestQueueNs(), nowNs));
         long delayNs = Math.max(peersQueueNs, readersQueueNs);
-        long lossNs = readers.endRound(roundPacedBytes, losses.toleratedShare(nowNs), nowNs);
+        long lossNs = readers.endRound(roundPacedBytes, losses, nowNs);
         long queueNs = Math.max(delayNs, lossNs);
         double offeredBytesPerNs =
                 isNarrow && rate.limitsLive() ? rate.bytesPerNs() : Math.max(rate.bytesPerNs(), roundBytes / roundNs);

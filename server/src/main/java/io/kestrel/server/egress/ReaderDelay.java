@@ -88,13 +88,17 @@ public final class ReaderDelay {
     }
 
     /** Returns the queue that the losses stand for, if any, of the round in which that much was sent to readers. */
-    long endRound(long sentBytes, double toleratedLoss, long nowNs) {
+    long endRound(long sentBytes, ForeignLoss foreign, long nowNs) {
         spanBytes += sentBytes;
-        boolean isLossy = lostBytes > (FULL_LOSS + toleratedLoss) * Math.max(LOSS_SPAN_BYTES, spanBytes);
+        boolean isLossy =
+                lostBytes > (FULL_LOSS + foreign.toleratedShare(nowNs)) * Math.max(LOSS_SPAN_BYTES, spanBytes);
         long queueNs =
                 isLossy && reference.trouble > FULL_LOSS && nowNs < reference.losesUntilNs ? LOSS_AS_QUEUE_NS : 0;
         if (isLossy || spanBytes >= LOSS_SPAN_BYTES) {
             lostShare = (double) lostBytes / Math.max(1, spanBytes);
+            if (lostShare < FULL_LOSS / 2) {
+                foreign.onClearSpan();
+            }
             spanBytes = 0;
             lostBytes = 0;
         }
