@@ -11,3 +11,6 @@
 **Test.** `MissingOrExpiredTest.soDoesOneThatWasToldTheStartByANodeWhoseDiskHangs`.
 
 **Cost.** None.
+
+**Open.** An independent check found that a node whose reads hang, but which still sends its accounts, keeps the others from calling anything expired. Replays from the start then wait for it
+(`andOneWhoseNodeStillTellsItsPeersThatItKeepsTheStart`, expected to fail). The node should say in its account that it cannot read; that has not been tried.

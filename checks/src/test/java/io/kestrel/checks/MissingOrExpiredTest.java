@@ -220,14 +220,23 @@ class MissingOrExpiredTest {
 
     @Test
     void soDoesOneThatWasToldTheStartByANodeWhoseDiskHangs() {
+        requireReplayBesideANodeThatCannotRead(List.of("disk-notary", "disk-housekeeping"));
+    }
+
+    @KnownIssue("hang-30")
+    @Test
+    void andOneWhoseNodeStillTellsItsPeersThatItKeepsTheStart() {
+        requireReplayBesideANodeThatCannotRead(List.of("disk-housekeeping"));
+    }
+
+    private void requireReplayBesideANodeThatCannotRead(List<String> hungThreads) {
         cluster = new Disaster(1, 3, false, 5 * SECOND);
         publish();
         Site hung = cluster.sites.stream()
                 .filter(site -> site.state().role() == NodeState.Role.FOLLOWER)
                 .findFirst()
                 .orElseThrow();
-        hung.hold("disk-notary", 3600 * SECOND);
-        hung.hold("disk-housekeeping", 3600 * SECOND);
+        hungThreads.forEach(thread -> hung.hold(thread, 3600 * SECOND));
         cluster.world.runFor(20 * SECOND);
         long last = cluster.writer(2).publish(10).acknowledged.lastKey();
         // The start is found without reading the disk.

@@ -16,6 +16,9 @@ final class ForeignLoss {
     /** So many spans must lose at the lower rate, as one may only be a probe that has overshot. */
     private static final int SPANS = 5;
 
+    /** After a far greater loss, a crowd's repairs go on for seconds. */
+    private static final long OVERRUN_NS = TimeUnit.SECONDS.toNanos(5);
+
     private static final long QUIET_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long LIFETIME_NS = TimeUnit.SECONDS.toNanos(30);
 
@@ -25,6 +28,7 @@ final class ForeignLoss {
     /** The highest rate in the present run of losses, or 0 if there is none. */
     private double topBytesPerNs;
 
+    private long overrunUntilNs = Long.MIN_VALUE;
     private int spans;
     private long runStartNs;
     private long lastNs;
@@ -46,7 +50,8 @@ final class ForeignLoss {
             spans = 0;
         }
         lastNs = nowNs;
-        topBytesPerNs = lostShare < MAX_SHARE ? Math.max(topBytesPerNs, bytesPerNs) : 0;
+        overrunUntilNs = lostShare < MAX_SHARE ? overrunUntilNs : nowNs + OVERRUN_NS;
+        topBytesPerNs = nowNs >= overrunUntilNs ? Math.max(topBytesPerNs, bytesPerNs) : 0;
         if (CUT_FACTOR * bytesPerNs > topBytesPerNs || nowNs - runStartNs < REPAIRED_NS || ++spans < SPANS) {
             return false;
         }
