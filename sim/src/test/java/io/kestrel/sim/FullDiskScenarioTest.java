@@ -5,7 +5,9 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.cold.Index;
+import io.kestrel.client.Subscriber;
 import io.kestrel.log.Counter;
+import io.kestrel.log.From;
 import io.kestrel.sim.check.Holder;
 import io.kestrel.sim.world.Mark;
 import java.util.List;
@@ -182,11 +184,18 @@ class FullDiskScenarioTest {
         stage.awaitSegments(40);
         for (long segment = SEGMENT; segment < stage.leader().state().oldest(); segment += SEGMENT) {
             assertThat(stage.venue.bucket.objects()).containsKey(Index.name(segment));
+            long indexed = segment;
+            assertThat(stage.venue.bucket.objects().keySet())
+                    .anyMatch(name -> !Index.isName(name) && Index.segmentOf(name) == indexed);
         }
         assertThat(stage.venue.members)
                 .allMatch(member -> stage.venue.chronicle.end() - member.state().oldest() <= 16L * SEGMENT);
 
         stage.gateway.finish();
+        long end = stage.venue.chronicle.end();
+        Reader replay =
+                Reader.start(stage.venue, stage.venue.clientHosts.getLast(), From.START, Subscriber.Options.DEFAULTS);
+        stage.await("a replay gets to the end during the hold", () -> replay.isAlive() && replay.position() >= end);
         stage.venue.bucket.hold(_ -> false);
         stage.venue.await(
                 "expiry goes on once the hold is lifted",
