@@ -63,6 +63,8 @@ class RetentionGraceTest {
 
         cluster.sites.forEach(Site::start);
         cluster.awaitHealthy();
+        assertThat(cluster.reader(From.START).awaitOrError(Long.MAX_VALUE).error)
+                .contains("missing");
         Disaster.Reader reader = cluster.reader(From.START);
 
         cluster.await("it reads", () -> !reader.delivered.isEmpty());
