@@ -35,3 +35,7 @@ keeps more is overdue by a second. The test is `whatANodeKeptWhenItDiedIsNotCall
 **The record and the store.** An independent check found two more faults, both after `expire_by_size` had been used. One reader at a gap in the store that was on record moved the cold tier's start past the gap, and so hid the young
 messages before it. The start now passes a gap only if its age says so; otherwise that reader alone is told that it is missing. And what had gone by size before there was a store was called missing once the record was lost, in a restore, or had never
 been made, under 9013643. The store now keeps that much of the record, in its object `start`, and a store of 9013643 is taken to start where it does, as that release took it. The tests are `readerAtAGap...` and `whatWentBySize...`.
+
+An independent check of these fixes found three more. A store that took no writes failed the review at `start`, and so was neither read from its start nor expired; that write now comes last, and may fail. With no budget, files that were set aside
+shrank the limit of `expire_by_size` and never went. And a follower whose reads hung could not expire, so its claim to the old start failed every replay from the start; what a node has let go for its age has now expired whoever holds it.
+After a restart a node knows that only from its next expiry on. The tests are `storeThatTakesNoWrites...`, `filesThatWereSetAsideMakeWay...` and `peerThatCannotExpire...` in `MissingOrExpiredTest`.

@@ -46,6 +46,9 @@ public final class Retention {
 
     private static final int MAX_HEAD_START_SEGMENTS = 16;
 
+    /** The majority's time is made of accounts of different ages, and so wavers by less than this. */
+    private static final long TIME_JITTER_NS = TimeUnit.SECONDS.toNanos(1);
+
     private static final int SIGHTINGS_PER_RETENTION = 16;
 
     private static final long NEVER = Long.MAX_VALUE;
@@ -128,12 +131,16 @@ public final class Retention {
     private volatile long dueEnd;
     private volatile long outlastedEnd;
     private volatile long soonDueEnd;
+    private long agedEnd;
+    private long agedBeforeNs;
     private long furthestStored;
     private long storeWasUpNs;
     private long failures;
     private long firstFailureNs = NEVER;
     private long lastFailureNs;
     private long usableBytes;
+    /** What the log and the files that were set aside may fill between them. */
+    private long diskBytes;
     /**
      * A node with a cold tier whose budget has been lowered may go on using this much, which shrinks as it recycles.
      * Otherwise it would take nothing until it had looked for all its surplus in the store, which can take minutes.
@@ -177,9 +184,7 @@ public final class Retention {
     public long sizeLimitBytes() {
         return !policy.expireBySize()
                 ? NEVER
-                : policy.budgetBytes() == NEVER
-                        ? capacityBytes - capacityBytes / RESERVE_DIVISOR
-                        : policy.budgetBytes();
+                : policy.budgetBytes() == NEVER ? diskBytes - diskBytes / RESERVE_DIVISOR : policy.budgetBytes();
     }
 
     /** For any thread: where the log fills the disk or the budget, as long as nothing more expires. */
@@ -208,6 +213,11 @@ public final class Retention {
     /** For any thread: this process has itself known all before this to be committed for a whole retention, whatever any wall clock says. */
     public long outlastedEnd() {
         return outlastedEnd;
+    }
+
+    /** This process has let all before this go for its age, and a majority's clocks and settings have not gone back on that. */
+    public long agedEnd() {
+        return agedEnd > 0 && keepsFromNs() > agedBeforeNs - TIME_JITTER_NS ? agedEnd : 0;
     }
 
     /** For any thread: the cold tier is so far behind that publishers are held to its speed. */
@@ -247,6 +257,8 @@ public final class Retention {
         if (expires) {
             segments.expireBefore(next, resets);
             recycledNs.add(nowNs);
+            agedEnd = makesRoom ? agedEnd : next;
+            agedBeforeNs = makesRoom ? agedBeforeNs : keepsFromNs();
         }
         while (recycledNs.size() > MAX_HEAD_START_SEGMENTS
                 || (!recycledNs.isEmpty() && nowNs - recycledNs.getFirst() > HEAD_START_NS)) {
@@ -255,7 +267,7 @@ public final class Retention {
         soonDueEnd = segments.oldest() + bytes(recycledNs.size());
         long wantedBytes = filesEnd - segments.oldest();
         boolean isOverBudget = policy.expireBySize()
-                && (wantedBytes + segments.aside().bytesBefore(NEVER) > policy.budgetBytes()
+                && (wantedBytes + segments.aside().bytesBefore(NEVER) > sizeLimitBytes()
                         || wantedBytes > capacityBytes);
         return releaseSetAside(isOverBudget, settled, resets) || expires;
     }
@@ -368,6 +380,7 @@ public final class Retention {
         long reachable = Math.max(
                 0, segments.fileBytes() + replacedBytes + segments.disk().freeBytes() - bytes(1));
         usableBytes = policy.expireBySize() ? reachable : Math.clamp(policy.budgetBytes() - asideBytes, 0, reachable);
+        diskBytes = geometry.segmentStart(reachable + asideBytes);
         graceBytes = Math.min(graceBytes, filesEnd(durable) - segments.oldest());
         capacityBytes = geometry.segmentStart(Math.max(usableBytes, Math.min(graceBytes, reachable) - asideBytes));
         // What has just been found in the store is as good as gone, so a late review refuses nothing.

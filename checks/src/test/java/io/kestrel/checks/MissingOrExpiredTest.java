@@ -111,11 +111,7 @@ class MissingOrExpiredTest {
         cluster.sites.forEach(site -> restart(site, Long.MAX_VALUE, true));
         cluster.sites.forEach(site -> site.drive.fill(20L * SEGMENT));
 
-        Disaster.Writer writer = cluster.writer(1);
-        for (int i = 0; i < 30; i++) {
-            acknowledged = writer.publish(100).acknowledged;
-            cluster.world.runFor(50 * MS);
-        }
+        publishSlowly(1);
 
         assertThat(acknowledged).hasSize(3000);
         assertThat(cluster.sites).allMatch(site -> site.state().oldest() < acknowledged.lastKey() - 8L * SEGMENT);
@@ -188,6 +184,45 @@ class MissingOrExpiredTest {
         assertThat(read(From.START, feeds(0)).error != null)
                 .as("it is an error")
                 .isEqualTo(segments > 12);
+    }
+
+    @Test
+    void storeThatTakesNoWritesStillExpiresAfterARestart() {
+        cluster = new Disaster(1, 3, true, 10 * SECOND);
+        publish();
+        cluster.world.runFor(8 * SECOND);
+        long later = cluster.writer(2).publish(3000).acknowledged.firstKey() / SEGMENT * SEGMENT + SEGMENT;
+        cluster.await("some has expired", () -> !cluster.bucket.objects().containsKey(Index.name(0)));
+        cluster.bucket.objects().remove("start");
+        cluster.bucket.fill();
+
+        restartAllAsFounded();
+
+        assertThat(cluster.bucket.objects()).containsKey(Index.name(later));
+        cluster.await("more has expired", () -> !cluster.bucket.objects().containsKey(Index.name(later)));
+    }
+
+    @Test
+    void filesThatWereSetAsideMakeWayUnderExpiryBySizeWithoutABudget() {
+        expiryBySizeWithoutABudgetKeepsWhatTheDiskHolds();
+        Site away = cluster.sites.getLast();
+        away.kill();
+        publishSlowly(2);
+        restart(away, Long.MAX_VALUE, true);
+
+        publishSlowly(3);
+
+        assertThat(away.drive.folder().names()).noneMatch(name -> name.endsWith(".aside"));
+    }
+
+    @Test
+    void peerThatCannotExpireDoesNotMakeWhatIsTooOldMissing() {
+        cluster = new Disaster(1, 3, false, 2 * SECOND);
+        cluster.sites.getLast().hold("disk-housekeeping", 3600 * SECOND);
+        publish();
+        cluster.world.runFor(3 * SECOND);
+
+        assertThat(read(From.START, feeds(0, 1)).error).isNull();
     }
 
     @Test
@@ -474,6 +509,14 @@ class MissingOrExpiredTest {
     private void restartAllAsFounded() {
         cluster.sites.forEach(Site::start);
         cluster.awaitHealthy();
+    }
+
+    private void publishSlowly(int client) {
+        Disaster.Writer writer = cluster.writer(client);
+        for (int i = 0; i < 30; i++) {
+            acknowledged = writer.publish(100).acknowledged;
+            cluster.world.runFor(50 * MS);
+        }
     }
 
     private void publishWithColdTier() {

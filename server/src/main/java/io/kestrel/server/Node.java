@@ -275,6 +275,7 @@ public final class Node implements AutoCloseable {
                 storage.guard.record();
             }
             grace.review();
+            archives.setAgedEnd(retention.agedEnd());
             archives.reviewSizeLimits(retention.sizeLimitBytes(), sizeLimits);
         };
         reviewRecords.run();

@@ -68,6 +68,9 @@ public final class ColdTierJanitor {
     /** All before this is too old to keep, though the store may still have some of it. */
     private long agedEnd;
 
+    /** What the store's object said; negative until it has been read. */
+    private long storedStart = -1;
+
     private boolean hasSharedStart;
 
     private long repaired = -1;
@@ -145,8 +148,9 @@ public final class ColdTierJanitor {
         long oldest = segments.oldest();
         List<String> names = cold.oldestNames(NAMES_PER_SWEEP);
         long first = ColdReader.firstIn(names);
-        if (first > 0 && first != Long.MAX_VALUE && !hasSharedStart) {
-            shareStart(first);
+        boolean startsLate = first > 0 && first != Long.MAX_VALUE;
+        if (startsLate && storedStart < 0) {
+            readStart(first);
         }
         passGap(tier.takeMissed(), first, oldest);
         if (segments.expiry().end() < Math.min(first, oldest)) {
@@ -156,6 +160,9 @@ public final class ColdTierJanitor {
         tier.setStart(start(first, oldest));
         long limit = Math.min(oldest, parts.peers().oldest());
         boolean deleted = first < limit && expire(names, limit);
+        if (startsLate && !hasSharedStart) {
+            shareStart(first);
+        }
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
         reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
         return deleted;
@@ -166,16 +173,24 @@ public final class ColdTierJanitor {
      * that much of the record of expiry, for when every disk is lost.
      */
     private void shareStart(long first) {
-        boolean isThere = store.get(START, 0, stride, 2 * Long.BYTES) == 2 * Long.BYTES;
-        long stored = isThere && stride.getLong(0) == ~stride.getLong(Long.BYTES) ? stride.getLong(0) : 0;
-        segments.expiry().extendTo(Math.min(stored, first));
         long known = Math.min(segments.expiry().end(), first);
-        if (stored < known) {
-            stride.putLong(0, known);
-            stride.putLong(Long.BYTES, ~known);
-            store.put(START, stride, 2 * Long.BYTES);
+        try {
+            if (storedStart < known) {
+                stride.putLong(0, known);
+                stride.putLong(Long.BYTES, ~known);
+                store.put(START, stride, 2 * Long.BYTES);
+            }
+            hasSharedStart = known > 0;
+        } catch (UncheckedIOException e) {
+            // A store that is full must still be read and expired.
+            LOG.debug("The object {} will be written later: {}", START, e.getMessage());
         }
-        hasSharedStart = known > 0;
+    }
+
+    private void readStart(long first) {
+        boolean isThere = store.get(START, 0, stride, 2 * Long.BYTES) == 2 * Long.BYTES;
+        storedStart = isThere && stride.getLong(0) == ~stride.getLong(Long.BYTES) ? stride.getLong(0) : 0;
+        segments.expiry().extendTo(Math.min(storedStart, first));
     }
 
     /** That the store lacks something does not show that it has expired, so the start never passes the record of expiry. */

@@ -27,6 +27,7 @@ public final class PeerArchives {
 
     private final long startedNs;
 
+    private volatile long agedEnd;
     private volatile long retentionInForceNs = Long.MAX_VALUE;
 
     public PeerArchives(Context node) {
@@ -87,6 +88,11 @@ public final class PeerArchives {
     /** How much longer than that this node keeps the stream for now: see {@link RetentionGrace}. */
     public long graceNs() {
         return retentionInForceNs - node.settings().retentionNs();
+    }
+
+    /** From {@link io.kestrel.archive.Retention#agedEnd}. */
+    public void setAgedEnd(long position) {
+        agedEnd = position;
     }
 
     void setRetentionInForce(long retentionNs) {
@@ -187,10 +193,16 @@ public final class PeerArchives {
                     ? 0
                     : end;
         }
+        // What is too old has expired whoever still holds it: that node may be unable to read it, and so to let it go.
+        long aged = Math.min(agedEnd, Math.min(recordedEnd, oldest));
+        end = Math.max(end, aged);
         boolean isTooSoon = answering < accounts.length && node.nowNs() - startedNs < silenceNs();
         // Age is judged by a majority's clocks and settings, but size by each node alone.
         boolean needsMajority = recordedEnd < oldest || node.settings().expireBySize();
-        return oldest > 0 && (isTooSoon || doubtedFrom < end || (needsMajority && answering <= accounts.length / 2))
+        return oldest > 0
+                        && (isTooSoon
+                                || Math.max(doubtedFrom, aged) < end
+                                || (needsMajority && answering <= accounts.length / 2))
                 ? -1
                 : end;
     }

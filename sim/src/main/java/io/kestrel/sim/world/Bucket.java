@@ -45,6 +45,7 @@ public final class Bucket {
     private long slownessNs;
     private double damagedUploads;
     private boolean isMounted;
+    private boolean isFull;
     private Sharing sharing;
     private long bytesPerSecond;
     /** When each direction has carried all that is waiting for it. */
@@ -82,6 +83,11 @@ public final class Bucket {
     public void unmount(Predicate<Machine> hosts) {
         mount();
         isUnmounted = hosts;
+    }
+
+    /** From now on it takes no writes, as at its quota. */
+    public void fill() {
+        isFull = true;
     }
 
     /** Objects of those names can never be deleted. */
@@ -124,6 +130,9 @@ public final class Bucket {
         @Override
         public void put(String name, UnsafeBuffer from, int length) {
             step();
+            if (isFull) {
+                throw new UncheckedIOException("the store is full", new IOException());
+            }
             byte[] bytes = new byte[length];
             from.getBytes(0, bytes);
             if (name.endsWith(".zst")
