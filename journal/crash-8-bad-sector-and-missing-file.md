@@ -9,7 +9,7 @@
 **Fix.** A missing expired file is passed over. A block that fails five reads counts as damage (`BadSectors`), for which the witness and the peers already answer. If no block of a read
 succeeds, or neither slot of a small file is sound, the start still fails: an unreadable file is not an absent one.
 
-An independent check found that a bad block among old seals was never mended, as their review stopped at it. Its records now count as damaged, also when the block is written afresh for a new seal, and are fetched from the peers.
+An independent check found that a bad block among old seals was never mended, as their review stopped at it. Its records now count as damaged, also when the block is written afresh for a new seal, and are fetched from the peers. One that no peer has either, as on hosts that are newer than the stream, is made blank.
 
 **Tests.** `FullDiskScenarioTest.expiredFileThatHasGoneMissingStopsNothing`, and `BadSectorTest`, for which the simulator's drives can now have a bad sector.
 

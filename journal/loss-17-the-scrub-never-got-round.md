@@ -10,7 +10,10 @@
 
 An independent check found that the scrub outran the repairs, and forgot what did not fit in the list of 1,024 damaged strides, so that a node looked repaired with files still missing. It now waits at such a stride.
 
-**Left.** A node counts while that round is under way, which takes two hours for each TB. Rot on all copies within one round cannot be ruled out by any scrub.
+**Left.** If more than 1,024 strides are gone from every node, they fill that list until they expire, and later damage is not noticed. Fewer still slow the repairs, by 2 s each. The list would have to hold ranges, and a repair would have to
+tell a peer that lacks a stride from one that is down. This is a known issue.
+
+A node counts while that round is under way, which takes two hours for each TB. Rot on all copies within one round cannot be ruled out by any scrub.
 
 **Tests.** `ScrubScenarioTest`.
 

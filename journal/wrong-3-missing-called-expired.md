@@ -38,4 +38,4 @@ been made, under 9013643. The store now keeps that much of the record, in its ob
 
 An independent check of these fixes found three more. A store that took no writes failed the review at `start`, and so was neither read from its start nor expired; that write now comes last, and may fail. With no budget, files that were set aside
 shrank the limit of `expire_by_size` and never went. And a follower whose reads hung could not expire, so its claim to the old start failed every replay from the start; what a node has let go for its age has now expired whoever holds it.
-After a restart a node knows that only from its next expiry on. The tests are `storeThatTakesNoWrites...`, `filesThatWereSetAsideMakeWay...` and `peerThatCannotExpire...` in `MissingOrExpiredTest`.
+That also ends a false "missing" while the node with the largest disk is down. The tests are `storeThatTakesNoWrites...`, `filesThatWereSetAsideMakeWay...` and `peerThatCannotExpire...` in `MissingOrExpiredTest`.

@@ -108,6 +108,21 @@ public final class Catalog {
         return wasReadable;
     }
 
+    void blankIfDamaged(long segment, long sealedEnd) {
+        try (Disk.File file = disk.open(name(segment))) {
+            if (file == null) {
+                return;
+            }
+            int at = offset(segment) % block.capacity();
+            loadOrSpoil(file, segment, sealedEnd);
+            if (imprintAt(at, segment) == null && !isBlank(at)) {
+                block.setMemory(at, Imprint.BYTES, (byte) 0);
+                file.write(offset(segment) - at, block, 0, block.capacity());
+                file.sync();
+            }
+        }
+    }
+
     /** Durably erases the imprints of that segment and all later ones, whose positions are about to hold other bytes. */
     public void eraseFrom(long segment) {
         for (String name : disk.list()) {

@@ -110,9 +110,11 @@ public final class Retention {
     private final StreamReader reader;
     private final EpochNanoClock wallClock;
     private final Counters counters;
+    private final long oldestAtStart;
     private final UnsafeBuffer stride;
     private final SegmentDates dates;
     private final SegmentDates asideDates;
+    private final SegmentDates startDates;
     private final Map<String, Long> asideTimesNs = new HashMap<>();
     private final Forecast forecast = new Forecast();
     /** When the last few segments went, oldest first. */
@@ -158,15 +160,15 @@ public final class Retention {
         this.segments = segments;
         this.geometry = segments.geometry();
         this.policy = policy;
+        this.oldestAtStart = segments.oldest();
         this.custody = custody;
         this.reader = reader;
         this.wallClock = wallClock;
         this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
-        this.dates = new SegmentDates(
-                geometry, stride, at -> reader.read(at, stride) > 0, reader::commit, this::outlastedEnd);
-        this.asideDates = new SegmentDates(
-                geometry, stride, at -> reader.read(at, stride) > 0, reader::commit, this::outlastedEnd);
+        this.dates = newDates();
+        this.asideDates = newDates();
+        this.startDates = newDates();
         boolean isFarAboveBudget = segments.fileBytes() - bytes(1 + policy.spareSegments()) > policy.budgetBytes();
         this.graceBytes = isFarAboveBudget && custody.heldEnd() >= 0 ? segments.fileBytes() : 0;
         if (custody.checkedEnd() < 0 && !segments.expiry().hasFile()) {
@@ -215,7 +217,7 @@ public final class Retention {
         return outlastedEnd;
     }
 
-    /** This process has let all before this go for its age, and a majority's clocks and settings have not gone back on that. */
+    /** All before this has gone and was found too old, and a majority's clocks and settings have not gone back on that. */
     public long agedEnd() {
         return agedEnd > 0 && keepsFromNs() > agedBeforeNs - TIME_JITTER_NS ? agedEnd : 0;
     }
@@ -264,6 +266,14 @@ public final class Retention {
                 || (!recycledNs.isEmpty() && nowNs - recycledNs.getFirst() > HEAD_START_NS)) {
             recycledNs.remove();
         }
+        long oldest = segments.oldest();
+        if (oldest == oldestAtStart
+                && oldest > agedEnd
+                && custody.heldEnd() < 0
+                && startDates.beganBefore(oldest, keepsFromNs())) {
+            agedEnd = oldest;
+            agedBeforeNs = keepsFromNs();
+        }
         soonDueEnd = segments.oldest() + bytes(recycledNs.size());
         long wantedBytes = filesEnd - segments.oldest();
         boolean isOverBudget = policy.expireBySize()
@@ -291,6 +301,12 @@ public final class Retention {
             isSound &= reader.read(at, stride) == stride.capacity();
         }
         return isSound;
+    }
+
+    /** Each remembers one search. */
+    private SegmentDates newDates() {
+        return new SegmentDates(
+                geometry, stride, at -> reader.read(at, stride) > 0, reader::commit, this::outlastedEnd);
     }
 
     private void noteSighting(long nowNs) {

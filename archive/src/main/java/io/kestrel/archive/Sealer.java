@@ -171,6 +171,13 @@ public final class Sealer {
         }
     }
 
+    /** No peer has that imprint. If its segment has left the disk too, a damaged record of it is made blank. */
+    public void giveUp(long wanted) {
+        if (wanted < segments.oldest()) {
+            catalog.blankIfDamaged(wanted, sealedEnd);
+        }
+    }
+
     /** A new history has other bytes from that segment on, so the chain goes on from the imprint before it. */
     public void forgetFrom(long changed) {
         catalog.eraseFrom(changed);

@@ -223,6 +223,9 @@ class MissingOrExpiredTest {
         cluster.world.runFor(3 * SECOND);
 
         assertThat(read(From.START, feeds(0, 1)).error).isNull();
+        cluster.sites.subList(0, 2).forEach(Site::start);
+        cluster.awaitHealthy();
+        assertThat(read(From.START, feeds(0, 1)).error).as("after a restart").isNull();
     }
 
     @Test

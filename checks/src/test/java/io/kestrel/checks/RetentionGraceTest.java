@@ -61,10 +61,6 @@ class RetentionGraceTest {
         cluster.world.runFor(2 * SECOND);
         cluster.reader(From.START).awaitOrError(Long.MAX_VALUE);
 
-        cluster.sites.forEach(Site::start);
-        cluster.awaitHealthy();
-        assertThat(cluster.reader(From.START).awaitOrError(Long.MAX_VALUE).error)
-                .contains("missing");
         Disaster.Reader reader = cluster.reader(From.START);
 
         cluster.await("it reads", () -> !reader.delivered.isEmpty());

@@ -25,6 +25,9 @@ final class Agreement {
     private final long[] agreedEnds;
     private final Map<Long, Imprint[]> disputes = new HashMap<>();
 
+    /** For a segment, a bit for each peer that was asked for its imprint and has none. */
+    private final Map<Long, Integer> denials = new HashMap<>();
+
     private volatile long agreedEnd;
 
     Agreement(Sealer sealer, int id, int nodes, BooleanSupplier leads, LongSupplier durable) {
@@ -49,6 +52,9 @@ final class Agreement {
 
     void onAccount(Account account) {
         Imprint theirs = account.imprint();
+        if (theirs == null || theirs.segment() != account.asked()) {
+            onDenied(account.node(), account.asked());
+        }
         if (theirs == null) {
             return;
         }
@@ -81,6 +87,20 @@ final class Agreement {
                 || (segment > sealer.frontier()
                         && noneIsBetter
                         && account.imprint().end() <= durable.getAsLong());
+    }
+
+    /** A bad block may have held a record that was blank, and that no node has. */
+    private void onDenied(int peer, long segment) {
+        if (segment < 0 || segment >= sealer.frontier()) {
+            return;
+        }
+        if (denials.size() >= MAX_DISPUTES) {
+            denials.clear();
+        }
+        if (Integer.bitCount(denials.merge(segment, 1 << peer, (some, more) -> some | more)) == agreedEnds.length - 1) {
+            denials.remove(segment);
+            sealer.giveUp(segment);
+        }
     }
 
     private void onAgreed(int peer, long end) {

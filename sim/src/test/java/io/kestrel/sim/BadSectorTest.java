@@ -63,6 +63,24 @@ class BadSectorTest {
     }
 
     @Test
+    void recordsOfABadBlockThatNoNodeHasAreMadeBlank() {
+        String file = "0000000000000000.imprints";
+        Stage cold = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+        cold.awaitSegments(25);
+        cold.gateway.finish();
+        Member spoilt = cold.followers().getFirst();
+        cold.venue.members.forEach(each -> each.drive.folder().overwrite(file, 0, new byte[Imprint.BYTES]));
+        spoilt.kill();
+        spoilt.drive.spoilSector(file, 0);
+
+        spoilt.start();
+        cold.world.runFor(3 * World.SECOND);
+
+        assertThat(spoilt.drive.folder().syncedBytes(file))
+                .isEqualTo(cold.leader().drive.folder().syncedBytes(file));
+    }
+
+    @Test
     void sealingGoesOnPastABadBlockOfSeals() {
         stage.await("a segment is sealed", () -> member.count(Counter.SEALED_END) == SEGMENT);
         member.drive.spoilSector("0000000000000000.imprints", 0);
