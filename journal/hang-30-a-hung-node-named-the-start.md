@@ -12,5 +12,5 @@
 
 **Cost.** None.
 
-**Open.** An independent check found that a node whose reads hang, but which still sends its accounts, keeps the others from calling anything expired. Replays from the start then wait for it
-(`andOneWhoseNodeStillTellsItsPeersThatItKeepsTheStart`, expected to fail). The node should say in its account that it cannot read; that has not been tried.
+**After the fix.** An independent check found that a node whose reads hang, but which still sends its accounts, kept the others from calling anything expired. What is too old by a majority's
+clocks and settings has now expired, whoever still holds it (`andOneWhoseNodeStillTellsItsPeersThatItKeepsTheStart`).

@@ -262,7 +262,6 @@ class MissingOrExpiredTest {
         requireReplayBesideANodeThatCannotRead(List.of("disk-notary", "disk-housekeeping"));
     }
 
-    @KnownIssue("hang-30")
     @Test
     void andOneWhoseNodeStillTellsItsPeersThatItKeepsTheStart() {
         requireReplayBesideANodeThatCannotRead(List.of("disk-housekeeping"));
