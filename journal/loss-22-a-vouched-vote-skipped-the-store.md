@@ -9,7 +9,7 @@
 **Fix.** A vote says whether its standing rests on the operator's word. If such a voter has not heard of a comparison since its host booted, the winner owes one.
 
 **A second way.** An independent check woke a suspended leader beside such a copy, which followed it with no election at all. A vouched node that owes the comparison now follows only a leader that it has voted for, that
-owes it too, or that a majority has confirmed since. Any other leader gives up within four timeouts, and there is an election.
+owes it too, or that a majority has confirmed since. Any other leader gives up within four timeouts, and there is an election. At first the confirmation was read from the follower's lease, which a leader does not give to a silent node, so one that had been down never joined; it is now the heartbeat's own field.
 
 **Test.** `ColdCheckTest.voteThatRestsOnTheOperatorsWordMakesTheWinnerCompare`, and the two after it. The model has neither way.
 

@@ -15,8 +15,10 @@ failed sync, and marked its sound disk. None is taken so early now (`AgreementTe
 
 **What was tried first.** A search beyond the break for sound batches that state a commit. Independent checks beat it three times: damage across a stride's start ended the search; a message that was made
 to look like a batch kept a sound cluster from electing anybody; and a file that was cut short left nothing to find. The record was then put in the search's place, and a fourth check showed that to be too little: it trails by more on a slow disk,
-and a folder of an earlier release has none. So both count. Beside a record, the search believes only what no publisher can forge: a batch at a stride's start, or one that holds its predecessor's checksum. Such a batch
-withholds the node's vote, but marks nothing, as a torn write can leave one.
+and a folder of an earlier release has none. So both count. A fifth showed that the search cannot be confined to batches that no publisher can forge: one
+bad header then hides a sound marker that is newer than the record. So a file that was never full is searched by position, as before. What is found withholds the node's vote, but marks nothing, as a torn write can leave it.
+
+**Still open.** A forged batch that a torn write leaves in such a file blocks elections until the file is cut. It can be byte for byte a true batch beyond a lost block, and believing neither would lose messages.
 
 **What no record can show.** Node C is behind, A's disk is lost, and B has rebooted. In one world the power failed while B wrote a batch, which nobody acknowledged. In the other B synced it, A acknowledged it,
 and B's disk then lost that one write. Whatever B writes with the batch can land in the first world too, and whatever it writes afterwards comes after the acknowledgment, unless every message waits for a second sync.

@@ -85,8 +85,7 @@ public final class Recovery {
         boolean hasRemains = false;
         Long segment = segments.atOrBefore(Long.MAX_VALUE);
         while (segment != null && segment >= broken) {
-            long stated =
-                    statedCommit(segment, Math.max(from, segment), segment == broken, record.position(history) > 0);
+            long stated = statedCommit(segment, Math.max(from, segment), segment == broken);
             Long earlier = segments.atOrBefore(segment - 1);
             statedCommit = stated > end ? Math.max(statedCommit, stated) : statedCommit;
             isDamage |= stated > end && segment > broken && earlier != null;
@@ -165,10 +164,10 @@ public final class Recovery {
      * The furthest commit position that a sound batch of that segment states, from that position on. Damage may be of any
      * length, so the segment that breaks off is searched to its end. A later one is most often a spare, and one blank stride shows that.
      */
-    private long statedCommit(long segment, long from, boolean isBroken, boolean hasRecord) {
+    private long statedCommit(long segment, long from, boolean isBroken) {
         long commit = 0;
         try (Disk.File file = segments.disk().open(Segments.name(segment))) {
-            boolean mayScan = file != null && isBroken && !hasRecord && wasNeverFull(file);
+            boolean mayScan = file != null && isBroken && wasNeverFull(file);
             for (long at = from; file != null && at < segment + geometry.segmentBytes(); at = geometry.strideEnd(at)) {
                 long stated = statedInStride(at, readWhatCanBe(file, geometry.strideStart(at) - segment), mayScan);
                 if (stated < 0 && !isBroken) {
@@ -208,8 +207,8 @@ public final class Recovery {
     /**
      * Negative if there is no sound batch. A message may be made to look like one, so a header counts only at the stride's
      * start, or if it holds its predecessor's checksum, which no publisher can foresee. With {@code mayScan}, one that
-     * follows a lost header is found by the position that it names: a disk that has no record must take that risk. Batches of an earlier epoch than the log's last are the
-     * remains of a tail that was given up.
+     * follows a lost header is found by the position that it names. That could be a message, but a blocked election is
+     * better than a loss. Batches of an earlier epoch than the log's last are the remains of a tail that was given up.
      */
     private long statedInStride(long from, int bytes, boolean mayScan) {
         long stride = geometry.strideStart(from);

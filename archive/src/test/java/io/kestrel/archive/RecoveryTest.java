@@ -150,8 +150,10 @@ class RecoveryTest {
         }
     }
 
-    @Test
-    void markerBeyondAFlippedBitCountsThoughTheRecordIsOlder() throws IOException {
+    /** In the header's checksum, length, position and link, and in the message. */
+    @ParameterizedTest
+    @CsvSource({"0", "5", "9", "16", "100"})
+    void markerBeyondAFlippedBitCountsThoughTheRecordIsOlder(int offset) throws IOException {
         long commit;
         long damaged;
         try (Archive archive = new Archive(folder)) {
@@ -162,7 +164,7 @@ class RecoveryTest {
             commit = archive.end();
             archive.appendMarker();
         }
-        Archive.flipBit(file(0), damaged + 100);
+        Archive.flipBit(file(0), damaged + offset);
 
         try (Archive archive = new Archive(folder)) {
             assertThat(archive.cut.statedCommit()).isEqualTo(commit);

@@ -175,6 +175,7 @@ class ColdCheckTest extends LossScenario {
         Site vouched = site((led.id + 1) % 3);
         cluster.bucket.trouble(_ -> true, 1, 0);
         vouched.comeBackWith(vouched.backUp());
+        cluster.world.runFor(SECOND);
         vouched.start(cluster.cluster, StartMode.TRUST_DISK);
         cluster.world.runFor(SECOND / 2);
 

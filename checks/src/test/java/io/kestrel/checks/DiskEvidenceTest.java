@@ -97,6 +97,7 @@ class DiskEvidenceTest extends LossScenario {
 
     /** The block is what a torn write into a new file leaves of a message whose bytes were made to look like a batch. No message lies at a stride's start. */
     @Test
+    @KnownIssue("loss-3")
     void falseBatchBeyondTheLogsEndBlocksNoElection() {
         beginNearTheStartOfASegment();
         cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));

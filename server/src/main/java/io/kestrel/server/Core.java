@@ -431,12 +431,11 @@ final class Core implements Worker, Election.Member {
             firstHeardEpoch = election.epoch();
             firstHeartbeatNs = heartbeat.timeNs();
         }
-        long confirmedNs = heartbeat.timeNs() + heartbeat.currentForNs() - SharedStream.leaseNs(node.settings());
         return election.vouching() != Vouching.UNNUMBERED
                 || !parts.coldTierCheck.isOwed()
                 || votedEpoch == election.epoch()
                 || heartbeat.owesComparison() != 0
-                || (heartbeat.currentForNs() > 0 && confirmedNs > firstHeartbeatNs);
+                || heartbeat.confirmedNs() > firstHeartbeatNs;
     }
 
     private boolean onCanvass() {
