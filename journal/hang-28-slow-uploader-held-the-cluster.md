@@ -14,3 +14,6 @@ Letting the lease go round for as long as room stays short was tried first. With
 **Test.** `UploadLeaseTest.otherFollowerTriesOnceWhenAShortageHasHalvedThePace`. `SlowStoreScenarioTest` took the node that had uploaded most for the uploader, and now asks who holds the lease.
 
 **Cost.** When the store becomes slow for all, the lease changes hands once for each other follower. A slow path that costs less than half of the pace is not noticed, nor one on a stream of under two segments in 10 s, and the leader does not step in if two followers are slow.
+
+**Open.** An independent check found that the last to try keeps the lease even if it does worse, so a passing slowdown can move it to a follower that is slow for good. The rule is kept, as that takes two faults
+and the old bug took one. Nodes should compare what each has achieved as holder.

@@ -31,3 +31,6 @@ the bare ID still takes over, as that is how a standby asks. Tests: `FencingTest
 A further independent check showed that a resumed publisher counted as newer than a standby which was still opening. It now keeps its first time. Its own sessions are ordered by a second time, which each has in its token.
 So both times are in the log and its checkpoints, and both are written as they came. A first version kept the second only in the leader's memory, and wrote the first back less the tolerance, and the next check broke both.
 Tests: `FencingTest.resumedPublisherIsNoNewerThanAStandbyThatIsStillOpening`, `resumptionThatWasHeldUpDoesNotFenceALaterOne`, `publisherGrowsNoOlderByBeingResumedUnderOneLeaderAfterAnother`.
+
+**Open.** Independent checks found two faults of resuming. A resumption's time leaves 11 random bits in its token, so two that begin in one millisecond may share it; the time should go in the fence instead.
+And a resumption of an unused ID that a revocation has freed is told that it is fenced. Resuming is kept, as without it every new login fenced a successor.
