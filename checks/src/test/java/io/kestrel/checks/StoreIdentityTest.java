@@ -286,15 +286,16 @@ class StoreIdentityTest {
         cluster.await("it is uploaded", () -> visible.containsKey(Index.name(oldest)));
     }
 
-    @Test
-    void hostsThatAreReplacedOnAQuietStreamDoNotSkipWhatTheStoreOnceHad() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3})
+    void hostsThatAreReplacedOnAQuietStreamDoNotSkipWhatTheStoreOnceHad(long afterOldest) {
         publish(3000);
         cluster.world.runFor(6 * SECOND);
         long oldest = cluster.sites.stream()
                 .mapToLong(site -> site.state().oldest())
                 .max()
                 .orElseThrow();
-        long lost = oldest + 3L * Disaster.SEGMENT_BYTES;
+        long lost = oldest + afterOldest * Disaster.SEGMENT_BYTES;
         visible.remove(Index.name(lost));
 
         for (Site site : cluster.sites) {
