@@ -22,6 +22,7 @@ Bugs that are still open are in the [README](../README.md#known-issues).
 - [The cold tier](cold-tier.md)
 - [The commit window could leave a slow disk half idle](commit-window-starved-a-disk.md)
 - [Confirming a unanimous election](confirming-a-unanimous-election.md)
+- [Contradictions in the documents](contradictions-in-the-documents.md)
 - [A fresh copy races the recycling](copying-against-recycling.md)
 - [What sealing cost the peak](cost-of-sealing.md)
 - [Credit and fair queueing](credit-and-fair-queueing.md)
@@ -64,6 +65,7 @@ Bugs that are still open are in the [README](../README.md#known-issues).
 - [When a disk is trusted again](standing.md)
 - [Strides instead of an index, and checkpoints inside the log](strides-and-checkpoints.md)
 - [System calls without garbage](system-calls.md)
+- [Two simulator seeds that failed at 9013643](two-seeds-of-9013643.md)
 - [One host name that did not resolve stopped everything from starting](unresolved-names.md)
 - [The demo, the runbook, and what trying them showed](venue-and-operations.md)
 - [Verifying a stream that expires](verifying-what-expires.md)
@@ -94,6 +96,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-18: the first release misread a folder after a loss, and an interrupted upgrade left no ballot](loss-18-downgrade-and-upgrade.md)
 - [loss-19: a broken answer from S3 was taken for a missing object, or an empty bucket](loss-19-a-broken-s3-answer-taken-for-absence.md)
 - [loss-20: with another `segment`, `--accept-loss` took a full cold tier for an empty one](loss-20-another-segment-size-hid-the-cold-tier.md)
+- [loss-21: new hosts skipped what the store had once held](loss-21-new-hosts-skipped-on-stale-proof.md)
+- [loss-22: a vote that rested on `--trust-disk` let the winner skip the comparison with the store](loss-22-a-vouched-vote-skipped-the-store.md)
+- [loss-23: a backup could be restored only once](loss-23-a-backup-could-be-restored-only-once.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3, for publishers: a retry was called expired, and so sequenced, though its first copy was kept](wrong-3-retry-called-expired-though-kept.md)
@@ -104,7 +109,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-7: an opening that was old, had failed or was rejected fenced the live publisher](wrong-7-old-opening-fenced-the-live-publisher.md)
 - [wrong-8: a twin that had missed a number could never publish again](wrong-8-twin-never-rejoined.md)
 - [wrong-9: `sub --to TIME` ended early](wrong-9-to-time-ended-early.md)
-- [wrong-10 and wrong-19: a message's age was too low, or too high](wrong-10-stale-and-not-told.md)
+- [wrong-10: a stale message came with no notice](wrong-10-stale-and-not-told.md)
 - [wrong-11: a message that was called unknown lost its number](wrong-11-unknown-lost-its-number.md)
 - [wrong-12: outcomes were never reported](wrong-12-outcomes-never-reported.md)
 - [wrong-13: `verify` passed what it had not read, and failed what was sound](wrong-13-verify-erred-both-ways.md)
@@ -113,10 +118,17 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-16: after an accepted loss, clients were given wrong reasons and answers](wrong-16-wrong-reasons-after-a-loss.md)
 - [wrong-17: `/ready` and `status` said that all was well when it was not](wrong-17-all-is-well-when-it-is-not.md)
 - [wrong-18: the examples published wrong trades, died on a bad order, and invited a double order](wrong-18-examples-misled.md)
+- [wrong-19: a subscriber was told of a lag that it did not have](wrong-19-age-too-high.md)
 - [wrong-20: `verify --data` failed on a sound backup that was mounted read-only](wrong-20-verify-needed-write-access.md)
 - [wrong-21: a leader that woke from a pause stamped messages before they were sent](wrong-21-woken-leader-stamped-in-the-past.md)
-- [wrong-22, hang-16 and hang-20: three faults of the subscriber](wrong-22-start-moved-on.md)
+- [wrong-22: a replay from the start was told that the start had expired](wrong-22-start-moved-on.md)
 - [wrong-23: the Python publisher, once fenced, logged in again and fenced its successor](wrong-23-fenced-script-took-its-id-back.md)
+- [wrong-24: after a listener threw a checked exception, later messages were told others' outcomes](wrong-24-checked-exception-shifted-answers.md)
+- [wrong-25: a failure to write the output was taken for a lost connection](wrong-25-failed-output-was-retried.md)
+- [wrong-26: a flipped bit in the client table went unnoticed](wrong-26-client-table-had-no-checksum.md)
+- [wrong-27: `verify` passed a stream whose beginning was gone](wrong-27-verify-passed-a-lost-start.md)
+- [wrong-28: `verify --cluster` called intact what it had not read or compared](wrong-28-verify-passed-what-it-had-not-compared.md)
+- [wrong-29: one wrong clock in a bare majority stopped the timestamps, or set them ahead](wrong-29-one-wrong-clock-in-a-bare-majority.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -137,14 +149,36 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-4: requests to the metrics port cost elections, and blocked `/ready`](access-4-metrics-port-had-no-bounds.md)
 - [access-5: one key could lock the others out](access-5-one-key-locked-others-out.md)
 - [access-6: a revoked key read from a node that was cut off, or was never told](access-6-revoked-keys-got-back-in.md)
+- [access-7: a revoked relay key read on, and could feed a false stream](access-7-a-relays-key-derived-all-readers.md)
+- [access-8: guesses at a SoupBinTCP password were not limited](access-8-password-guesses-had-no-limit.md)
 - [hang-1: one slow disk kept a majority from electing a leader, or from keeping one](hang-1-one-slow-disk.md)
-- [hang-3 and hang-7: readers waited for ever](hang-3-source-that-supplies-nothing.md)
+- [hang-2: a leader that served nobody led for ever](hang-2-leader-that-served-nobody.md)
+- [hang-3: readers waited for ever](hang-3-source-that-supplies-nothing.md)
+- [hang-4: the link's controller starved readers on idle links](hang-4-the-link-starved-readers.md)
 - [hang-5: a new `mtu` or `session_window` stranded running clients](hang-5-ends-disagreed-on-sizes.md)
+- [hang-6: two relays that named each other froze the stream](hang-6-ring-of-relays.md)
+- [hang-7: a search never ended](hang-7-searches-never-ended.md)
+- [hang-8: publishers on far or thin links stopped for good, and a backlog waited out one timeout after another](hang-8-far-and-thin-links.md)
 - [hang-9: one long message ended every SoupBinTCP reader, and hung clients were never dropped](hang-9-soup-sessions-ended-or-never-did.md)
+- [hang-10: replays that the link held back kept a feed's slots](hang-10-replays-kept-their-slots.md)
 - [hang-11: lowering `disk_budget` stopped all commits](hang-11-lower-budget-stopped-commits.md)
 - [hang-12: once the temporary folder had been swept, no node could read S3](hang-12-s3-socket-swept.md)
 - [hang-14: one retry that met a hung store blocked its client's retries from the disk](hang-14-hung-look-up-blocked-later-retries.md)
 - [hang-15: while a folder store hung, SIGTERM left a node half stopped for 20 s](hang-15-hung-store-half-stopped-a-node.md)
+- [hang-16: a subscriber that was drained only now and then got nothing](hang-16-periodic-reader-starved.md)
 - [hang-17: subscriptions that waited on virtual threads stopped every other virtual thread](hang-17-virtual-threads-starved.md)
 - [hang-18: the example engine published nothing until its 200th order](hang-18-engine-withheld-its-trades.md)
 - [hang-19: S3 settings that were given as Java properties did not reach a node's client](hang-19-s3-properties-did-not-reach-nodes.md)
+- [hang-20: a dead relay in a time namespace stayed current](hang-20-lease-by-another-clock.md)
+- [hang-21: retries of old numbers stopped the leader for full collections](hang-21-retries-forced-full-collections.md)
+- [hang-22: a relay dropped a SoupBinTCP publisher that was taking its answers](hang-22-soup-dropped-a-slow-publisher.md)
+- [hang-23: a majority in good standing stopped publishing for a store's outage](hang-23-needless-wait-for-the-store.md)
+- [hang-24: founders went back and forth between two histories](hang-24-founders-went-back-and-forth.md)
+- [hang-25: a moment without file descriptors ended a subscription](hang-25-no-descriptors-ended-a-subscription.md)
+- [hang-26: another host's clock looked like a queue](hang-26-another-clock-looked-like-a-queue.md)
+- [hang-27: a full leader offered the lead only to a follower whose disk hung](hang-27-hung-successor-asked-for-ever.md)
+- [hang-28: one node's slow path to the store throttled the whole cluster](hang-28-slow-uploader-held-the-cluster.md)
+- [hang-29: a catch-up stayed with a slow source](hang-29-catch-up-stayed-with-a-slow-source.md)
+- [hang-30: a node whose disk hung named a start that only it still had](hang-30-a-hung-node-named-the-start.md)
+- [hang-31: once a lane's inbox socket was deleted, no new publisher got shared memory](hang-31-deleted-inbox.md)
+- [slow-1: on thin links, readers raise the publishers' p99 by more than half (open)](slow-1-readers-raise-the-p99.md)
