@@ -34,7 +34,7 @@ class FarRetryTest {
 
         assertThat(crowd).allMatch(sender -> sender.positions.containsKey(1L));
         assertThat(rig.nodes[rig.leader()].counters().get(Counter.ARCHIVE_LOOKUPS))
-                .isLessThan(2L * GATEWAYS);
+                .isLessThan(GATEWAYS * 11L / 10);
     }
 
     @Test

@@ -19,6 +19,9 @@ final class Waiters {
     /** After a longer silence, a client's next request is a new one, and says nothing of its round trip. */
     private static final long MAX_GAP_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A client that has asked only once may be far away. */
+    private static final long UNKNOWN_GAP_NS = MAX_GAP_NS / GAPS_OF_PATIENCE;
+
     private final IntArrayQueue queue = new IntArrayQueue();
     private final Long2LongHashMap wanted = new Long2LongHashMap(NO_SEQ);
     private final Long2LongHashMap askedNs = new Long2LongHashMap(NEVER);
@@ -29,7 +32,7 @@ final class Waiters {
     /** @param needsSearch false if one is under way for it already */
     void onAsked(int client, long wantedSeq, boolean needsSearch, long nowNs) {
         long beforeNs = askedNs.put(client, nowNs);
-        gapsNs.put(client, beforeNs == NEVER || nowNs - beforeNs > MAX_GAP_NS ? 0 : nowNs - beforeNs);
+        gapsNs.put(client, beforeNs == NEVER || nowNs - beforeNs > MAX_GAP_NS ? UNKNOWN_GAP_NS : nowNs - beforeNs);
         if (needsSearch && wanted.put(client, wantedSeq) == NO_SEQ) {
             queue.addInt(client);
         }
