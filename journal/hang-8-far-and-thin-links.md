@@ -14,3 +14,6 @@ The limit allows for the round trip, or on a distant link it would outlast the s
 
 **Cost.** What a gateway accepts before it has measured a thin link, up to 1 MiB, may still time out. In an outage that has lasted a timeout, messages beyond the credit are refused at once, where some were sent and stayed unknown. A long gap whose repair is lost twice takes more rounds.
 A round trip must still be shorter than a cookie lasts, which is 4 to 8 s.
+
+**After the fix.** Repairs shrank to 1 KiB, which passed a path that loses full datagrams. A replay then trickled, and never left its source, as in [hang-3](hang-3-source-that-supplies-nothing.md).
+They now stop at 2 KiB (`CurrentSourceTest.replayLeavesASourceWhosePathLosesOnlyFullDatagrams`).

@@ -412,6 +412,22 @@ class CurrentSourceTest implements Subscriber.Handler {
     }
 
     @Test
+    void replayLeavesASourceWhosePathLosesOnlyFullDatagrams() {
+        sender.publish(600);
+        rig.fabric.narrow(followerHost, rig.outside, 1400);
+
+        subscribe(
+                rig.outside,
+                From.START,
+                Via.UDP,
+                rig.cluster.feedAddress(follower),
+                rig.cluster.feedAddress(rig.leader()));
+
+        rig.world.runFor(4 * SECOND);
+        assertThat(delivered).hasSize(600);
+    }
+
+    @Test
     void replayLeavesASourceThatAnswersButSuppliesNothing() {
         sender.publish(300);
         dropLargeDatagrams(followerHost, rig.outside);

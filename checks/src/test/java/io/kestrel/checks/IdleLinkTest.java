@@ -71,6 +71,16 @@ class IdleLinkTest implements Subscriber.Handler {
         requireAllKeepUp(8);
     }
 
+    @Test
+    void soDoThoseOfTheLeader() {
+        jitterBetweenNodes();
+        // The leader holds publishers back until it has measured its commits again.
+        rig.world.runFor(5 * SECOND);
+        subscribe(leader, 3);
+
+        requireAllKeepUp(8);
+    }
+
     @KnownIssue("hang-4")
     @Test
     void soDoThoseOfALeaderThatHoldsPublishersBack() {

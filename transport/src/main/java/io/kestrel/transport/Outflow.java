@@ -15,7 +15,9 @@ public final class Outflow {
     /** The first gap is sent whole this often, and then ever less of it, down to about one datagram. */
     private static final int WHOLE_REPAIRS = 2;
 
-    private static final int MIN_REPAIR_BYTES = 1 << 10;
+    /** More than Ethernet's MTU. Shorter repairs would trickle through a path that loses full datagrams, and hide that it is broken. */
+    private static final int MIN_REPAIR_BYTES = 2 << 10;
+
     private static final double TOLERATED_EXCESS_LOSS = 1.0 / 16;
     private static final double SEVERE_LOSS = 1.0 / 4;
 
