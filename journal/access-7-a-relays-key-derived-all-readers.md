@@ -21,6 +21,8 @@ An independent check of this found that over 2,048 keys made every renewal miss 
 
 It also found that a relay's own SoupBinTCP sessions stopped believing it when it was cut off, which guards nothing, so their tickets do not expire. A relay that is turned away now logs why.
 
+A further check filled that cache with one revoked key, by naming ever other relays, and the collector's pauses cost the leader its lead. A key now has one entry, with at most 256 tickets, and none is made before the key is screened.
+
 **Test.** `RelayKeyTest`, `KeyFileTest`, `GateTest.ticketGivesARelayASecretThatIsWorthlessElsewhere` and `KeysIT.olderKeysStillWorkButTheRootInAnOlderRelaysKeyOpensNothing`.
 
 **Cost.** Three messages. Getting in at a relay takes a round trip more to it, and one through it to a node. Each reader then costs a node two datagrams of 104 bytes every 5 seconds.

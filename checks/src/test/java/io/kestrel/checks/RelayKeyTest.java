@@ -29,6 +29,8 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A relay's key reveals no other, and readers believe a relay only while a node vouches for it. All times are virtual. */
 class RelayKeyTest {
@@ -187,8 +189,21 @@ class RelayKeyTest {
         assertThat(forwarded[0]).isLessThan(110_000);
     }
 
-    @Test
-    void renewalsOfThousandsOfKeysLeaveANodeLittleGarbage() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void renewalsOfThousandsOfKeysLeaveANodeLittleGarbage(boolean oneKeyNamesManyRelays) {
+        Seal greedy = new Seal(readerKey.read());
+        for (int i = 0; oneKeyNamesManyRelays && i < 17_000; i++) {
+            forger.wire
+                    .beginPadded(new TicketRequestEncoder())
+                    .relayKeyId(i)
+                    .clusterId(rig.cluster.id())
+                    .keyId(readerKey.grant().keyId())
+                    .role(Grant.Role.SUBSCRIBE.ordinal());
+            forger.send(relay, rig.cluster.feedAddress(rig.follower()), greedy);
+            rig.world.runFor(20 * World.US);
+        }
+        rig.world.runFor(10 * World.MS);
         List<Datagram> requests = new ArrayList<>();
         for (int i = 0; i < 5000; i++) {
             Key key = rig.key(Grant.Role.SUBSCRIBE, 0);

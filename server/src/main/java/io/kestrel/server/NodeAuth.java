@@ -30,18 +30,22 @@ final class NodeAuth implements ReaderAuth {
     /** Renewals come round in a cycle, so in a full cache only what is out of use gives way, or every look-up would miss. */
     private static final long UNUSED_NS = TimeUnit.SECONDS.toNanos(30);
 
-    private record Pair(Grant reader, Grant relay) {}
+    /** A reader may name any relay, even one that does not exist, so what it can make a node keep is bounded. */
+    private static final int MAX_TICKETS_PER_KEY = 256;
 
-    /** About 2 KB. */
+    private static final int MAX_TICKETS = 1 << 16;
+
+    /** What has been derived for one key: about 2 KB, and 130 bytes for each ticket. */
     private static final class Issued {
         final Seal seal;
-        final byte[] ticket;
         final long pass;
+        /** By relay, the oldest first. */
+        final SequencedMap<Grant, byte[]> tickets = new LinkedHashMap<>(2);
+
         long usedNs;
 
-        Issued(Seal seal, byte[] ticket, long pass) {
+        Issued(Seal seal, long pass) {
             this.seal = seal;
-            this.ticket = ticket;
             this.pass = pass;
         }
     }
@@ -50,9 +54,11 @@ final class NodeAuth implements ReaderAuth {
     private final Wire wire;
     private final Key nodeKey;
     private final RevokedKeys revoked;
-    private final SequencedMap<Pair, Issued> cache = new LinkedHashMap<>();
+    private final SequencedMap<Grant, Issued> cache = new LinkedHashMap<>();
     private final TicketRequestDecoder request = new TicketRequestDecoder();
     private final TicketEncoder answer = new TicketEncoder();
+
+    private int cachedTickets;
 
     NodeAuth(Feed feed, Key nodeKey, RevokedKeys revoked) {
         this.revoked = revoked;
@@ -94,13 +100,12 @@ final class NodeAuth implements ReaderAuth {
             return false;
         }
         Grant relay = new Grant(in.relayKeyId(), Grant.Role.RELAY, in.relayFirstClient(), in.relayLastClient());
-        Pair pair = new Pair(relay, relay);
-        Issued issued = cache.get(pair);
+        Issued issued = cache.get(relay);
         Seal seal = issued != null ? issued.seal : new Seal(nodeKey.issue(relay).read());
         if (!wire.bears(seal)) {
             return false;
         }
-        use(pair, issued, seal, nowNs);
+        use(relay, issued, seal, nowNs);
         long keyId = in.revokedKeyId();
         long proof = nodeKey.root().derive("revoked", keyId).firstWord() | 1;
         if (in.proof() == proof) {
@@ -126,8 +131,7 @@ final class NodeAuth implements ReaderAuth {
         }
         Grant relay = new Grant(
                 request.relayKeyId(), Grant.Role.RELAY, request.relayFirstClient(), request.relayLastClient());
-        Pair pair = new Pair(reader, relay);
-        Issued issued = cache.get(pair);
+        Issued issued = cache.get(reader);
         Seal seal =
                 issued != null ? issued.seal : new Seal(nodeKey.issue(reader).read());
         if (request.clusterId() != nodeKey.clusterId() || !wire.bears(seal)) {
@@ -137,12 +141,12 @@ final class NodeAuth implements ReaderAuth {
                     feed.hintSeal);
             return false;
         }
-        issued = use(pair, issued, seal, nowNs);
+        issued = use(reader, issued, seal, nowNs);
         Rejection rejection = screen(reader, relay);
         if (rejection != null) {
             reject(from, rejection, seal);
         } else {
-            send(from, relay, issued);
+            send(from, relay, issued, ticket(reader, relay, issued));
         }
         return true;
     }
@@ -159,22 +163,37 @@ final class NodeAuth implements ReaderAuth {
     }
 
     /** For a request that bore the seal. {@code cached} may be null. */
-    private Issued use(Pair pair, Issued cached, Seal seal, long nowNs) {
-        Issued issued = cached != null
-                ? cached
-                : new Issued(
-                        seal, nodeKey.issue(pair.reader).ticketFor(nodeKey.issue(pair.relay)), passFor(pair.reader));
+    private Issued use(Grant grant, Issued cached, Seal seal, long nowNs) {
+        Issued issued = cached != null ? cached : new Issued(seal, passFor(grant));
         issued.usedNs = nowNs;
         while (cached == null && !cache.isEmpty() && nowNs - cache.firstEntry().getValue().usedNs > UNUSED_NS) {
-            cache.pollFirstEntry();
+            cachedTickets -= cache.pollFirstEntry().getValue().tickets.size();
         }
         if (cached != null || cache.size() < MAX_CACHED) {
-            cache.putLast(pair, issued);
+            cache.putLast(grant, issued);
         }
         return issued;
     }
 
-    private void send(long to, Grant relay, Issued issued) {
+    /** Only for a request that has passed {@link #screen}. */
+    private byte[] ticket(Grant reader, Grant relay, Issued issued) {
+        byte[] ticket = issued.tickets.get(relay);
+        if (ticket != null) {
+            return ticket;
+        }
+        ticket = nodeKey.issue(reader).ticketFor(nodeKey.issue(relay));
+        if (issued.tickets.size() == MAX_TICKETS_PER_KEY) {
+            issued.tickets.pollFirstEntry();
+            cachedTickets--;
+        }
+        if (cachedTickets < MAX_TICKETS && cache.containsKey(reader)) {
+            issued.tickets.put(relay, ticket);
+            cachedTickets++;
+        }
+        return ticket;
+    }
+
+    private void send(long to, Grant relay, Issued issued, byte[] ticket) {
         wire.begin(answer)
                 .session(request.session())
                 .echoNs(request.timeNs())
@@ -182,7 +201,7 @@ final class NodeAuth implements ReaderAuth {
                 .relayFirstClient(relay.firstClient())
                 .relayLastClient(relay.lastClient())
                 .pass(issued.pass);
-        wire.out().putBytes(wire.extend(issued.ticket.length), issued.ticket);
+        wire.out().putBytes(wire.extend(ticket.length), ticket);
         wire.send(feed.socket, to, issued.seal);
     }
 
