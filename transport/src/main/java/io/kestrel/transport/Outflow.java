@@ -12,7 +12,7 @@ public final class Outflow {
     private static final int FIRST_WINDOW_BYTES = 256 << 10;
     private static final int MAX_WINDOW_BYTES = 4 << 20;
     private static final int MAX_REPAIRS = 32;
-    /** The first gap is sent whole this often, and then ever less of it, down to about one datagram. */
+    /** The first gap is sent whole this often, and then ever less of it, down to a datagram or two. */
     private static final int WHOLE_REPAIRS = 2;
 
     /** More than Ethernet's MTU. Shorter repairs would trickle through a path that loses full datagrams, and hide that it is broken. */
