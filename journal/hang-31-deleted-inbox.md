@@ -14,3 +14,5 @@
 
 **After the fix.** A further independent check removed the whole folder, which was then made again without the gateways' group. A process now makes it with the group and mode that it last saw
 (`HostMemoryTest.aFolderThatIsMadeAgainIsSharedAsItWas`). That takes some 25 more calls of `stat` a second for each lane.
+
+**Open.** An independent check found that a node whose user is not in the folder's group makes it again for itself alone, and logs nothing.

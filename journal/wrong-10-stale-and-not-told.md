@@ -26,3 +26,5 @@ Another found that a reader which left a stopped node was told that it had caugh
 **Open: a SoupBinTCP reader that stalls.** An independent check found that the kernel took some 4 MB before the relay's write waited, so a reader got 7,850 messages of 2 to 10 s with no notice. The relay's share is now 128 KiB
 ([hang-22](hang-22-soup-dropped-a-slow-publisher.md)). The rest cannot be fixed within that protocol. The reader's kernel acknowledges bytes whether or not the program reads them, and its heartbeats name no number, so the relay sees the same in both cases; and
 a notice could not overtake what has been delivered.
+
+**Open.** An independent check found that a commit which only a dead leader knew of is dated from its successor's, so such a message can be stale with no notice. No fix has been tried yet.
