@@ -158,7 +158,8 @@ final class Publishing {
         if (attempt.outcome instanceof Event.Failed failed) {
             verdict.count("answers: " + failed.failure() + (isIn ? ", and in the stream" : ""), 1);
             checkFailure(attempt, failed, message, isIn);
-            if (failed.failure() == Failure.EXPIRED || failed.failure() == Failure.MISSING) {
+            verdict.require(failed.failure() != Failure.MISSING, 3, "what has not expired is found", attempt);
+            if (failed.failure() == Failure.EXPIRED) {
                 verdict.require(run.expires() && message != null, 3, "only what was sequenced expires", attempt);
             }
         } else if (attempt.outcome instanceof Event.Acked ack) {

@@ -158,6 +158,17 @@ class CheckerTest {
     }
 
     @Test
+    void aRunThatExpiresExcusesAnExpiredRetryButNotAMissingOne() throws IOException {
+        String expired = HONEST.replace("1000 false false", "1000 true false")
+                .replace("Acked 42 0 1 100 true", "Failed 42 0 1 EXPIRED");
+
+        assertThat(check(expired).violations()).isEmpty();
+        assertThat(check(expired.replace("EXPIRED", "MISSING")).violations())
+                .extracting(Verdict.Violation::rule)
+                .containsExactly("what has not expired is found");
+    }
+
+    @Test
     void aTwinMayCallItsOwnMessageADuplicateIfTheLeaderMayHaveChanged() throws IOException {
         assertThat(check(TWIN_TOLD_DUPLICATE).violations()).isEmpty();
     }
