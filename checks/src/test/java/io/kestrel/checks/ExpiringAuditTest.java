@@ -45,7 +45,83 @@ class ExpiringAuditTest {
 
         assertThat(result.head().position()).isGreaterThan(began[0] + 15 * SEGMENT);
         assertThat(result.start()).isGreaterThanOrEqualTo(began[0] + 10 * SEGMENT);
+        assertThat(result.start()).isLessThan(result.end());
+        assertThat(result.copies()).hasSize(Rig.NODES);
         assertThat(rig.world.nowNs() - startNs).isLessThan(1500 * World.MS);
+    }
+
+    @Test
+    void segmentThatIsSealedAfterTheAuditBeganIsNotInTheHead() {
+        sender.publish(100);
+        long[] end = {0};
+
+        Audit.Result result;
+        try (ClusterAudit audit = new ClusterAudit(blockingHost(), rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0))) {
+            result = audit.verify(null, 0, null, (_, _, stated) -> {
+                while (rig.nodes[0].state().commit() < stated + SEGMENT) {
+                    sender.publish(10);
+                }
+                rig.world.runFor(World.SECOND);
+                end[0] = stated;
+            });
+        }
+
+        assertThat(end[0] % SEGMENT).isPositive();
+        assertThat(result.head().position()).isEqualTo(end[0] - end[0] % SEGMENT);
+    }
+
+    @Test
+    void nothingIsCalledIntactIfAllExpiresBeforeItIsRead() {
+        sender.publish(100);
+
+        Audit.Result result;
+        try (ClusterAudit audit = new ClusterAudit(blockingHost(), rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0))) {
+            result = audit.verify(null, 0, null, (_, _, end) -> publishUntilAllHaveLetGoOf(end));
+        }
+
+        assertThat(result.start()).isEqualTo(result.end());
+    }
+
+    @Test
+    void segmentsThatWereNotYetStoredAndExpireAfterTheAuditBeganAreNotWaitedFor() {
+        Disaster cold = new Disaster(1, 3, true, 10 * World.SECOND);
+        Disaster.Writer writer = cold.writer(1).publish(100);
+        cold.world.runFor(World.SECOND);
+        Program verify = cold.outside.start("verify");
+        long[] resumedNs = {0};
+
+        try (ClusterAudit audit =
+                new ClusterAudit(blocking(verify, cold.world), cold.cluster, cold.key(Grant.Role.SUBSCRIBE, 0))) {
+            audit.verify(cold.bucket.connect(verify), 0, null, (_, position, end) -> {
+                if (position + Disaster.SEGMENT_BYTES >= end) {
+                    writer.publish(1000);
+                    cold.world.runFor(15 * World.SECOND);
+                    resumedNs[0] = cold.world.nowNs();
+                }
+            });
+        }
+
+        assertThat(cold.world.nowNs() - resumedNs[0]).isLessThan(1500 * World.MS);
+    }
+
+    @Test
+    void segmentThatGoesColdAfterTheAuditBeganIsReadThroughTheNodes() {
+        Disaster cold = new Disaster(1, 3, true);
+        Disaster.Writer writer = cold.writer(1).publish(100);
+        cold.world.runFor(World.SECOND);
+        Program verify = cold.outside.start("verify");
+
+        Audit.Result result;
+        try (ClusterAudit audit =
+                new ClusterAudit(blocking(verify, cold.world), cold.cluster, cold.key(Grant.Role.SUBSCRIBE, 0))) {
+            result = audit.verify(cold.bucket.connect(verify), 0, null, (_, position, end) -> {
+                if (position + Disaster.SEGMENT_BYTES >= end) {
+                    writer.publish(2000);
+                }
+            });
+        }
+
+        assertThat(result.start()).isZero();
     }
 
     @Test

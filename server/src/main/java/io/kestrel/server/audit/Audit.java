@@ -26,7 +26,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Audit {
     /**
      * @param start where the bytes that were checked start; after any range that no copy holds any more
-     * @param head of the sealed part; null if nothing is sealed yet
+     * @param head of the sealed part, which ends by {@code end}; null if nothing is sealed yet
      * @param copies the names of those that were checked
      */
     public record Result(long start, long end, Head head, List<String> copies) {}
@@ -105,7 +105,7 @@ public final class Audit {
                     kept.position(), "the kept head cannot be confirmed, as no hash is known for its position");
         }
         return new Result(
-                Math.min(readFrom, end()),
+                readTo < end() ? end() : Math.min(readFrom, end()),
                 end(),
                 sealed,
                 copies.stream()
@@ -142,13 +142,17 @@ public final class Audit {
             readFrom = readTo < segment ? segment : readFrom;
             digest = agreedDigest(segment, digest);
         }
+        long end = segment + geometry.segmentBytes();
+        if (end > end()) {
+            // A running node may have filled and sealed it since, but those bytes were not read.
+            return;
+        }
         if (previous == null && digest != null && unchained < 0) {
             unchained = segment;
         }
         if (keptWasMet && digest == null && !withBytes) {
             throw new Finding(segment, "no seal is left here to lead from the kept head to the present");
         }
-        long end = segment + geometry.segmentBytes();
         previous = previous == null || digest == null ? null : new Imprint(segment, end, previous, digest).head();
         if (previous != null) {
             meetKept(end, previous);

@@ -37,7 +37,7 @@ public final class ClusterAudit implements AutoCloseable {
     private final List<Network> networks = new ArrayList<>();
 
     private long asked;
-    /** From here on, what a node recycles during the audit is still read through it, as the cold copy ends here. */
+    /** From here on, what a node recycles during the audit is read through it until it expires, as the cold copy ends here. */
     private long coldEnd = Long.MAX_VALUE;
 
     public ClusterAudit(Host host, Cluster cluster, Key key) {
@@ -97,7 +97,8 @@ public final class ClusterAudit implements AutoCloseable {
     /** Whether that node has let go of the stride since the audit began, and need not be waited for. */
     boolean isExcused(int node, long stride) {
         long segment = segmentOf(stride);
-        return segment < Math.min(coldEnd, accounts(segment).get(node).oldest());
+        Account account = accounts(segment).get(node);
+        return segment < Math.min(account.oldest(), Math.max(coldEnd, account.expiredEnd()));
     }
 
     long segmentOf(long stride) {
