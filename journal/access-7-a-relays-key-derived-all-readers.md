@@ -23,8 +23,13 @@ It also found that a relay's own SoupBinTCP sessions stopped believing it when i
 
 A further check filled that cache with one revoked key, by naming ever other relays, and the collector's pauses cost the leader its lead. A key now has one entry, with at most 256 tickets, and none is made before the key is screened.
 
+**The last 15 seconds.** `key revoke` returned at the commit, while a revoked relay could go on misleading the readers that it had. No message can end that sooner: a reader that reaches only its relay sees the same
+datagrams whether or not the key has just been revoked, as the relay drops whatever would tell it. Only a node's tag on every batch, for each reader, or a signature would do without trust in the relay, and either is a new protocol on the hot path.
+So the ticket is treated as the lease that it is, and `key revoke` returns when the last that any node can have issued has run out. A node also reads its clock afresh for each ticket, or one that was paused in the middle of a cycle would issue them as it woke.
+The tests are `KeysIT.revokingWhatMayBeARelaysKeyReturnsOnlyOnceItsTicketsHaveRunOut`, and for the bound `RelayKeyTest.lastTicketOfANodeThatIsCutOff...`.
+
 **Test.** `RelayKeyTest`, `KeyFileTest`, `GateTest.ticketGivesARelayASecretThatIsWorthlessElsewhere` and `KeysIT.olderKeysStillWorkButTheRootInAnOlderRelaysKeyOpensNothing`.
 
 **Cost.** Three messages. Getting in at a relay takes a round trip more to it, and one through it to a node. Each reader then costs a node two datagrams of 104 bytes every 5 seconds.
 After 15 seconds without a majority, readers over UDP leave their relays, and read from a node or wait: a relay that says "the cluster is down" cannot be told from one that is revoked.
-For the same reason a revoked relay can mislead the readers that it has for up to 15 seconds. New key files lack `read`, so earlier builds refuse them.
+`key revoke` takes 17 seconds and four election timeouts for a relay's key, and for any that is named by its ID. The relay is believed for up to that long, as it was before the command. New key files lack `read`, so earlier builds refuse them.

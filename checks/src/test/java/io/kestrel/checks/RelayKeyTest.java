@@ -13,6 +13,7 @@ import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Address;
+import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -150,6 +151,30 @@ class RelayKeyTest {
         rig.world.runFor(30 * World.SECOND);
 
         assertThat(lastDemandNs[0] - revokedNs).isBetween(5 * World.SECOND, 15 * World.SECOND);
+    }
+
+    /** The worst case: a relay keeps one node from hearing of its revocation, and has it vouch for as long as it will. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lastTicketOfANodeThatIsCutOffRunsOutWithinTheTimeThatIsStated(boolean ofTheLeader) {
+        int cutOff = ofTheLeader ? rig.leader() : rig.follower();
+        long[] lastTicketNs = {0};
+        forger.onEach(new TicketDecoder(), datagram -> {
+            if (datagram.from() == rig.cluster.feedAddress(cutOff)) {
+                lastTicketNs[0] = rig.world.nowNs();
+            }
+        });
+        rig.hosts.stream()
+                .filter(host -> host != rig.hosts.get(cutOff))
+                .forEach(other -> rig.fabric.cut(other, rig.hosts.get(cutOff)));
+        long cutNs = rig.world.nowNs();
+
+        while (rig.world.nowNs() < cutNs + 10 * World.SECOND) {
+            askEveryNode();
+        }
+
+        assertThat(lastTicketNs[0] + Feeds.TICKET_LIFETIME_NS - cutNs)
+                .isBetween(Feeds.TICKET_LIFETIME_NS + World.SECOND, Relay.believedForNs(rig.cluster.settings()));
     }
 
     @Test

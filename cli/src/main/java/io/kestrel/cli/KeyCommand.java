@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.os.FileKind;
+import io.kestrel.server.Relay;
 import io.kestrel.soupbintcp.Users;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
@@ -115,8 +117,15 @@ final class KeyCommand {
     @Command(
             name = "revoke",
             description = "Withdraw a key for good, on every node and relay. Needs an admin key and a majority.",
-            footer = {"", "Example:", "  kestrel key revoke gateway-12.key"})
-    static final class Revoke implements Runnable {
+            footer = {
+                "",
+                "For a relay's key, and so for any that is named by its ID, it then waits about",
+                "17 s, until no reader believes that relay any more.",
+                "",
+                "Example:",
+                "  kestrel key revoke gateway-12.key"
+            })
+    static final class Revoke implements Callable<Void> {
         @Mixin
         ClientOptions client;
 
@@ -134,12 +143,14 @@ final class KeyCommand {
         Output output;
 
         @Override
-        public void run() {
-            long keyId = target.matches("\\p{XDigit}{16}")
-                    ? HexFormat.fromHexDigitsToLong(target)
-                    : client.key(Path.of(target), null).grant().keyId();
+        public Void call() throws InterruptedException {
+            Grant grant = target.matches("\\p{XDigit}{16}")
+                    ? null
+                    : client.key(Path.of(target), null).grant();
+            long keyId = grant == null ? HexFormat.fromHexDigitsToLong(target) : grant.keyId();
             if (keyId == 0) {
-                throw new KestrelException("The nodes' key cannot be revoked; if it has leaked, start a new cluster.");
+                throw new KestrelException(
+                        "The nodes' key cannot be revoked; to change it, see \"Change the nodes' key\" in docs/runbook.md.");
             }
             if (keyId == client.key().grant().keyId()) {
                 throw new KestrelException(
@@ -147,8 +158,16 @@ final class KeyCommand {
             }
             new Operator(client.cluster(), revoker()).command(connection -> connection.revoke(keyId), timeout);
             RevokedKeysFile.beside(client.file()).add(keyId);
+            if (grant == null || grant.role() == Grant.Role.RELAY) {
+                Duration wait =
+                        Duration.ofNanos(Relay.believedForNs(client.cluster().settings()));
+                Errors.say("The revocation is committed. Waiting " + wait.toSeconds()
+                        + " s, for which the readers of a relay with that key may still believe it.");
+                Thread.sleep(wait);
+            }
             String id = HexFormat.of().toHexDigits(keyId);
             output.print("Revoked key " + id + ".", Output.object().put("revoked", id));
+            return null;
         }
 
         /** The nodes' key, if it is named or at hand, as no other key can use up its reserve. Lanes take it as an admin key with its ID. */

@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.server.Relay;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Secret;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
 import java.util.List;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterAll;
@@ -89,6 +91,68 @@ class KeysIT {
         pub.type("after\n").endInput().failsWith(1, "revoked");
         cluster.pub("anew\n", "--client=6", "--timeout=2s", "--key", key).failsWith(1, "revoked");
         assertThat(cluster.replay("--client=6")).map(Entry::payload).containsExactly("before");
+    }
+
+    @Test
+    void revokingWhatMayBeARelaysKeyReturnsOnlyOnceItsTicketsHaveRunOut() {
+        Path key = add("stolen-relay.key", "--role=relay");
+        Grant other = KeyFile.read(add("lost-relay.key", "--role=relay")).grant();
+        long startNs = System.nanoTime();
+
+        List<Run> runs = List.of(
+                cluster.run("key", "revoke", key),
+                cluster.run("key", "revoke", HexFormat.of().toHexDigits(other.keyId())));
+
+        Run.until("one has returned", () -> runs.stream().anyMatch(run -> !run.process.isAlive()));
+        assertThat(System.nanoTime() - startNs).isGreaterThan(Relay.believedForNs(cluster.cluster.settings()));
+        runs.forEach(Run::succeeds);
+    }
+
+    /** As the runbook has it. */
+    @Test
+    void nodesKeyCanBeChangedWithoutLosingAMessageAndNoOldKeyWorksThen() throws IOException {
+        try (ProcessCluster leaked = ProcessCluster.started(3)) {
+            leaked.publish(1, "before\n");
+            List<Entry> before = leaked.replay();
+            Path nodeKey = leaked.folder.resolve(KeyFile.NODE);
+            Path operatorKey = leaked.folder.resolve(KeyFile.OPERATOR);
+            Path oldNodeKey = Files.move(nodeKey, leaked.folder.resolve("old-node.key"));
+            Path oldOperatorKey = Files.move(operatorKey, leaked.folder.resolve("old-operator.key"));
+            Path fresh = leaked.folder.resolve("fresh");
+            leaked.run(
+                            "init",
+                            "--dir",
+                            fresh,
+                            "--node=127.0.0.1:7400",
+                            "--node=127.0.0.1:7500",
+                            "--node=127.0.0.1:7600")
+                    .succeeds();
+            String clusterLine = Files.readAllLines(oldNodeKey).stream()
+                    .filter(line -> line.startsWith("cluster = "))
+                    .findFirst()
+                    .orElseThrow();
+            Files.writeString(
+                    nodeKey,
+                    Files.readString(fresh.resolve(KeyFile.NODE)).replaceFirst("(?m)^cluster = .*", clusterLine));
+            leaked.run("key", "add", "--role=admin", "--out", operatorKey).succeeds();
+
+            leaked.ids().forEach(id -> leaked.node(id).terminate().succeeds());
+            leaked.ids().forEach(leaked::start);
+            leaked.awaitHealthy();
+
+            assertThat(leaked.replay()).isEqualTo(before);
+            assertThat(leaked.pub("before\n", "--client=1", "--seq=1")
+                            .succeeds()
+                            .stdout())
+                    .contains("\"duplicate\":true");
+            leaked.publish(1, "after\n");
+            leaked.pub("forged\n", "--client=2", "--timeout=2s", "--key", oldOperatorKey)
+                    .failsWith(1, "does not accept this key");
+            leaked.run("sub", "--from=start", "--via=udp", "--key", oldNodeKey)
+                    .failsWith(1, "does not accept this key");
+            assertThat(leaked.replay()).map(Entry::payload).containsExactly("before", "after");
+            leaked.run("verify").succeeds();
+        }
     }
 
     @Test

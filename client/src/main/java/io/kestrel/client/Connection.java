@@ -102,7 +102,10 @@ public final class Connection implements AutoCloseable {
         return requests.command(Request.STEP_DOWN, successor, leaderEpoch);
     }
 
-    /** Revokes a key on every node and relay. Needs an admin key. */
+    /**
+     * Revokes a key on every node and relay. Needs an admin key. It completes at the commit. The readers that a relay with that
+     * key already has may believe it for 17 s and four election timeouts more, which {@code kestrel key revoke} waits out.
+     */
     public CompletableFuture<Void> revoke(long keyId) {
         if (keyId == 0) {
             throw new KestrelException("The nodes' own key cannot be revoked.");

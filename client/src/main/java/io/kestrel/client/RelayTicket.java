@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Key;
@@ -18,9 +19,6 @@ import java.util.concurrent.TimeUnit;
  * believes the relay only while it has a recent one.
  */
 final class RelayTicket {
-    /** How long a relay whose key has been revoked can go on serving the readers that it has. */
-    static final long LIFETIME_NS = TimeUnit.SECONDS.toNanos(15);
-
     private static final long RENEW_AFTER_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -90,10 +88,10 @@ final class RelayTicket {
                 || !wire.read(answer)
                 || wire.restBytes() != Secret.WRAPPED_BYTES
                 || !wire.bears(seal)
-                || answer.echoNs() + LIFETIME_NS <= (relay == null ? nowNs : Math.max(nowNs, expiresNs))) {
+                || answer.echoNs() + Feeds.TICKET_LIFETIME_NS <= (relay == null ? nowNs : Math.max(nowNs, expiresNs))) {
             return false;
         }
-        expiresNs = answer.echoNs() + LIFETIME_NS;
+        expiresNs = answer.echoNs() + Feeds.TICKET_LIFETIME_NS;
         renewalDueNs = answer.echoNs() + RENEW_AFTER_NS;
         if (relay != null
                 && relay.keyId() == answer.relayKeyId()

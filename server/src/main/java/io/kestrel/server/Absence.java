@@ -8,8 +8,9 @@ import java.util.concurrent.TimeUnit;
  * those that were let in. But it lets in no new reader unless it has been in touch within that time.
  */
 final class Absence {
+    static final long MAX_WAIT_NS = TimeUnit.SECONDS.toNanos(2);
+
     private static final long LONG_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final long MAX_WAIT_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final long leaseNs;
 
@@ -30,7 +31,11 @@ final class Absence {
     }
 
     boolean isInTouch() {
-        return lastNs < inTouchUntilNs;
+        return isInTouchAt(lastNs);
+    }
+
+    boolean isInTouchAt(long nowNs) {
+        return nowNs < inTouchUntilNs;
     }
 
     /** For a relay's mirror: whether its source is in touch, however far the relay trails that. */

@@ -93,7 +93,7 @@ final class Feed implements Worker {
     final SupplyEncoder supply = new SupplyEncoder();
     final LoanEncoder loan = new LoanEncoder();
 
-    private final NanoClock clock;
+    final NanoClock clock;
     private final Network network;
     private final Station station;
     private final ArchiveReader archive;

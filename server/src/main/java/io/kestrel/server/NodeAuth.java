@@ -159,7 +159,8 @@ final class NodeAuth implements ReaderAuth {
         if (feed.outlets.isRevoked(relay)) {
             return Rejection.RELAY_REVOKED;
         }
-        return feed.absence.isInTouch() ? null : Rejection.OUT_OF_TOUCH;
+        // The process may have been paused since this cycle began, and a ticket lasts from when it was asked for.
+        return feed.absence.isInTouchAt(feed.clock.nanoTime()) ? null : Rejection.OUT_OF_TOUCH;
     }
 
     /** For a request that bore the seal. {@code cached} may be null. */

@@ -10,6 +10,7 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.storage.DiskScheduler;
+import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -31,6 +32,14 @@ public final class Relay implements AutoCloseable {
     private final NanoClock clock;
     private final TermBuffers terms;
     private final List<Worker> workers;
+
+    /**
+     * How long after the revocation of a relay's key is committed some reader may still believe that relay. A node that has not
+     * heard of it counts as current until its lease ends, and as in touch a little longer. Its last ticket must then run out.
+     */
+    public static long believedForNs(Settings settings) {
+        return SharedStream.leaseNs(settings) + Absence.MAX_WAIT_NS + Feeds.TICKET_LIFETIME_NS;
+    }
 
     /** {@code upstreams} are feeds in order of preference. The nodes' own are tried after them. */
     public Relay(Host host, Cluster cluster, Key givenKey, long listenAddress, List<Long> upstreams) {

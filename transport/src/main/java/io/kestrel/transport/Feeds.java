@@ -30,5 +30,8 @@ public final class Feeds {
     /** An object may be put back, so the finding that it is missing lapses unless it is made again. */
     public static final long MISSING_LASTS_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A reader believes a relay for this long from when it last asked for a ticket with success. */
+    public static final long TICKET_LIFETIME_NS = TimeUnit.SECONDS.toNanos(15);
+
     private Feeds() {}
 }
