@@ -15,10 +15,11 @@ Independent checks found 63 bugs in 9013643, about 20 more while those were bein
 | 3,000 new simulator seeds | about be9d129 | Two made no progress. One of them, a replay that stalled on an idle cluster, was hang-26 |
 | Clients' records under 170 faults, 3.3 million messages, on 3 and 5 nodes | 20dc3a8 | Nothing was lost, moved, doubled or reordered. Four counts were stale, which was wrong-5 |
 | Independent checks that tried to break the later fixes | various | About 40 finds, most of them caused by a fix. Those that were not mended are known issues |
-| 4,000 new simulator seeds, from 920000001 | bf72e716 | All passed. 100,000 have not been run |
+| 4,000 new simulator seeds, from 920000001 | bf72e716 | All passed |
 | Clients' records under 150 faults, 3.1 million messages, on 3 and 5 nodes, with and without a cold tier | 9a81a5e5 | Nothing was lost, moved, doubled or reordered, and no count or live start was stale. One message was stale with no notice, which is a known issue |
 | `ops/drill`, and 7 of the audit's 25 scenarios | 9a81a5e5 | Passed |
 | The 168 cases, on a crowded host | 2d7960ea | 165 held. One showed hang-3 again, by way of hang-8's fix, which was mended. The same two as before could not run |
+| 100,000 new simulator seeds, from 930000001 | 3303f0c2 | None broke a rule of safety. Four made no progress: hang-32 and hang-33 |
 
 The model has five new rules for standing, and fails without each. It now has the wait for the cold tier's comparison too, but not `--trust-disk` or `--accept-loss`.
 

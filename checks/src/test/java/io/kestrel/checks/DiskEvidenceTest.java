@@ -194,6 +194,20 @@ class DiskEvidenceTest extends LossScenario {
         requireEverythingAcknowledged();
     }
 
+    /** The nodes see just what they would after a power loss at the time of the backups. */
+    @Test
+    @KnownIssue("loss-25")
+    void backupsThatArePutBackOnRebootedHostsAreFoundOut() {
+        begin(1, false);
+        List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();
+        writer.publish(100);
+
+        cluster.sites.forEach(site -> site.comeBackWith(backups.get(site.id)));
+        cluster.sites.forEach(Site::start);
+
+        cluster.requireNoLeaderForAWhile();
+    }
+
     @Test
     void witnessThatIsOnlyOutOfDateIsNotHeldAgainstTheDisk() {
         begin(1, false);

@@ -31,6 +31,7 @@ import io.kestrel.server.storage.Backfill;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.storage.Scrubber;
+import io.kestrel.server.tiering.ClockGrace;
 import io.kestrel.server.tiering.GuardedStore;
 import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.server.tiering.RetentionGrace;
@@ -266,6 +267,7 @@ public final class Node implements AutoCloseable {
         Retention retention = new Retention(
                 storage.segments, policy, keeping, reader, host.memory(), archives::majorityTimeNs, counters);
         boolean isFounding = storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0;
+        ClockGrace clockGrace = new ClockGrace(node, archives, storage.segments, disk);
         RetentionGrace grace = new RetentionGrace(node, archives, storage.segments, disk, isFounding);
         retention.review(writer.durable(), node.nowNs());
         Bookmark sizeLimits =
@@ -274,6 +276,7 @@ public final class Node implements AutoCloseable {
             if (storage.guard != null) {
                 storage.guard.record();
             }
+            clockGrace.review();
             grace.review();
             archives.setAgedEnd(retention.agedEnd());
             archives.reviewSizeLimits(retention.sizeLimitBytes(), sizeLimits);

@@ -78,7 +78,7 @@ class DeletionScenarioTest {
         startAfreshWhileThePeerIsDown();
 
         stage.gateway.finish();
-        stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(31 * DAY_NS));
+        stage.jumpAllClocks(31 * DAY_NS);
 
         stage.await("nothing is left aside", () -> filesAside(first).isEmpty());
     }

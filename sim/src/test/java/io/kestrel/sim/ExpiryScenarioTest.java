@@ -32,7 +32,7 @@ class ExpiryScenarioTest {
         stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
         for (int day = 1; day <= 35; day++) {
             stage.awaitSegments(SEGMENTS_A_DAY);
-            jumpAllClocks(DAY_NS);
+            stage.jumpAllClocks(DAY_NS);
             upset(day);
         }
         List<Entry> entries = stage.venue.chronicle.entries();
@@ -72,7 +72,7 @@ class ExpiryScenarioTest {
         stage.awaitSegments(10);
         stage.gateway.finish();
         stage.venue.bucket.objects().put(Index.objectName(0, 0), new byte[1]);
-        jumpAllClocks(35 * DAY_NS);
+        stage.jumpAllClocks(35 * DAY_NS);
         stage.await(
                 "every disk has dropped what was never uploaded",
                 () -> stage.venue.members.stream()
@@ -97,7 +97,7 @@ class ExpiryScenarioTest {
             }
         }
 
-        jumpAllClocks(31 * DAY_NS);
+        stage.jumpAllClocks(31 * DAY_NS);
 
         stage.venue.await("the store has expired them", 30 * SECOND, () -> firstInStore() > 50L * segmentBytes);
     }
@@ -113,13 +113,13 @@ class ExpiryScenarioTest {
         stage.awaitSegments(5);
         long neverUploaded = stage.venue.chronicle.entries().getLast().position();
         stage.awaitSegments(2);
-        jumpAllClocks(31 * DAY_NS);
+        stage.jumpAllClocks(31 * DAY_NS);
         stage.awaitSegments(6);
         stage.gateway.finish();
         stage.await("it has left the disk", () -> leader.state().oldest() > neverUploaded);
         stage.world.runFor(6 * SECOND);
         if (clocksGoBack) {
-            jumpAllClocks(-31 * DAY_NS);
+            stage.jumpAllClocks(-31 * DAY_NS);
             leader.losePower();
             leader.start();
         }
@@ -301,9 +301,9 @@ class ExpiryScenarioTest {
         stage.gateway.finish();
         stage.world.runFor(SECOND);
         stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, SECOND);
-        jumpAllClocks(31 * DAY_NS);
+        stage.jumpAllClocks(31 * DAY_NS);
         stage.world.runFor(500 * MS);
-        jumpAllClocks(-31 * DAY_NS);
+        stage.jumpAllClocks(-31 * DAY_NS);
 
         stage.world.runFor(25 * SECOND);
 
@@ -336,9 +336,9 @@ class ExpiryScenarioTest {
         stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 2 * SECOND);
         stage.awaitSegments(7);
         stage.gateway.finish();
-        jumpAllClocks(31 * DAY_NS);
+        stage.jumpAllClocks(31 * DAY_NS);
         stage.world.runFor(500 * MS);
-        jumpAllClocks(-31 * DAY_NS);
+        stage.jumpAllClocks(-31 * DAY_NS);
         stage.world.runFor(3 * SECOND);
         long damaged = 10L * stage.venue.plan.settings().segmentBytes();
         for (Member member : stage.venue.members) {
@@ -394,9 +394,5 @@ class ExpiryScenarioTest {
 
     private long firstInStore() {
         return HexFormat.fromHexDigitsToLong(stage.venue.bucket.objects().firstKey(), 8, 24);
-    }
-
-    private void jumpAllClocks(long byNs) {
-        stage.venue.fabric.machines().forEach(machine -> machine.jumpWallClock(byNs));
     }
 }

@@ -5,6 +5,7 @@ import static io.kestrel.sim.world.World.MS;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.server.tiering.ClockGrace;
 import io.kestrel.sim.world.World;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -59,6 +60,14 @@ final class Stage {
         long target =
                 venue.chronicle.end() + (long) count * venue.plan.settings().segmentBytes();
         await(count + " more segments are full", () -> venue.chronicle.end() >= target);
+    }
+
+    /** Moves every wall clock. The nodes are told that a step ahead is right, so that it stands for time that has passed. */
+    void jumpAllClocks(long byNs) {
+        venue.fabric.machines().forEach(machine -> machine.jumpWallClock(byNs));
+        if (byNs > 0) {
+            venue.members.forEach(member -> member.drive.folder().touch(ClockGrace.CONFIRMATION));
+        }
     }
 
     /** How many bytes are committed in that time, once what was under way has settled. */

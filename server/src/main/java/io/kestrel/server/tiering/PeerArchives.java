@@ -29,6 +29,7 @@ public final class PeerArchives {
 
     private volatile long agedEnd;
     private volatile long retentionInForceNs = Long.MAX_VALUE;
+    private volatile long latestClockOffsetNs = Long.MAX_VALUE;
 
     public PeerArchives(Context node) {
         this.node = node;
@@ -82,7 +83,18 @@ public final class PeerArchives {
 
     /** What this node's own clock and setting would keep. */
     public long keepsFromNs() {
-        return node.host().wallClock().nanoTime() - node.settings().retentionNs();
+        return believedTimeNs() - node.settings().retentionNs();
+    }
+
+    /** The wall clock, without any step ahead that is in doubt: see {@link ClockGrace}. */
+    private long believedTimeNs() {
+        long wallNs = node.host().wallClock().nanoTime();
+        long nowNs = node.nowNs();
+        return nowNs + Math.min(wallNs - nowNs, latestClockOffsetNs);
+    }
+
+    void setLatestClockOffset(long offsetNs) {
+        latestClockOffsetNs = offsetNs;
     }
 
     /** How much longer than that this node keeps the stream for now: see {@link RetentionGrace}. */
@@ -123,7 +135,7 @@ public final class PeerArchives {
 
     /** Whether a majority already lets go what this node's setting would, allowing for the age of its accounts. */
     boolean majorityKeepsNoMore() {
-        return node.host().wallClock().nanoTime() - majorityTimeNs() <= silenceNs();
+        return believedTimeNs() - majorityTimeNs() <= silenceNs();
     }
 
     private synchronized long medianTimeNs(long ownKeepsFromNs, ToLongFunction<Account> keepsFromNs) {

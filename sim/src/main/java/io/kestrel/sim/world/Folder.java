@@ -96,6 +96,11 @@ public final class Folder {
         synced.put(name, live.get(name));
     }
 
+    /** An operator makes an empty file. */
+    public void touch(String name) {
+        synced.put(name, live.computeIfAbsent(name, absent -> new Inode(new byte[0])));
+    }
+
     public void truncate(String name, int bytes) {
         Inode file = live.get(name);
         file.live = Arrays.copyOf(file.live, bytes);

@@ -1,0 +1,87 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.cold.Index;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.server.tiering.ClockGrace;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One time server moves every node's clock. All times are virtual. */
+class ClockGraceTest {
+    private static final long YEAR_NS = 365 * 24 * 3600 * SECOND;
+
+    private final Disaster cluster = new Disaster(1, 3, true, 60 * SECOND);
+
+    @BeforeEach
+    void fillTheStore() {
+        cluster.writer(1).publish(3000);
+        cluster.world.runFor(SECOND);
+    }
+
+    @Test
+    void stepAheadExpiresNothingThoughTheNodesAreRestarted() {
+        stepAllClocks(YEAR_NS);
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+        assertThat(cluster.trace).anyMatch(line -> line.contains("The wall clock has stepped"));
+
+        cluster.sites.forEach(Site::kill);
+        cluster.sites.forEach(Site::start);
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+
+        stepAllClocks(-YEAR_NS);
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+        assertThat(cluster.trace).anyMatch(line -> line.contains("Expiry goes by the wall clock again"));
+    }
+
+    @Test
+    void stepThatTheOperatorConfirmsIsFollowed() {
+        stepAllClocks(YEAR_NS);
+        cluster.world.runFor(2 * SECOND);
+
+        touch(ClockGrace.CONFIRMATION);
+
+        assertThat(keepsTheFirstSegmentFor(15)).isFalse();
+        cluster.sites.forEach(site -> assertThat(site.drive.folder().names()).doesNotContain(ClockGrace.CONFIRMATION));
+    }
+
+    @Test
+    void messagesExpireOnTimeAfterAStepAndSoDoThoseThatItDated() {
+        stepAllClocks(YEAR_NS);
+        long stepped = cluster.writer(2).publish(3000).acknowledged.firstKey();
+        String later = Index.name((stepped / Disaster.SEGMENT_BYTES + 1) * Disaster.SEGMENT_BYTES);
+
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+        assertThat(cluster.bucket.objects()).containsKey(later);
+        assertThat(keepsTheFirstSegmentFor(65)).isFalse();
+        assertThat(cluster.bucket.objects()).doesNotContainKey(later);
+    }
+
+    /** The nodes see just what they would after a year's outage. */
+    @Test
+    @KnownIssue("loss-24")
+    void stepWhileTheNodesAreStoppedExpiresNothing() {
+        cluster.sites.forEach(Site::kill);
+        stepAllClocks(YEAR_NS);
+
+        cluster.sites.forEach(Site::start);
+
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+    }
+
+    private void stepAllClocks(long byNs) {
+        cluster.sites.forEach(site -> site.host.jumpWallClock(byNs));
+    }
+
+    private void touch(String name) {
+        cluster.sites.forEach(site -> site.drive.folder().touch(name));
+    }
+
+    private boolean keepsTheFirstSegmentFor(int seconds) {
+        cluster.awaitHealthy();
+        cluster.world.runFor(seconds * SECOND);
+        return cluster.bucket.objects().containsKey(Index.name(0));
+    }
+}

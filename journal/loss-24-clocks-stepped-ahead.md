@@ -1,0 +1,18 @@
+# loss-24: clocks that stepped ahead expired young messages
+
+**Found by** an independent reading of the documents at 9013643: they promised that no safety depends on a clock, and admitted that a majority's wrong clocks delete the archive.
+
+**How it showed.** With every node's clock stepped a year ahead, as by one bad time server, the cold tier was emptied within seconds.
+
+**Cause.** Expiry went by the median of the wall clocks, which guards only against a minority.
+
+**Fix.** `ClockGrace`. For expiry, a node's clock runs no faster than its monotonic one. A step ahead of over a second is logged, recorded so that it outlasts a restart, and not followed until the clock is set back,
+the operator confirms it, or a whole retention has passed. By then all that was dated before the step is too old in any case, so the wait needs no operator and loses nothing. An hour's wait, as for a shortened `retention`,
+was rejected: a setting is changed by somebody who is watching, and a clock is not.
+
+**Still open.** A node believes the clock that it starts with. If a majority is stopped, and started with clocks a year ahead, its disks and clocks are just those of a cluster that was down for a year, which must expire
+what it has. The monotonic clock does not outlast a reboot, and the store's clock cannot be had from a folder. Not counting the time for which a node was down would keep every archive beyond its retention after any outage.
+
+**Tests.** `ClockGraceTest`, of which `stepWhileTheNodesAreStoppedExpiresNothing` is expected to fail. The simulator's scenarios that use a step to let days pass now confirm it, as an operator would.
+
+**Cost.** A file, `clock`, once there has been a step. If a majority starts with slow clocks which are then set right, messages are kept that much longer, for one retention at most, unless the operator confirms the step.
