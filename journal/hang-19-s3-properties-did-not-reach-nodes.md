@@ -10,4 +10,4 @@
 
 A check of that fix found that `java.io.tmpdir`, the remedy for [crash-5](crash-5-zstd-could-not-load.md), did not reach the child either. It is now on its command line.
 
-**Tests.** `AgentStoreIT.agentUsesTheNodesTemporaryFolder`, and `S3AnswersIT.credentialsThatAreGivenAsPropertiesReachANodesClient`. **Cost.** None.
+**Tests.** `AgentStoreIT.agentUsesTheNodesTemporaryFolder`, and `S3AnswersIT.credentialsThatAreGivenAsPropertiesReachANodesClient` and `socksProxyThatIsGiven...`. **Cost.** None.

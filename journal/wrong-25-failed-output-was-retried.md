@@ -8,6 +8,6 @@
 
 **Fix.** All three stop at the first failure, and the scripts say where they had got to. `subscribe.py` also shows the relay's notices, and no longer takes the last of them for an error.
 
-**Test.** `SoupBinTcpIT.aPythonExampleWhoseOutputFailsStopsInsteadOfLoggingInAgain`.
+**Test.** `SoupBinTcpIT.aPythonExampleWhoseOutputFailsStopsInsteadOfLoggingInAgain`, and `StdoutTest`.
 
 **Cost.** None.

@@ -19,11 +19,19 @@ final class Stdout {
 
     private static final LibcFunction POLL = LibcFunction.named("poll");
 
-    private final OutputStream out = new FileOutputStream(FileDescriptor.out);
+    private final OutputStream out;
     private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer(2 * FLUSH_BYTES);
     private final UnsafeBuffer pollRequest = new UnsafeBuffer(ByteBuffer.allocateDirect(POLL_BYTES));
     private int length;
     private boolean abandoned;
+
+    Stdout() {
+        this(new FileOutputStream(FileDescriptor.out));
+    }
+
+    Stdout(OutputStream out) {
+        this.out = out;
+    }
 
     Stdout ascii(String text) {
         length += buffer.putStringWithoutLengthAscii(length, text);

@@ -58,6 +58,27 @@ class S3AnswersIT {
         }
     }
 
+    @Test
+    void socksProxyThatIsGivenAsPropertiesReachesANodesClient() throws IOException {
+        String endpoint = "cold_endpoint=http://127.0.0.1:" + ProcessCluster.freePorts(1);
+        try (ServerSocket proxy = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+                ProcessCluster cluster = ProcessCluster.planned(3, "cold_store=s3://archive/orders", endpoint)) {
+            ProcessBuilder node = Run.launcher("node", "--cluster", cluster.file, "--id=0", "--data", cluster.data(0));
+            // Without the last, the JDK takes no proxy to loopback.
+            String properties = " -DsocksProxyHost=127.0.0.1 -DsocksProxyPort=%d -Dhttp.nonProxyHosts="
+                    .formatted(proxy.getLocalPort());
+            node.environment().merge("KESTREL_JAVA_OPTS", properties, String::concat);
+            proxy.setSoTimeout((int) Run.PATIENCE.toMillis());
+
+            try (Run _ = new Run(cluster.folder, node);
+                    Socket client = proxy.accept()) {
+                assertThat(client.getInputStream().read())
+                        .as("the SOCKS version")
+                        .isEqualTo(5);
+            }
+        }
+    }
+
     private ServerSocket serve(String answer) throws IOException {
         ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
         Thread.ofPlatform().daemon().start(() -> {
