@@ -1,4 +1,4 @@
-# hang-32: `verify --cluster` waited 9 s for each segment that expired before it was stored
+# hang-34: `verify --cluster` waited 9 s for each segment that expired before it was stored
 
 **Found by** an independent check of the repairs after 20dc3a8.
 
