@@ -10,4 +10,7 @@
 
 A check of that fix found that `java.io.tmpdir`, the remedy for [crash-5](crash-5-zstd-could-not-load.md), did not reach the child either. It is now on its command line.
 
+Two more came from reading. With `cold_endpoint`, a region in `~/.aws/config` was ignored. And the child inherited a debugger's or JMX's port from `JAVA_TOOL_OPTIONS`, and so could not start; such flags are now left out.
+`S3AnswersIT.regionOfTheProfile...` and `debuggersPort...` show those.
+
 **Tests.** `AgentStoreIT.agentUsesTheNodesTemporaryFolder`, and `S3AnswersIT.credentialsThatAreGivenAsPropertiesReachANodesClient` and `socksProxyThatIsGiven...`. **Cost.** None.

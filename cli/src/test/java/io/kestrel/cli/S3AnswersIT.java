@@ -15,10 +15,14 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -76,6 +80,40 @@ class S3AnswersIT {
                         .as("the SOCKS version")
                         .isEqualTo(5);
             }
+        }
+    }
+
+    @Test
+    void regionOfTheProfileIsUsedWithAnEndpointToo(@TempDir Path folder) throws IOException {
+        Path config = Files.writeString(folder.resolve("config"), "[default]\nregion = eu-north-1\n");
+
+        assertThat(firstRequestOfANodeWith("AWS_CONFIG_FILE", config.toString()))
+                .contains("/eu-north-1/s3/");
+    }
+
+    @Test
+    void debuggersPortInTheNodesEnvironmentDoesNotKeepItsClientFromStarting() throws IOException {
+        String debugger = "-agentlib:jdwp=transport=dt_socket,server=y,suspend=n,address=127.0.0.1:"
+                + ProcessCluster.freePorts(1);
+
+        assertThat(firstRequestOfANodeWith("JAVA_TOOL_OPTIONS", debugger)).contains("/s3/");
+    }
+
+    /** Its Authorization header. */
+    private String firstRequestOfANodeWith(String variable, String value) throws IOException {
+        try (ServerSocket server = serve("HTTP/1.1 503 Busy\r\nContent-Length: 0\r\n\r\n");
+                ProcessCluster cluster = ProcessCluster.planned(
+                        3,
+                        "cold_store=s3://archive/orders",
+                        "cold_endpoint=http://127.0.0.1:" + server.getLocalPort())) {
+            ProcessBuilder node = Run.launcher("node", "--cluster", cluster.file, "--id=0", "--data", cluster.data(0));
+            node.environment().keySet().removeAll(List.of("AWS_REGION", "AWS_PROFILE"));
+            node.environment().put(variable, value);
+            Predicate<String> isSignature = line -> line.contains("Credential=");
+            try (Run _ = new Run(cluster.folder, node)) {
+                Run.until("a request", () -> requestLines.stream().anyMatch(isSignature));
+            }
+            return requestLines.stream().filter(isSignature).findFirst().orElseThrow();
         }
     }
 

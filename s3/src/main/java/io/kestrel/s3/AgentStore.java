@@ -21,6 +21,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  * again if it dies, or if a sweep of the temporary folder removes its socket.
  */
 public final class AgentStore implements Store {
+    /** Debuggers, profilers and JMX. They are meant for the node, and a second process could not have their ports. */
+    private static final String TOOL_FLAGS =
+            "(?<!\\S)-(agentlib|agentpath|javaagent|Xrun|Dcom\\.sun\\.management)(\"[^\"]*\"|'[^']*'|\\S)*";
+
     private static final long PACER_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
     private final List<String> command;
@@ -151,9 +155,11 @@ public final class AgentStore implements Store {
             if (agent != null) {
                 agent.destroy();
             }
-            agent = new ProcessBuilder(command)
-                    .redirectError(ProcessBuilder.Redirect.INHERIT)
-                    .start();
+            ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+            for (String variable : List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")) {
+                builder.environment().computeIfPresent(variable, (_, flags) -> flags.replaceAll(TOOL_FLAGS, ""));
+            }
+            agent = builder.start();
             sendProperties(new DataOutputStream(agent.getOutputStream()));
             socket = Path.of(new String(agent.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip());
         }

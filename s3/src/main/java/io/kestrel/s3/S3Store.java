@@ -13,7 +13,6 @@ import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.io.DirectBufferInputStream;
 import software.amazon.awssdk.core.ResponseInputStream;
-import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -21,6 +20,9 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -170,10 +172,12 @@ public final class S3Store implements Store {
                     .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
                     .overrideConfiguration(limits -> limits.apiCallAttemptTimeout(ATTEMPT));
             if (!endpoint.isEmpty()) {
-                String region = SdkSystemSetting.AWS_REGION.getStringValue().orElse(Region.US_EAST_1.id());
+                // The SDK's own chain would go on to ask EC2, and then fail. Most other stores take any region.
+                AwsRegionProviderChain regions = new AwsRegionProviderChain(
+                        new SystemSettingsRegionProvider(), new AwsProfileRegionProvider(), () -> Region.US_EAST_1);
                 builder.endpointOverride(URI.create(endpoint))
                         .forcePathStyle(true)
-                        .region(Region.of(region));
+                        .region(regions.getRegion());
             }
             client = builder.build();
         }
