@@ -2,6 +2,10 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Gateway;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.server.Relay;
 import io.kestrel.transport.Grant;
@@ -11,8 +15,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -106,6 +113,31 @@ class KeysIT {
         Run.until("one has returned", () -> runs.stream().anyMatch(run -> !run.process.isAlive()));
         assertThat(System.nanoTime() - startNs).isGreaterThan(Relay.believedForNs(cluster.cluster.settings()));
         runs.forEach(Run::succeeds);
+    }
+
+    @Test
+    void aKeyIsHeldToItsRateInTheClusterFile() throws IOException {
+        try (ProcessCluster capped = ProcessCluster.planned(3)) {
+            Path file = capped.folder.resolve("capped.key");
+            capped.run("key", "add", "--role=publish", "--out", file).succeeds();
+            Key key = KeyFile.read(file);
+            String rate = "key_rates = \"%016x=100KB\"\n".formatted(key.grant().keyId());
+            Files.writeString(capped.file, rate, StandardOpenOption.APPEND);
+            capped.found();
+
+            try (Kestrel kestrel = Kestrel.connect(capped.cluster, key, new Kestrel.Options(Via.UDP, Run.PATIENCE))) {
+                Gateway gateway = kestrel.gateway(1);
+                gateway.publish(new byte[1]);
+                long startNs = System.nanoTime();
+                List<CompletableFuture<Outcome>> outcomes = Stream.generate(
+                                () -> gateway.publishAsync(new byte[10_000]))
+                        .limit(50)
+                        .toList();
+
+                assertThat(outcomes).map(CompletableFuture::join).allMatch(Outcome.Sequenced.class::isInstance);
+                assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isGreaterThan(Duration.ofSeconds(3));
+            }
+        }
     }
 
     /** As the runbook has it. */

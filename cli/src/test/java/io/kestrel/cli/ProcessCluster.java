@@ -19,7 +19,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -36,6 +38,9 @@ final class ProcessCluster implements AutoCloseable {
     final Path folder;
     final Path file;
     final Cluster cluster;
+    /** For the programs that are started from now on. */
+    final Map<String, String> environment = new HashMap<>();
+
     private final Ports ports;
     private final Run[] nodes;
     private final List<Run> runs = new ArrayList<>();
@@ -61,12 +66,7 @@ final class ProcessCluster implements AutoCloseable {
     static ProcessCluster started(int size, String... settings) {
         ProcessCluster made = planned(size, settings);
         try {
-            made.ids().stream()
-                    .map(id -> made.run("format", "--id", id, "--data", made.data(id)))
-                    .toList()
-                    .forEach(Run::succeeds);
-            made.ids().forEach(made::start);
-            made.awaitHealthy();
+            made.found();
             return made;
         } catch (RuntimeException | AssertionError e) {
             made.close();
@@ -97,6 +97,16 @@ final class ProcessCluster implements AutoCloseable {
         }
     }
 
+    /** Formats and starts every node, and waits until all are in good standing. */
+    void found() {
+        ids().stream()
+                .map(id -> run("format", "--id", id, "--data", data(id)))
+                .toList()
+                .forEach(Run::succeeds);
+        ids().forEach(this::start);
+        awaitHealthy();
+    }
+
     List<Integer> ids() {
         return IntStream.range(0, nodes.length).boxed().toList();
     }
@@ -109,6 +119,7 @@ final class ProcessCluster implements AutoCloseable {
     Run run(Object... arguments) {
         ProcessBuilder builder = Run.launcher(arguments);
         builder.environment().put("KESTREL_CLUSTER", file.toString());
+        builder.environment().putAll(environment);
         runs.add(new Run(folder, builder));
         return runs.getLast();
     }
