@@ -1,6 +1,7 @@
 package io.kestrel.checks;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
@@ -195,6 +196,19 @@ class ExpiringAuditTest {
                 new ClusterAudit(blocking(verify, cold.world), cold.cluster, cold.key(Grant.Role.SUBSCRIBE, 0))) {
             assertThat(audit.verify(slowToStart, 0, null, (_, _, _) -> {}).end())
                     .isPositive();
+        }
+    }
+
+    @Test
+    void auditThatKnowsOfNoStoreDoesNotPassNodesThatHaveOne() {
+        Disaster cold = new Disaster(1, 3, true);
+        cold.writer(1).publish(100);
+        Program verify = cold.outside.start("verify");
+
+        try (ClusterAudit audit =
+                new ClusterAudit(blocking(verify, cold.world), cold.cluster, cold.key(Grant.Role.SUBSCRIBE, 0))) {
+            assertThatThrownBy(() -> audit.verify(null, 0, null, (_, _, _) -> {}))
+                    .hasMessageContaining("cold_store");
         }
     }
 

@@ -14,9 +14,6 @@ import java.util.stream.Stream;
 
 /** What an operator should do about the nodes' answers. Whatever may lose messages is said to, and is offered last. */
 record Advice(Cluster cluster, Operator.Answers answers) {
-    private static final String ACCEPT_LOSS = "start every node that you have, one of them with `kestrel node"
-            + " --accept-loss`; whatever only the lost disks held is then lost for good.";
-
     /** The nodes that did not answer. */
     List<Integer> awaited() {
         return IntStream.range(0, cluster.size())
@@ -110,7 +107,7 @@ record Advice(Cluster cluster, Operator.Answers answers) {
                             + (states().allMatch(state -> state.epoch() == 0)
                                     ? " If this is a new cluster, stop the nodes and `kestrel format` a new folder for each."
                                     : "")
-                            + " Otherwise " + ACCEPT_LOSS);
+                            + " Otherwise " + acceptLoss());
         }
         long longest = states().mapToLong(NodeState::durable).max().orElse(0);
         List<Integer> cutOff = those(state -> state.durable() + count(state, Counter.CUT_OFF_BYTES) > longest);
@@ -118,14 +115,22 @@ record Advice(Cluster cluster, Operator.Answers answers) {
             return Optional.of(
                     "The log of " + names(cutOff) + " is damaged near its end, and no node that answers has the"
                             + " acknowledged messages beyond that. Restart what is down, on its own data folder, or put back a sound"
-                            + " copy of the file that the node's log names. Otherwise " + ACCEPT_LOSS);
+                            + " copy of the file that the node's log names. Otherwise " + acceptLoss());
         }
         if (!restored.isEmpty() || historyIsGone) {
             return Optional.of(
                     "The stream is known to go on beyond the copies that could lead, so nothing starts by itself."
-                            + " Put back the current folders if you can. Otherwise " + ACCEPT_LOSS);
+                            + " Put back the current folders if you can. Otherwise " + acceptLoss());
         }
         return Optional.empty();
+    }
+
+    /** After an earlier loss, a node waits for the absent ones for good unless the flag names the present history. */
+    private String acceptLoss() {
+        long latest = states().mapToLong(NodeState::history).max().orElse(0);
+        return "start every node that you have, one of them with `kestrel node --accept-loss"
+                + (latest == 0 || awaited().isEmpty() ? "" : "=" + latest)
+                + "`; whatever only the lost disks held is then lost for good.";
     }
 
     private String onWaiting() {
@@ -151,7 +156,7 @@ record Advice(Cluster cluster, Operator.Answers answers) {
         }
         return waits + "The disk of " + names(lost()) + " is empty or old, so what is down may hold the only copy of"
                 + " acknowledged messages: restart it on its own data folder, and do not empty that. If it is gone, "
-                + ACCEPT_LOSS;
+                + acceptLoss();
     }
 
     /** Only a disk against which nothing is known can be vouched for. */

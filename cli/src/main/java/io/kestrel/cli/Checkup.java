@@ -102,7 +102,7 @@ record Checkup(Settings settings, Path folder) {
         String check = "shared memory";
         long neededBytes = (long) settings.terms() * settings.segmentBytes();
         try {
-            FileStore store = Files.getFileStore(Path.of(settings.sharedMemory()));
+            FileStore store = fileSystemOf(Path.of(settings.sharedMemory()).toAbsolutePath());
             long freeBytes = store.getUsableSpace() + heldBytes;
             String seen = "%s for Kestrel in %s; a node or relay needs %s"
                     .formatted(
@@ -126,6 +126,17 @@ record Checkup(Settings settings, Path folder) {
             return Diagnosis.fail(
                     check, "there is no " + settings.sharedMemory(), "set shared_memory to a tmpfs, such as /dev/shm");
         }
+    }
+
+    /** A folder in a tmpfs is gone after each reboot, and the node makes it. One that is missing elsewhere is a mistake. */
+    private static FileStore fileSystemOf(Path sharedMemory) throws IOException {
+        Path nearest = nearestFolder(sharedMemory);
+        FileStore store = Files.getFileStore(nearest);
+        return HostMemory.isInMemory(store) && Files.isWritable(nearest) ? store : Files.getFileStore(sharedMemory);
+    }
+
+    static Path nearestFolder(Path path) {
+        return Files.isDirectory(path) ? path : nearestFolder(path.getParent());
     }
 
     /** {@code heldBytes} is what the node's files fill already. */

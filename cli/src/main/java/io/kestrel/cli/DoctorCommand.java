@@ -49,8 +49,8 @@ final class DoctorCommand implements Runnable {
                 : Optional.empty();
         Settings settings = cluster.map(Cluster::settings)
                 .orElseGet(() -> Settings.defaults(Runtime.getRuntime().availableProcessors()));
-        Checkup checkup =
-                new Checkup(settings, nearestFolder(data.toAbsolutePath().normalize()));
+        Checkup checkup = new Checkup(
+                settings, Checkup.nearestFolder(data.toAbsolutePath().normalize()));
         List<Diagnosis> diagnoses = new ArrayList<>(List.of(
                 checkup.sync(),
                 checkup.socketBuffers(),
@@ -85,10 +85,6 @@ final class DoctorCommand implements Runnable {
             }
         }
         output.print(String.join("\n", lines), json);
-    }
-
-    private static Path nearestFolder(Path path) {
-        return Files.isDirectory(path) ? path : nearestFolder(path.getParent());
     }
 
     private static long fileBytes(Path folder) {

@@ -110,6 +110,13 @@ class OperatorToolsIT {
     }
 
     @Test
+    void doctorPassesASharedMemoryFolderThatTheNodeWouldMake() {
+        try (ProcessCluster cluster = ProcessCluster.planned(3, "shared_memory=/dev/shm/not/made/yet")) {
+            cluster.run("doctor", "--data", cluster.data(0)).succeeds();
+        }
+    }
+
+    @Test
     void benchNamesTheFlagsThatItIgnoresWithARunningCluster() {
         try (ProcessCluster cluster = ProcessCluster.planned(3)) {
             // No sockets is bad usage, which ends the run before it needs a node.

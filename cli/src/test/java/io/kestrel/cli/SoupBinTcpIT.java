@@ -16,6 +16,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -332,6 +333,48 @@ class SoupBinTcpIT {
             assertThat(live.publish(new byte[1])).isInstanceOf(Outcome.Sequenced.class);
         } finally {
             relay.signal("CONT");
+        }
+    }
+
+    @Test
+    void aUserWhoseKeyFileIsDamagedIsRejectedAndNotJustDropped() throws IOException {
+        Files.writeString(users.resolve("torn.key"), "role = ");
+
+        assertThat(rejection("torn", "any", "", 0)).isEqualTo('S');
+    }
+
+    @Test
+    void aNumberOfNineteenDigitsIsStillANumber() throws IOException {
+        assertThat(rejection("feed", "wrong", "", Long.MAX_VALUE)).isEqualTo('A');
+    }
+
+    @Test
+    void aLoginAtAnExpiredNumberIsToldTheOldestThatIsKept() throws IOException {
+        try (ProcessCluster small = ProcessCluster.started(3, Archives.SMALL_DISK, "expire_by_size=true")) {
+            Path key = Files.createDirectory(small.folder.resolve("users")).resolve("late.key");
+            small.run("key", "add", "--role=subscribe", "--out", key).succeeds();
+            PASSWORDS.put(
+                    "late",
+                    small.run("key", "password", key).succeeds().stdout().strip());
+            int first = ProcessCluster.freePorts(2);
+            small.run("relay", "--json", "--listen=127.0.0.1:" + first, "--soup=127.0.0.1:" + (first + 1))
+                    .awaitJson(1);
+            Archives.publish(small, 1, 14);
+
+            Run.until("a rejection that names the number of the oldest message", () -> {
+                try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), first + 1)) {
+                    socket.getOutputStream().write(loginRequest("late", ""));
+                    String answer = nextPacket(new DataInputStream(socket.getInputStream()));
+                    // Until expiry has caught up, it may overtake this replay.
+                    Run replay = small.run("sub", "--json", "--from=start", "--to-end");
+                    return replay.exitCode() == 0
+                            && answer.startsWith("+Message 1 has expired")
+                            && answer.endsWith("kept is number "
+                                    + Entry.all(replay).getFirst().seq() + ".");
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
         }
     }
 

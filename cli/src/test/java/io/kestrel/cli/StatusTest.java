@@ -109,6 +109,31 @@ class StatusTest {
         assertThat(status.text()).contains("waits for node 0", "do not empty").doesNotContain("should end soon");
     }
 
+    @Test
+    void adviceToAcceptASecondLossWithoutANodeNamesThePresentHistory() {
+        NodeState[] nodes = new NodeState[3];
+        for (int id : List.of(1, 2)) {
+            nodes[id] = new NodeState(
+                    id,
+                    NodeState.Role.RECOVERING,
+                    2,
+                    -1,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    false,
+                    DiskState.LOST,
+                    CLUSTER.membersChecksum(),
+                    77,
+                    List.of(),
+                    Map.of());
+        }
+
+        assertThat(status(null, nodes).text()).contains("--accept-loss=77");
+    }
+
     private static NodeState follower(long behindBytes, long history) {
         return new NodeState(
                 1,

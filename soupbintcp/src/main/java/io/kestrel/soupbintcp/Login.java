@@ -1,5 +1,6 @@
 package io.kestrel.soupbintcp;
 
+import java.math.BigInteger;
 import java.net.ProtocolException;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
@@ -18,7 +19,7 @@ record Login(String user, String password, String session, long next) {
         }
         String text = new String(packet.payload(), StandardCharsets.US_ASCII).toLowerCase(Locale.ROOT);
         String next = text.substring(26).strip();
-        if (!next.matches("0*\\d{0,18}")) {
+        if (!next.matches("\\d*") || new BigInteger("0" + next).bitLength() >= Long.SIZE) {
             throw new ProtocolException("The requested sequence number is not a number.");
         }
         return new Login(

@@ -23,7 +23,25 @@ final class Reading implements Service {
         this.name = name;
         this.first = requested == 0 ? kestrel.messageCount() + 1 : requested;
         this.number = first;
-        this.subscription = kestrel.subscribe(From.number(first));
+        this.subscription = subscribe(kestrel, first);
+    }
+
+    /** The library's error names the oldest position, at which no SoupBinTCP client can log in. */
+    private static Subscription subscribe(Kestrel kestrel, long first) {
+        try {
+            return kestrel.subscribe(From.number(first));
+        } catch (KestrelException e) {
+            if (!String.valueOf(e.getMessage()).contains("has expired")) {
+                throw e;
+            }
+            long next = kestrel.messageCount() + 1;
+            try (Subscription kept = kestrel.subscribe(From.START)) {
+                String advice = kept.next(Kestrel.Options.DEFAULTS.timeout())
+                        .map(oldest -> "the oldest that is kept is number " + oldest.number())
+                        .orElse("the next to come is number " + next);
+                throw new KestrelException("Message " + first + " has expired; " + advice + ".", e);
+            }
+        }
     }
 
     @Override

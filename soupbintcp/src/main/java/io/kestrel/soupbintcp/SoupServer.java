@@ -145,7 +145,13 @@ public final class SoupServer implements AutoCloseable {
             link.send(Link.DEBUG, e.getMessage());
             return;
         }
-        Optional<Key> key = users.find(login.user());
+        Optional<Key> key;
+        try {
+            key = users.find(login.user());
+        } catch (KestrelException | UncheckedIOException e) {
+            reject(link, SESSION_NOT_AVAILABLE, "This relay cannot read that user's key; tell its operator.");
+            throw e;
+        }
         boolean isRight = key.isPresent() && Users.isPassword(key.get(), login.password());
         if (key.isPresent() && !limit.allows(link.address(), login.user(), isRight, System.nanoTime())) {
             reject(link, SESSION_NOT_AVAILABLE, "Too many wrong passwords have come from this address; wait a second.");

@@ -63,6 +63,10 @@ public final class ClusterAudit implements AutoCloseable {
     public Audit.Result verify(Store store, long from, Head kept, Audit.Progress progress) {
         Geometry geometry = cluster.settings().geometry();
         List<Account> nodes = accounts(-1);
+        if (store == null && nodes.stream().anyMatch(Account::expectsStoreIdentity)) {
+            throw new KestrelException(
+                    "The nodes have a cold tier, which this cluster file lacks; give it their cold_store, so that it is checked too.");
+        }
         List<Copy> copies = new ArrayList<>();
         if (store != null) {
             long onDisks = nodes.stream().mapToLong(Account::oldest).max().orElseThrow();
