@@ -63,7 +63,8 @@ One at a time, in a scratch copy, seeds 1 to 1,000 (4 to 12 s on 16 threads).
 An earlier build, over 1,500 seeds, also caught: no folder sync after a rename (1,490), no sync of the tail at start
 (33), an unconfirmed leader's answer (21), commit without a marker (17), votes by length alone (7), and no link between
 checksums (1). It missed two, which are still open: taking reports from a node's earlier life, and calling a resent
-message refused. Other rules may make both harmless, but that is an argument and not a measurement.
+message refused. Other rules may make both harmless, but that is an argument and not a measurement. The random runs still miss the second,
+in 1,000 seeds, but `UnknownOutcomeTest` and `TrueOutcomeTest` fail when it is planted. `QuorumTest` has a case for the first.
 
 Later faults and rules, and what they find, are in [simulator-faults.md](simulator-faults.md).
 
