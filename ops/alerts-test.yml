@@ -19,3 +19,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="KestrelColdTierFailing", instance="down"}', value: 1}
           - {labels: '{alertname="KestrelColdTierBehind", instance="down"}', value: 1}
+
+  - name: a node that is cut off, a leader that awaits the cold tier and a forged segment raise alerts, and an election does not
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_role{cluster="c", instance="leader", role="leader"}', values: 1+0x5}
+      - {series: 'kestrel_awaiting_cold_check{cluster="c", instance="leader"}', values: 1+0x5}
+      - {series: 'kestrel_leader{cluster="c", instance="cut"}', values: -1+0x5}
+      - {series: 'kestrel_leader{cluster="c", instance="voting"}', values: 0+0x4 -1}
+      - {series: 'kestrel_forged_segments_total{cluster="c", instance="forged"}', values: 0 0 1 1 1 1}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="KestrelAwaitingColdTier", instance="leader"}', value: 1}
+          - {labels: '{alertname="KestrelNodeCutOff", instance="cut"}', value: 1}
+          - {labels: '{alertname="KestrelSegmentForged", instance="forged"}', value: 1}

@@ -11,6 +11,13 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} has no leader, so nothing is sequenced. `kestrel status` says what it waits for."
 
+      - alert: KestrelAwaitingColdTier
+        expr: kestrel_awaiting_cold_check == 1
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} takes no messages until the cold tier answers. See 'After a total power loss' in the runbook."
+
       - alert: KestrelRefusingForRoom
         expr: increase(kestrel_refused_for_room_total[1m]) > 0
         labels: {severity: page}
@@ -37,6 +44,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} still has no vote. `kestrel status` shows how far it has to go."
+
+      # Such a node cannot know how far behind it is.
+      - alert: KestrelNodeCutOff
+        expr: kestrel_leader < 0 and on (cluster) kestrel_role{role="leader"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not hear the leader, so it counts toward no majority. Check its links to the other nodes."
 
       - alert: KestrelNodeBehind
         expr: kestrel_behind_bytes > 64 * 1024 * 1024
@@ -91,6 +106,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damage on its disk. It repairs that from its peers, but check the disk."
+
+      - alert: KestrelSegmentForged
+        expr: increase(kestrel_forged_segments_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} had a segment that is not the one that was sealed. See 'When verify fails' in docs/archive.md."
 
       - alert: KestrelColdTierFailing
         expr: increase(kestrel_cold_failures_total[2m]) > 0

@@ -117,6 +117,13 @@ record Status(Cluster cluster, Operator.Answers answers) {
         if (isOfOtherHistory(state)) {
             return "its disk is of another history";
         }
+        if (state.role() != NodeState.Role.RECOVERING
+                && state.leader() < 0
+                && answers.leader()
+                        .filter(leader -> leader.node() != state.node())
+                        .isPresent()) {
+            return "does not hear the leader";
+        }
         boolean catchingUp = state.isCatchingUp(cluster.settings()) || state.role() == NodeState.Role.RECOVERING;
         if (!catchingUp || state.behindBytes() <= 0) {
             return switch (state.disk()) {

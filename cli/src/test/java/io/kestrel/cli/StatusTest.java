@@ -42,6 +42,14 @@ class StatusTest {
     }
 
     @Test
+    void aNodeThatIsCutOffFromTheLeaderIsPointedOut() {
+        NodeState leader = state(0, NodeState.Role.LEADER, 2, 30_000_000, 0, 0);
+        NodeState cutOff = state(1, NodeState.Role.CANDIDATE, 2, 500, 0, 0);
+
+        assertThat(status(leader, leader, cutOff, null).text()).containsOnlyOnce("does not hear the leader");
+    }
+
+    @Test
     void aNodeThatCatchesUpShowsHowFarAndHowLong() {
         NodeState leader = state(0, NodeState.Role.LEADER, 2, 30_000_000, 0, 0);
         NodeState behind = state(1, NodeState.Role.RECOVERING, 2, 5_000_000, 25_000_000, 2_500_000_000L);
