@@ -173,7 +173,7 @@ final class KeyCommand {
         /** The nodes' key, if it is named or at hand, as no other key can use up its reserve. Lanes take it as an admin key with its ID. */
         private Key revoker() {
             Key key = client.keyFile == null && client.hasNodeKey() ? client.nodeKey(null) : client.key();
-            return key.grant().role() == Grant.Role.NODE ? key.issue(new Grant(0, Grant.Role.ADMIN, 0, 0)) : key;
+            return key.asClient();
         }
     }
 }

@@ -138,7 +138,7 @@ public final class Subscriber implements AutoCloseable {
                 host,
                 network,
                 cluster.settings(),
-                key,
+                key.asClient(),
                 feeds.asked(),
                 feeds.wantsRelay(),
                 options.needsFirstFeed(),

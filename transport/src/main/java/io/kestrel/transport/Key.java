@@ -23,6 +23,11 @@ public record Key(long clusterId, Grant grant, Secret write, Secret root) {
         return issue(clusterId, root, newGrant);
     }
 
+    /** The key with which to act as a client. Nodes take the holder of their own for a peer, so that gives an admin key with its ID. */
+    public Key asClient() {
+        return grant.role() == Grant.Role.NODE ? issue(new Grant(grant.keyId(), Grant.Role.ADMIN, 0, 0)) : this;
+    }
+
     /** Proves the grant to a node's feed. */
     public Secret read() {
         return write.derive("read");

@@ -46,7 +46,7 @@ public final class ClusterAudit implements AutoCloseable {
         }
         this.host = host;
         this.cluster = cluster;
-        this.key = key;
+        this.key = key.asClient();
         this.network = newNetwork();
         this.asker = new Accounts(host, network, cluster, key, account -> {
             if (account.asked() == asked) {
