@@ -5,6 +5,7 @@ import io.kestrel.archive.Segments;
 import io.kestrel.archive.Slots;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
+import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoreProbe;
@@ -31,7 +32,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's way to the store. Every call fails, as in an outage, unless the store has this cluster's {@link StoreIdentity}.
  *
- * <p>The identity is read at the first call, after a refusal, with each listing, and before each deletion. A mount can go at
+ * <p>The identity is read at the first call, after a refusal, with each listing, before each deletion, and before an index is
+ * written, as that is what lets a segment be recycled and later passes for proof of the store. A mount can go at
  * any time, so there it is also read before each write, and after each answer that an object is absent. A read that finds
  * its object needs only the last check, as the object speaks for itself.
  *
@@ -171,7 +173,7 @@ public final class GuardedStore implements Store {
 
     @Override
     public void put(String name, UnsafeBuffer from, int length) {
-        if (store.isMounted() || !passedLastCheck || !expectsIdentity) {
+        if (store.isMounted() || !passedLastCheck || !expectsIdentity || Index.isOfAnyHistory(name)) {
             requireIdentity();
         }
         store.put(name, from, length);
