@@ -8,13 +8,12 @@
 
 **Fix.** It saves its place every few seconds, though never past damage that is not yet repaired. The first round after a start goes at 128 MiB a second or more, still behind every other use of the disk.
 
-An independent check found that the scrub outran the repairs, and forgot what did not fit in the list of 1,024 damaged strides, so that a node looked repaired with files still missing. It now waits at such a stride.
-
-**Left.** If more than 1,024 strides are gone from every node, they fill that list until they expire, and later damage is not noticed. Fewer still slow the repairs, by 2 s each. The list would have to hold ranges, and a repair would have to
-tell a peer that lacks a stride from one that is down. This is a known issue.
+Independent checks then found that a list of 1,024 damaged strides was too short. The scrub first forgot what did not fit; when it waited instead, a larger hole on every node stopped it for good.
+Damage is now kept as runs (`StrideSet`), with no limit but the archive's size. A repair that fails takes 2 s, so after one the newest damage goes first, and then each run has one try, at either end or anywhere.
+A repair that succeeds goes on with its neighbours. The saved place no longer waits for damage that was asked for in vain.
 
 A node counts while that round is under way, which takes two hours for each TB. Rot on all copies within one round cannot be ruled out by any scrub.
 
-**Tests.** `ScrubScenarioTest`.
+**Tests.** `ScrubScenarioTest`, `StrideSetTest`.
 
-**Cost.** A new file, `scrubbed`, and one small sync every two seconds at most. After a start, reads and hashing at that pace until the round ends.
+**Cost.** A new file, `scrubbed`, and one small sync every two seconds at most. After a start, reads and hashing at that pace until the round ends. A run of damage is logged once, at its start.

@@ -243,8 +243,8 @@ public final class Retention {
         long keptBytes = geometry.segmentStart(usableBytes) - geometry.segmentStart(usableBytes / RESERVE_DIVISOR);
         dueEnd = Math.min(filesEnd - keptBytes, Math.min(mayGoEnd, custody.sealedEnd()));
         // Such damage may also be what keeps the segment from being sealed.
-        boolean isBeyondRepair = segments.damaged().lower(custody.peersOldest()) != null;
-        boolean isSpoilt = isBeyondRepair && segments.damaged().lower(next) != null;
+        boolean isBeyondRepair = segments.damaged().hasAnyIn(0, custody.peersOldest());
+        boolean isSpoilt = isBeyondRepair && segments.damaged().hasAnyIn(0, next);
         boolean makesRoom = policy.expireBySize()
                 ? filesEnd - segments.oldest() > sizeLimitBytes() || isSpoilt
                 : next <= Math.min(dueEnd, custody.heldEnd());
@@ -347,7 +347,7 @@ public final class Retention {
         long segment = SetAside.segmentOf(name);
         return segment >= segments.oldest()
                 && segment < settled
-                && segments.damaged().subSet(segment, segment + bytes(1)).isEmpty()
+                && !segments.damaged().hasAnyIn(segment, segment + bytes(1))
                 && isSound(segment)
                 && segments.resets() == resets;
     }

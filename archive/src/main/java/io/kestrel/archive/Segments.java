@@ -30,7 +30,6 @@ public final class Segments implements Shelf {
 
     private static final String EARLIER = "earlier.partial";
     private static final int NAME_DIGITS = 16;
-    private static final int MAX_DAMAGED = 1024;
 
     private final Disk disk;
     private final Geometry geometry;
@@ -40,7 +39,7 @@ public final class Segments implements Shelf {
     private final CommitRecord commitRecord;
     private final SetAside aside;
     private final NavigableSet<Long> files = new TreeSet<>();
-    private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
+    private final StrideSet damaged;
     /** Those of the damaged strides that would pass their checksums. */
     private final NavigableSet<Long> forged = new ConcurrentSkipListSet<>();
 
@@ -56,6 +55,7 @@ public final class Segments implements Shelf {
         this.disk = disk;
         this.geometry = geometry;
         this.counters = counters;
+        this.damaged = new StrideSet(geometry.strideBytes());
         this.startFile = startFile(disk, memory);
         disk.syncFolder();
         this.expiry = new Expiry(disk, memory);
@@ -173,10 +173,12 @@ public final class Segments implements Shelf {
 
     @Override
     public void onDamage(long stride) {
-        if (damaged.size() < MAX_DAMAGED && damaged.add(stride)) {
+        if (damaged.add(stride)) {
             lastDamaged = stride;
             counters.increment(Counter.DAMAGED_STRIDES);
-            LOG.warn("The archive is damaged at or after position {}; it will be repaired", stride);
+            if (!damaged.contains(stride - geometry.strideBytes())) {
+                LOG.warn("The archive is damaged at or after position {}; it will be repaired", stride);
+            }
         }
     }
 
@@ -198,7 +200,7 @@ public final class Segments implements Shelf {
     }
 
     /** The strides that wait to be repaired. */
-    public NavigableSet<Long> damaged() {
+    public StrideSet damaged() {
         return damaged;
     }
 
@@ -261,7 +263,7 @@ public final class Segments implements Shelf {
 
     private void moveStartTo(long segment) {
         oldest = segment;
-        damaged.headSet(segment).clear();
+        damaged.removeBefore(segment);
         forged.headSet(segment).clear();
     }
 

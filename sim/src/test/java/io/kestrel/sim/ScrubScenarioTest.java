@@ -8,6 +8,8 @@ import io.kestrel.log.Counter;
 import io.kestrel.sim.check.Holder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scrub gets round an archive that is large for its pace, however often the node is restarted. */
 class ScrubScenarioTest {
@@ -53,6 +55,30 @@ class ScrubScenarioTest {
         member.start();
 
         stage.venue.await("all is repaired", 60 * SECOND, () -> member.count(Counter.REPAIRED_STRIDES) >= 4 * 480);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 290, 400})
+    void holeOnEveryNodeHoldsUpNoOtherRepair(int rotten) {
+        stopWithAHoleOnEveryNode();
+        stage.damage.flipBit(member, (long) rotten * SEGMENT + 100);
+
+        stage.venue.members.forEach(Member::start);
+
+        stage.venue.await("it is repaired", 40 * SECOND, () -> member.count(Counter.REPAIRED_STRIDES) > 0);
+    }
+
+    private void stopWithAHoleOnEveryNode() {
+        for (int i = 0; i < 17; i++) {
+            stage.awaitSegments(25);
+        }
+        stage.gateway.finish();
+        stage.world.runFor(100 * MS);
+        for (Member each : stage.venue.members) {
+            each.kill();
+            stage.damage.cutSegment(each, 10 * SEGMENT, true, false);
+            LongStream.range(11, 290).forEach(index -> each.drive.folder().lose(Holder.segmentName(index * SEGMENT)));
+        }
     }
 
     private void stopAndRot() {

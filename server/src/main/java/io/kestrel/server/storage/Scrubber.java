@@ -5,6 +5,7 @@ import io.kestrel.archive.Inspector;
 import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.StrideSet;
 import io.kestrel.client.Upstream;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
@@ -14,6 +15,7 @@ import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Host;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,7 @@ public final class Scrubber {
     private final long scrubGapNs;
     private final long hurriedGapNs;
     private final Bookmark bookmark;
+    private final RandomGenerator random;
 
     private int pieceBytes;
     private long scrubAt;
@@ -67,6 +70,10 @@ public final class Scrubber {
     private long stride = -1;
     private int resets;
     private long deadlineNs;
+    /** A repair has failed since there was last no damage. */
+    private boolean hasAskedInVain;
+    /** The last that was asked for out of turn, as the newest damage. */
+    private long newestAsked = -1;
 
     public Scrubber(
             Host host,
@@ -81,6 +88,7 @@ public final class Scrubber {
             long durable,
             Runnable rewriteTail) {
         this.counters = counters;
+        this.random = host.random();
         this.gate = gate;
         this.peers = peers;
         this.segments = segments;
@@ -110,6 +118,7 @@ public final class Scrubber {
         }
         if (upstream == null && !segments.damaged().isEmpty()) {
             upstream = peers.get();
+            stride = -1;
             fetchNext(nowNs);
         }
         if (upstream != null) {
@@ -145,12 +154,6 @@ public final class Scrubber {
             inspector.onIntact(scrubAt, scrubbed, resetsBefore);
         } else if (scrubAt >= segments.oldest() && resetsBefore == segments.resets()) {
             segments.onDamage(scrubAt);
-            if (!segments.damaged().contains(scrubAt)) {
-                // The list is full. The repairs must catch up first, or this stride would be forgotten for a whole
-                // round.
-                scrubDueNs = nowNs + RETRY_NS;
-                return;
-            }
             scrubDueNs = nowNs;
         }
         scrubAt += geometry.strideBytes();
@@ -158,7 +161,8 @@ public final class Scrubber {
         if (scrubAt == geometry.segmentStart(scrubAt) && nowNs >= saveDueNs) {
             saveDueNs = nowNs + SAVE_GAP_NS;
             // Damage is known only in memory, so the next process must find again what is not yet repaired.
-            Long unrepaired = segments.damaged().ceiling(0L);
+            // But if it began at a hole every time, it might never come to the rest.
+            Long unrepaired = hasAskedInVain ? null : segments.damaged().ceiling(0);
             bookmark.save(unrepaired == null ? scrubAt : Math.min(scrubAt, unrepaired));
         }
     }
@@ -224,12 +228,15 @@ public final class Scrubber {
         fetchNext(nowNs);
     }
 
-    /** In rotation. A stride that no peer can supply stays damaged until one can, or until it expires like any other. */
+    /** A stride that no peer can supply stays damaged until one can, or until it expires like any other. */
     private void fetchNext(long nowNs) {
-        segments.damaged().headSet(segments.oldest()).clear();
-        Long next = segments.damaged().higher(stride);
-        next = next != null ? next : segments.damaged().ceiling(0L);
+        StrideSet damaged = segments.damaged();
+        damaged.removeBefore(segments.oldest());
+        boolean hasFailed = damaged.contains(stride);
+        hasAskedInVain |= hasFailed;
+        Long next = hasFailed ? nextAfterFailure(damaged) : nextAfterRepair(damaged);
         if (next == null) {
+            hasAskedInVain = false;
             upstream.close();
             upstream = null;
             return;
@@ -239,5 +246,32 @@ public final class Scrubber {
         deadlineNs = nowNs + PATIENCE_NS;
         upstream.keepTo(terms.historyId());
         upstream.follow(ring, stride, nowNs);
+    }
+
+    /** A peer that had one stride probably has its neighbours. Null if no damage is left. */
+    private Long nextAfterRepair(StrideSet damaged) {
+        long before = stride - geometry.strideBytes();
+        boolean goesBack = damaged.contains(before) && !damaged.contains(stride + geometry.strideBytes());
+        Long next = damaged.ceiling(goesBack ? before : stride);
+        return next != null ? next : damaged.ceiling(0);
+    }
+
+    /**
+     * Each failure takes seconds, so a hole that is on every node must not be asked for stride by stride while other damage waits.
+     * The newest damage goes first, and then the runs of damage take turns. What can be repaired of a run is likeliest to be at
+     * one of its ends, so a turn goes with equal chances to its first stride, its last, or any.
+     */
+    private Long nextAfterFailure(StrideSet damaged) {
+        long newest = segments.lastDamaged();
+        if (newest != newestAsked && newest != stride && damaged.contains(newest)) {
+            newestAsked = newest;
+            return newest;
+        }
+        StrideSet.Run run = damaged.runAfter(stride);
+        if (run == null) {
+            return null;
+        }
+        long bytes = run.end() - run.start();
+        return geometry.strideStart(run.start() + Math.clamp(random.nextLong(-bytes, 2 * bytes), 0, bytes - 1));
     }
 }

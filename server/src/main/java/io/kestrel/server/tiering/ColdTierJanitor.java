@@ -429,17 +429,17 @@ public final class ColdTierJanitor {
         int resets = segments.resets();
         // Files that are missing from the log's start are not worth fetching: a node that has lost the record of its
         // start would fetch the whole cold tier, only to recycle it.
-        Long next = segments.damaged()
-                .higher(Math.max(
-                        repaired, Math.min(segments.firstFile(), parts.peers().oldest()) - 1));
+        long firstWanted = Math.min(segments.firstFile(), parts.peers().oldest());
+        Long next =
+                firstWanted == Long.MAX_VALUE ? null : segments.damaged().ceiling(Math.max(repaired + 1, firstWanted));
         if (next == null || next + stride.capacity() > reader.commit()) {
             repaired = -1;
             repairing.backOff();
             return false;
         }
-        repaired = next;
         long segment = node.geometry().segmentStart(next);
         Index index = cold.index(segment);
+        repaired = index == null ? segment + segmentBytes - 1 : next;
         // The damage may be why this node has no imprint of its own.
         Imprint ours = catalog.get(segment);
         boolean trusted = index != null && (ours == null || ours.equals(index.imprint()));
