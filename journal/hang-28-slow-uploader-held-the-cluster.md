@@ -6,14 +6,12 @@
 
 **Cause.** A holder kept the lease while its uploads advanced at all, on the ground that a slow store gains nothing by another uploader. That assumed that all hosts see the store alike.
 
-**Fix.** A follower takes the lease when room is short, and the stream's pace over 10 s is under half of the best that it has seen since it last had its turn. So each tries once for each slowdown, and one that
-does better keeps it. The new holder takes the lease before the old one lets go, so uploads do not pause. An independent check found that nobody relieved the only running follower. The leader then does, for ten minutes.
+**Fix.** Nodes compare. Each sees the holder's pace in the accounts. While room is short, it now and then times one upload of its own to a scratch object (`UploadTrial`), and takes the lease if it can expect twice that pace.
+A follower expects its streams to add up, until it has held the lease and seen otherwise. A leader counts on one stream. The new holder takes the lease before the old one lets go, so uploads do not pause.
 
-Letting the lease go round for as long as room stays short was tried first. With a store that is slow for all, each change repeated the uploads under way, and `SlowStoreScenarioTest` showed stalls of over a second.
+**Tried first.** Letting the lease go round while room is short: with a store that is slow for all, each change repeated the uploads under way, and `SlowStoreScenarioTest` showed stalls of over a second.
+Then letting each follower hold it once when the pace halved: an independent check found that the last to try kept it even if it did worse, and that two slow followers, or a slow stream, were never relieved.
 
-**Test.** `UploadLeaseTest.otherFollowerTriesOnceWhenAShortageHasHalvedThePace`. `SlowStoreScenarioTest` took the node that had uploaded most for the uploader, and now asks who holds the lease.
+**Tests.** `UploadLeaseTest`, and `SlowStoreScenarioTest.leaseEndsUpWithANodeWhosePathIsSound`.
 
-**Cost.** When the store becomes slow for all, the lease changes hands once for each other follower. A slow path that costs less than half of the pace is not noticed, nor one on a stream of under two segments in 10 s, and the leader does not step in if two followers are slow.
-
-**Open.** An independent check found that the last to try keeps the lease even if it does worse, so a passing slowdown can move it to a follower that is slow for good. The rule is kept, as that takes two faults
-and the old bug took one. Nodes should compare what each has achieved as holder.
+**Cost.** While room is short, each other node uploads one segment in vain for about every 50 that are stored, and takes a buffer of a segment's size for it. A path that costs less than half of the pace keeps the lease.

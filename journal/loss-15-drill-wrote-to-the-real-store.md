@@ -14,6 +14,16 @@ says to give a drill a copy of the store. `kestrel claim-store` hands a store to
 
 **Cost.** One more step in the runbook when a host's address changes.
 
-**What is left.** A drill whose hosts have the very same names has all that a real restore on new hosts has: the cluster file, the keys, the backups and the store. The two differ only in whether the first cluster still runs, and the drill can
-see that only through the store. If that cluster is paused or cut off from the store for the time, the two worlds are the same, and the restore must go ahead; so no rule is safe in all cases. A lease that the running cluster renews in the store
-would catch the usual case. It has not been built: it costs a write every few seconds for ever, and a wait of one lease before each accepted loss and after each total power loss.
+**The same names.** A drill whose hosts have the very same names has all that a real restore has: the cluster file, the keys, the backups and the store. The two differ only in whether the first cluster still runs, so the
+drill asks (`RollCall`). Every process starts with leave only to read. A peer that may write passes that on; otherwise the node writes a small object, which a running cluster deletes, and may write once that has stood for 3 s.
+After an answer, the silence must last as long as answers have been coming, so a forgotten drill does not take over during a restart. The rule is in `GuardedStore`, and so covers uploads, expiry, `history` and the revoked keys, whatever flags the drill has.
+
+A lease that the running cluster renews was not chosen: it writes for ever, which fills a bucket that keeps versions, and it needs a way to tell one's own peers from a stranger.
+
+**Tests.** `StoreIdentityTest.drill...`, three of them.
+
+**Cost.** Each node reads one small object twice a second, and on a mount the identity too. After a restart of every node at once, uploads, expiry in the store and the record of an accepted loss wait about 3.5 s; publishing does not.
+While a majority of the old hosts runs and reaches the store, a true restore uploads nothing, and says why.
+
+**What cannot be fixed.** If the real cluster has no leader, or is cut off from the store, for the whole of the call, the drill sees exactly what a restore sees, and a restore must go ahead. A store that takes no writes cannot be asked, and counts as silent, as expiry
+must be able to make room in it.

@@ -92,6 +92,11 @@ public final class Retention {
         /** Some node has found all before this in the store; negative if none is known to have looked. */
         long storedEnd();
 
+        /** How far, from the log's start up to {@code wanted}, a fresh copy may skip; negative while the store is being asked. */
+        default long skippableEnd(long oldest, long wanted) {
+            return oldest;
+        }
+
         /** Another node holds the upload lease, and so has had no trouble with the store. */
         default boolean isPeerUploading() {
             return false;
@@ -204,10 +209,7 @@ public final class Retention {
         return dueEnd;
     }
 
-    /**
-     * For any thread: at the present rate, the segments before this fall due within seconds, and so are about to be looked for in
-     * the store again. That they were there once says little, as that may have been days ago.
-     */
+    /** For any thread: at the present rate, the segments before this fall due within seconds. */
     public long soonDueEnd() {
         return soonDueEnd;
     }

@@ -17,15 +17,18 @@ import io.kestrel.client.NodeState;
 import io.kestrel.log.From;
 import io.kestrel.server.Node;
 import io.kestrel.server.StartMode;
+import io.kestrel.server.tiering.RollCall;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.TraceLogging;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store that cannot be shown to be the cluster's own is down, however well it answers. */
@@ -261,18 +264,57 @@ class StoreIdentityTest {
     }
 
     /** The spare hosts have the real ones' names and keys, so they are just what a restore on new hosts would be. */
-    @KnownIssue("loss-15")
     @Test
     void drillOnHostsWithTheSameNamesLeavesTheStoreAlone() {
         publish(3000);
-        Disaster drill = new Disaster(2, 3, true);
-        drill.sites.forEach(Site::wipe);
-        drill.bucket.objects().putAll(visible);
+        Map<String, byte[]> before = Map.copyOf(visible);
+        Disaster drill = startDrill();
 
-        drill.sites.forEach(site -> site.start(drill.cluster, site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL));
-        drill.world.runFor(10 * SECOND);
+        drill.writer(2).send(100, 500);
+        runBeside(drill, 20);
 
-        assertThat(drill.bucket.objects()).doesNotContainKey(HistoryStore.HISTORY);
+        assertThat(drill.hasLeader()).isTrue();
+        assertThat(withoutRollCall()).isEqualTo(before);
+        assertThat(drill.trace).anyMatch(line -> line.contains("give a drill a copy of the store"));
+    }
+
+    @Test
+    void drillOutwaitsAShortOutageButNotTheEndOfTheRealCluster() {
+        publish(3000);
+        Disaster drill = startDrill();
+        runBeside(drill, 20);
+
+        cluster.sites.forEach(Site::kill);
+        runBeside(drill, 2);
+        cluster.sites.forEach(Site::start);
+        runBeside(drill, 30);
+        assertThat(visible).doesNotContainKey(HistoryStore.HISTORY);
+
+        cluster.sites.forEach(Site::kill);
+        drill.sites.getLast().start();
+        runBeside(drill, 6);
+        assertThat(visible).containsKey(HistoryStore.HISTORY);
+    }
+
+    @Test
+    void drillFromFreshBackupsUploadsNothingUnderTheRealClustersNames() {
+        publish(10);
+        Map<String, byte[]> before = Map.copyOf(visible);
+        Disaster drill = new Disaster(1, 3, true);
+        drill.bucket.shareObjectsOf(cluster.bucket);
+        for (Site site : drill.sites) {
+            site.comeBackWith(cluster.sites.get(site.id).backUp());
+        }
+        drill.sites.forEach(Site::start);
+        runBeside(drill, 1);
+
+        Disaster.Writer writer = drill.writer(2);
+        runBeside(drill, 1);
+        writer.send(100, 500);
+        runBeside(drill, 10);
+
+        assertThat(writer.acknowledged).hasSize(100);
+        assertThat(withoutRollCall()).isEqualTo(before);
     }
 
     @Test
@@ -287,10 +329,10 @@ class StoreIdentityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 1, 2, 3})
-    void hostsThatAreReplacedOnAQuietStreamDoNotSkipWhatTheStoreOnceHad(long afterOldest) {
+    @CsvSource({"0, 6", "1, 6", "2, 6", "3, 6", "0, 0", "1, 0", "2, 0", "3, 0"})
+    void hostsThatAreReplacedOnAQuietStreamDoNotSkipWhatTheStoreOnceHad(long afterOldest, int quietSeconds) {
         publish(3000);
-        cluster.world.runFor(6 * SECOND);
+        cluster.world.runFor(quietSeconds * SECOND);
         long oldest = cluster.sites.stream()
                 .mapToLong(site -> site.state().oldest())
                 .max()
@@ -369,6 +411,30 @@ class StoreIdentityTest {
         }
         cluster.world.runFor(SECOND);
         acknowledged.putAll(writer.acknowledged);
+    }
+
+    private Disaster startDrill() {
+        Disaster drill = new Disaster(2, 3, true);
+        drill.sites.forEach(Site::wipe);
+        drill.bucket.shareObjectsOf(cluster.bucket);
+        drill.sites.forEach(site -> site.start(drill.cluster, site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL));
+        return drill;
+    }
+
+    /** The two have nothing in common but the store. */
+    private void runBeside(Disaster drill, int seconds) {
+        for (int step = 0; step < 100 * seconds; step++) {
+            for (Disaster each : List.of(cluster, drill)) {
+                TraceLogging.sendTo(each.world);
+                each.world.runFor(SECOND / 100);
+            }
+        }
+    }
+
+    private Map<String, byte[]> withoutRollCall() {
+        Map<String, byte[]> objects = new TreeMap<>(visible);
+        objects.remove(RollCall.NAME);
+        return objects;
     }
 
     private void requireNothingIsAcknowledged() {

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * What a node says of its archive.
  *
- * @param fitToUpload it has the stream, and its uploads have neither failed lately nor hung
+ * @param fitToUpload it has the stream, it may write to the store, and its uploads have neither failed lately nor hung
  * @param expectsStoreIdentity it knows that the cluster's store has been given an identity
  * @param oldest the start of its own disk's segments
  * @param agreedEnd how far it has segments that a majority has sealed alike, and so could upload

@@ -68,6 +68,9 @@ final class CatchUp {
      * and another may keep more, so this may be {@link #UNDECIDED} for a moment.
      */
     long freshStart(MatchDecoder match, long nowNs) {
+        if (match.freshStart() < 0) {
+            return UNDECIDED;
+        }
         long start = stalledAt == replica.end()
                 ? match.freshStart()
                 : peers.firstUnstored(match.oldest(), match.freshStart());

@@ -14,10 +14,12 @@ import io.kestrel.log.Memory;
 import io.kestrel.server.replay.ColdReaderPool;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.tiering.ColdTierJanitor;
+import io.kestrel.server.tiering.HeadStart;
 import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.server.tiering.StoredRevocations;
 import io.kestrel.server.tiering.Tiering;
 import io.kestrel.server.tiering.UploadLease;
+import io.kestrel.server.tiering.UploadTrial;
 import io.kestrel.server.tiering.UploadWindow;
 import io.kestrel.server.tiering.Uploader;
 import io.kestrel.transport.Network;
@@ -41,6 +43,7 @@ final class Keeping implements Retention.Custody {
     private final BooleanSupplier leads;
     private final Store store;
     private final ColdTier tier;
+    private final HeadStart headStart;
     private final Network notaryNetwork;
 
     Keeping(Context node, Resources resources, Storage storage, PeerArchives peers, BooleanSupplier leads) {
@@ -51,6 +54,7 @@ final class Keeping implements Retention.Custody {
         this.leads = leads;
         this.store = storage.store;
         this.coldTierCheck = new ColdTierCheck(node, storage);
+        this.headStart = new HeadStart(node.geometry().segmentBytes());
         this.notaryNetwork = resources.network();
         ReadGate gate = storage.scheduler.gate(ReadClass.RECLAIM, notaryNetwork);
         StreamReader reader = storage.ownReader(gate);
@@ -77,6 +81,8 @@ final class Keeping implements Retention.Custody {
                         ::advance));
         if (store != null) {
             workers.add(chore("disk-cold-check", _ -> coldTierCheck::advance));
+            storage.guard.onRunning();
+            workers.add(chore("disk-cold-roll", _ -> this::reviewRollCall));
             StoredRevocations revocations =
                     new StoredRevocations(node, store, storage.guard::identity, storage.ledger.revokedKeys());
             if (storage.mode.acceptsLoss()) {
@@ -94,7 +100,9 @@ final class Keeping implements Retention.Custody {
                     storage.guard::identity,
                     tier,
                     peers,
-                    lease);
+                    lease,
+                    headStart);
+            workers.add(chore("disk-cold-trial", network -> new UploadTrial(node, network, tiering)::advance));
             workers.add(chore("disk-janitor", network -> new ColdTierJanitor(node, network, tiering)::advance));
             workers.add(
                     chore("disk-cold-expiry", network -> new ColdTierJanitor(node, network, tiering)::advanceExpiry));
@@ -110,6 +118,11 @@ final class Keeping implements Retention.Custody {
     /** For any thread: as {@link PeerArchives#expiredEnd}. */
     long expiredEnd(long oldest) {
         return peers.expiredEnd(storage.segments.expiry().end(), oldest);
+    }
+
+    private boolean reviewRollCall() {
+        storage.guard.reviewRollCall(storage.terms.isCurrent(node.nowNs()));
+        return false;
     }
 
     private BooleanSupplier addColdReader(Network network) {
@@ -141,6 +154,11 @@ final class Keeping implements Retention.Custody {
     @Override
     public long checkedEnd() {
         return tier == null ? -1 : tier.checkedEnd(storage.segments.resets());
+    }
+
+    @Override
+    public long skippableEnd(long oldest, long wanted) {
+        return headStart.ask(oldest, Math.clamp(checkedEnd(), oldest, wanted), node.nowNs());
     }
 
     @Override

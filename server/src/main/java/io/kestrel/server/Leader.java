@@ -207,7 +207,7 @@ final class Leader {
                 .token(probe.token())
                 .sharedEnd(shared.epoch() == 0 ? knownFrom : shared.position())
                 .oldest(oldest)
-                .freshStart(oldest > 0 ? Math.clamp(custody.checkedEnd(), oldest, skippedEnd) : 0)
+                .freshStart(oldest > 0 ? custody.skippableEnd(oldest, skippedEnd) : 0)
                 .sharedEpoch(shared.epoch())
                 .anchored(Wire.flag(custody.sealedEnd() >= oldest));
         peers.send(probe.sender());

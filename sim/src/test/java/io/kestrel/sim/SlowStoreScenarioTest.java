@@ -5,6 +5,7 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.Counter;
+import io.kestrel.server.tiering.UploadTrial;
 import io.kestrel.sim.world.Bucket.Sharing;
 import io.kestrel.sim.world.Mark;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The disks are full, and the gateway offers several times what the cold store can take. All times are virtual. */
 class SlowStoreScenarioTest {
@@ -138,6 +140,22 @@ class SlowStoreScenarioTest {
         stage.awaitSegments(10);
 
         assertThat(uploads(leader)).isEqualTo(uploaded);
+        finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void leaseEndsUpWithANodeWhosePathIsSound(int slowFollowers) {
+        start();
+        stage.awaitSegments(4);
+        Member uploader = leaseHolder();
+        List<Member> slow = slowFollowers == 1 ? List.of(uploader) : stage.followers();
+        stage.venue.bucket.slowUploads(
+                slow.stream().map(member -> member.machine).toList()::contains, 8 * SECOND);
+        stage.world.runFor(40 * SECOND);
+
+        assertThat(leaseHolder()).isNotIn(slow);
+        assertThat(stage.venue.bucket.objects().keySet()).noneMatch(name -> name.startsWith(UploadTrial.PREFIX));
         finish();
     }
 

@@ -59,6 +59,7 @@ public final class ColdTierJanitor {
     private final Packer packer;
     private final Job expiring = new Job(this::review);
     private final Job vouching = new Job(() -> locateEnd() && vouch());
+    private final Job lookingAhead = new Job(this::lookAhead);
     private final Job releasing = new Job(this::releaseSetAside);
     private final Job repairing = new Job(this::repair);
 
@@ -105,7 +106,8 @@ public final class ColdTierJanitor {
     public boolean advance() {
         boolean vouched = reader.commit() > 0 && vouching.run();
         boolean released = releasing.run();
-        return repairing.run() || vouched || released;
+        boolean looked = lookingAhead.run();
+        return repairing.run() || vouched || released || looked;
     }
 
     /** Takes a step in finding where the store starts and in deleting what is too old. Returns whether there was one. */
@@ -344,6 +346,16 @@ public final class ColdTierJanitor {
         boolean sound = isSoundInStore(segment);
         long end = sound ? segment + segmentBytes : segment;
         tier.onChecked(sound ? Math.max(checked, end) : end, segment < dueEnd ? end : rechecked, resets);
+        return sound;
+    }
+
+    private boolean lookAhead() {
+        long segment = parts.headStart().next();
+        if (segment < 0) {
+            return false;
+        }
+        boolean sound = segment < segments.oldest() || (segment < tier.storedEnd() && isSoundInStore(segment));
+        parts.headStart().onLooked(segment, sound);
         return sound;
     }
 

@@ -38,6 +38,8 @@ import org.slf4j.LoggerFactory;
  * <p>What one host sees may be its own bare mount point, so no node writes an identity on its own view of an empty store. A cluster that
  * has never had one adopts its store once a majority has read the same {@link StoreProbe} from it, if nothing can have gone to a store yet. An index
  * with this node's seal speaks for itself: such a store is adopted too, and gets its identity back if that is deleted.
+ *
+ * <p>Once the node runs, it changes nothing in the store until its {@link RollCall} has cleared it.
  */
 public final class GuardedStore implements Store {
     private static final Logger LOG = LoggerFactory.getLogger(GuardedStore.class);
@@ -58,6 +60,7 @@ public final class GuardedStore implements Store {
     private final Segments segments;
     private final Supplier<History> history;
     private final Slots file;
+    private final RollCall rollCall;
     private final AtomicLong latestClaimNs = new AtomicLong();
     private final long startedNs;
     private final boolean mayHaveUploaded;
@@ -75,6 +78,7 @@ public final class GuardedStore implements Store {
     private long probeDueNs = Long.MIN_VALUE;
     private long warningDueNs = Long.MAX_VALUE;
 
+    private volatile boolean isRunning;
     private volatile long probe;
     private volatile boolean expectsIdentity;
     private volatile boolean passedLastCheck;
@@ -88,6 +92,7 @@ public final class GuardedStore implements Store {
         this.segments = segments;
         this.history = history;
         this.startedNs = node.nowNs();
+        this.rollCall = new RollCall(node, this);
         this.file = file(disk, node.host().memory());
         long[] slot = file.read();
         long[] recorded = slot != null && slot[1] == ~slot[0] ? slot : null;
@@ -121,6 +126,23 @@ public final class GuardedStore implements Store {
         return identity;
     }
 
+    /** For any thread. Only such a node is fit to upload. */
+    public boolean mayWrite() {
+        return rollCall.isCleared();
+    }
+
+    /** Before the node's threads start. Until then it writes only sealed segments that the store has lost, which harms nobody. */
+    public void onRunning() {
+        isRunning = true;
+    }
+
+    /** For one thread, which may wait for the store. */
+    public void reviewRollCall(boolean hasLeader) {
+        if (identity != null) {
+            rollCall.review(hasLeader);
+        }
+    }
+
     /** The probe that this node has just read from a store that it would adopt. */
     public long probe() {
         return expectsIdentity ? StoreProbe.NONE : probe;
@@ -130,6 +152,9 @@ public final class GuardedStore implements Store {
     public void onAccount(Account peer) {
         if (peer.expectsStoreIdentity()) {
             expectsIdentity = true;
+        }
+        if (peer.fitToUpload()) {
+            rollCall.clear();
         }
         furthestPeerStart = Math.max(furthestPeerStart, peer.oldest());
         peersProbes.set(peer.node(), peer.storeProbe());
@@ -171,6 +196,7 @@ public final class GuardedStore implements Store {
 
     @Override
     public void put(String name, UnsafeBuffer from, int length) {
+        requireClearance(name);
         if (store.isMounted() || !passedLastCheck || !expectsIdentity) {
             requireIdentity();
         }
@@ -209,8 +235,17 @@ public final class GuardedStore implements Store {
 
     @Override
     public void delete(String name) {
+        requireClearance(name);
         requireIdentity();
         store.delete(name);
+    }
+
+    private void requireClearance(String name) {
+        if (isRunning && !mayWrite() && !name.equals(RollCall.NAME)) {
+            String message =
+                    "this node only reads the cold store until it knows that no other copy of the cluster uses it";
+            throw new UncheckedIOException(message, new IOException(message));
+        }
     }
 
     private void requireIdentity() {
@@ -248,6 +283,7 @@ public final class GuardedStore implements Store {
         warningDueNs = warningDueNs == Long.MAX_VALUE ? node.nowNs() + patienceNs : warningDueNs;
         if (found != StoreProbe.NONE && peersAlike >= size / 2) {
             adopt();
+            rollCall.clear();
             store.delete(StoreProbe.NAME);
         } else if (node.nowNs() >= warningDueNs) {
             warningDueNs = node.nowNs() + WARNING_GAP_NS;

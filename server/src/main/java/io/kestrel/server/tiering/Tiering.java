@@ -31,4 +31,5 @@ public record Tiering(
         Supplier<StoreIdentity> identity,
         ColdTier tier,
         PeerArchives peers,
-        UploadLease lease) {}
+        UploadLease lease,
+        HeadStart headStart) {}

@@ -10,12 +10,16 @@ import java.util.function.BooleanSupplier;
 /**
  * Decides whether this node is the one that uploads. The holder keeps the lease for as long as it answers its peers and
  * is fit to upload, whoever leads; a vacant lease goes to the first fit follower, and to the leader only if there is none.
- * The holder's own path to the store may be what is slow, so when a shortage of room has halved the stream's pace, each other follower tries once, or the leader if there is none.
+ * The holder's own path to the store may be what is slow. So while room is short, the other nodes now and then time an {@link
+ * UploadTrial}, and one that can expect twice the holder's pace takes the lease.
  *
  * <p>The lease is renewed by the accounts that nodes exchange anyway, so it needs no room in the log. It is no lock: two
  * holders only do some work twice, until the one with the lower lease number hears of the other. For any thread.
  */
 public final class UploadLease {
+    /** The duration of a trial that did not succeed. */
+    static final long FAILED = Long.MAX_VALUE;
+
     /** Two rounds of accounts, so that a node which has just woken or started hears of the holder before it claims. */
     private static final int TIMEOUTS_BEFORE_CLAIM = 6;
 
@@ -25,8 +29,23 @@ public final class UploadLease {
     private static final int TIMEOUTS_UNTIL_HUNG = 1000;
 
     private static final long PACE_WINDOW_NS = TimeUnit.SECONDS.toNanos(10);
-    /** How long a leader keeps a lease that it has taken from a slow follower, before that one is tried again. */
+    /** Uploads end in bursts, so fewer than this say little of their pace. */
+    private static final int PACE_WINDOW_SEGMENTS = 8;
+
+    /** A change of holder repeats the uploads that are under way, so it must gain this factor. */
+    private static final int LEAST_GAIN = 2;
+
+    /** A node's trials are as far apart as the holder takes for this many segments, so they cost a slow store little. */
+    private static final int SEGMENTS_BETWEEN_TRIALS = 50;
+
+    private static final long MIN_TRIAL_GAP_NS = TimeUnit.SECONDS.toNanos(30);
+    private static final long MAX_TRIAL_GAP_NS = TimeUnit.MINUTES.toNanos(10);
+
+    /** How long a leader keeps a lease that it has taken from a slow follower, before it passes the lease on again. */
     private static final long RELIEF_NS = TimeUnit.MINUTES.toNanos(10);
+
+    private static final long NO_TRIAL = 0;
+    private static final long UNDER_WAY = -1;
 
     private static final int MAX_SEGMENTS_BEHIND = ColdTier.WINDOW_SEGMENTS / 4;
 
@@ -43,10 +62,27 @@ public final class UploadLease {
     private volatile long failedUntilNs = Long.MIN_VALUE;
     private long highestNumber;
     private long claimDueNs = Long.MAX_VALUE;
+    /** The lease whose holder is being timed. */
+    private long timedNumber;
+
     private long windowBeganNs;
     private long windowBeganAt;
-    /** The most that the stream has grown in one window since this node last had its turn, or as leader left that to a follower. */
-    private long bestPaceBytes;
+    /** How long the holder has lately taken for each segment, at least; 0 unless it has had a backlog for a whole window. */
+    private long holderNs;
+
+    /** {@link #NO_TRIAL}, {@link #UNDER_WAY}, or a duration that has yet to be judged. */
+    private volatile long trialNs;
+
+    private long trialDueNs = Long.MIN_VALUE;
+    /** As {@link #holderNs}, before the trial took its share of the store. */
+    private long undisturbedNs;
+    /** The duration of the trial by which this node took the lease; 0 if it did not. */
+    private long winningNs;
+    /**
+     * How much faster this node's streams are together than one. Only holding the lease shows that, and until then it hopes for the
+     * best. So hosts whose own links are full do not take the lease from each other for ever.
+     */
+    private double parallelGain;
 
     private long relievesUntilNs = Long.MIN_VALUE;
     private boolean isHung;
@@ -60,6 +96,7 @@ public final class UploadLease {
         this.peers = peers;
         this.roomIsShort = roomIsShort;
         this.isUploading = isUploading;
+        this.parallelGain = node.settings().cold().streams();
     }
 
     public long number() {
@@ -75,6 +112,14 @@ public final class UploadLease {
         return mayUpload;
     }
 
+    boolean wantsTrial() {
+        return trialNs == UNDER_WAY;
+    }
+
+    void onTrial(long durationNs) {
+        trialNs = Math.max(1, durationNs);
+    }
+
     void onUpload(boolean succeeded) {
         failedUntilNs = succeeded ? Long.MIN_VALUE : node.nowNs() + timeoutsNs(TIMEOUTS_UNFIT_AFTER_FAILURE);
     }
@@ -83,13 +128,13 @@ public final class UploadLease {
      * For one thread, which must never wait for the store.
      *
      * @param agreedEnd how far this node has segments that it could upload
-     * @param storedEnd how far it knows them to be stored; negative until the store has answered
+     * @param storedEnd how far it knows them to be stored; negative until the store has answered, and this node may write to it
      */
     public void review(boolean leads, long agreedEnd, long storedEnd) {
         long nowNs = node.nowNs();
         judgeFitness(agreedEnd, storedEnd, nowNs);
         long rival = peers.furthest(Account::uploadLease);
-        boolean isHalved = hasPaceHalved(leads, rival, agreedEnd, nowNs);
+        timeHolder(Math.max(number, rival), agreedEnd, Math.max(storedEnd, peers.storedEnd()), nowNs);
         highestNumber = Math.max(highestNumber, rival);
         boolean isFirst = true;
         int fitFollowers = 0;
@@ -102,8 +147,7 @@ public final class UploadLease {
         }
         // A node that is slow to find what its peers have stored would do no better.
         boolean isInStep = isFit && storedEnd + node.geometry().segmentBytes() >= peers.storedEnd();
-        boolean isHeldUp = isHalved && storedEnd < agreedEnd && roomIsShort.getAsBoolean();
-        boolean takesOver = isHeldUp && isInStep && (!leads || fitFollowers <= 1);
+        boolean takesOver = winsTrial(leads, number == 0 && isInStep, nowNs);
         relievesUntilNs = takesOver && leads ? nowNs + RELIEF_NS : relievesUntilNs;
         // Uploads cost a leader cores and bandwidth. It passes them on only when the store can afford the pause.
         boolean passesOn = leads && fitFollowers > 0 && !roomIsShort.getAsBoolean() && nowNs >= relievesUntilNs;
@@ -120,19 +164,41 @@ public final class UploadLease {
         mayUpload = number > 0 ? !passesOn : isNext && storedEnd >= 0 && (mayUpload || !isFit);
     }
 
-    /** Each holder gets a whole window. The nodes' windows differ in length, so that one claims at a time. */
-    private boolean hasPaceHalved(boolean leads, long rival, long agreedEnd, long nowNs) {
-        long paceBytes = agreedEnd - windowBeganAt;
-        boolean isOver = nowNs - windowBeganNs >= PACE_WINDOW_NS + timeoutsNs(node.id() * TIMEOUTS_BEFORE_CLAIM);
-        boolean watches = number == 0 && !(leads && rival > highestNumber && roomIsShort.getAsBoolean());
-        boolean restarts = !watches || !isFit || rival <= 0 || rival > highestNumber;
-        if (isOver || restarts) {
+    /** A holder without a backlog goes at the stream's pace, which says nothing of its own. */
+    private void timeHolder(long lease, long agreedEnd, long storedEnd, long nowNs) {
+        long elapsedNs = nowNs - windowBeganNs;
+        long segments = (storedEnd - windowBeganAt) / node.geometry().segmentBytes();
+        boolean isVoid = lease <= 0 || lease != timedNumber || storedEnd >= agreedEnd || segments < 0;
+        // The nodes' windows differ in length, so that their trials do not begin together.
+        boolean isLongEnough = elapsedNs >= PACE_WINDOW_NS + timeoutsNs(node.id() * TIMEOUTS_BEFORE_CLAIM);
+        holderNs = isVoid ? 0 : isLongEnough ? elapsedNs / (segments + 1) : holderNs;
+        if (isVoid || (isLongEnough && segments >= PACE_WINDOW_SEGMENTS)) {
+            timedNumber = lease;
             windowBeganNs = nowNs;
-            windowBeganAt = agreedEnd;
-            bestPaceBytes = !watches ? 0 : restarts ? bestPaceBytes : Math.max(bestPaceBytes, paceBytes);
+            windowBeganAt = storedEnd;
         }
-        // The stream is counted in whole segments.
-        return isOver && !restarts && 2 * (paceBytes + node.geometry().segmentBytes()) <= bestPaceBytes;
+        if (number > 0 && winningNs > 0 && holderNs > 0) {
+            parallelGain = Math.clamp(
+                    (double) winningNs / holderNs, 1, node.settings().cold().streams());
+        }
+    }
+
+    /** Starts a trial when one is due, and judges one that has ended. Uploads cost a leader more, so it must win with one stream. */
+    private boolean winsTrial(boolean leads, boolean mayTry, long nowNs) {
+        long durationNs = trialNs;
+        if (durationNs == NO_TRIAL && mayTry && holderNs > 0 && nowNs >= trialDueNs && roomIsShort.getAsBoolean()) {
+            undisturbedNs = holderNs;
+            trialNs = UNDER_WAY;
+        }
+        if (durationNs <= 0) {
+            return false;
+        }
+        trialNs = NO_TRIAL;
+        trialDueNs = nowNs + Math.clamp(SEGMENTS_BETWEEN_TRIALS * undisturbedNs, MIN_TRIAL_GAP_NS, MAX_TRIAL_GAP_NS);
+        double expectedNs = durationNs / (leads ? 1 : parallelGain);
+        boolean wins = mayTry && LEAST_GAIN * expectedNs < Math.min(undisturbedNs, holderNs);
+        winningNs = wins ? durationNs : winningNs;
+        return wins;
     }
 
     /** A node is unfit if its uploads fail, if they hang, as on a mount that has lost its server, or if it lacks the stream. */
@@ -156,6 +222,7 @@ public final class UploadLease {
 
     private void hold(long newNumber) {
         number = newNumber;
+        winningNs = newNumber == 0 ? 0 : winningNs;
         node.counters().set(Counter.UPLOAD_LEASE_HELD, Long.signum(newNumber));
     }
 

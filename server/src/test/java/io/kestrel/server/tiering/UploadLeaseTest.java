@@ -8,10 +8,14 @@ import io.kestrel.log.Counters;
 import io.kestrel.server.Account;
 import io.kestrel.server.Context;
 import io.kestrel.transport.Host;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes that are short of room exchange accounts. At first node 0 leads, and node 1 uploads. */
 class UploadLeaseTest {
@@ -25,6 +29,12 @@ class UploadLeaseTest {
         long agreedEnd = 40 * SEGMENT;
         long storedEnd;
         boolean isPaused;
+        /** How long one upload takes on this node's path. */
+        long uploadMs = 1000;
+        /** How many it can make at once without slowing them. */
+        int streams = SETTINGS.cold().streams();
+
+        long trialEndsNs = Long.MAX_VALUE;
 
         Member(int id) {
             Host host = new Host(() -> nowNs, () -> nowNs, null, null, null);
@@ -65,6 +75,7 @@ class UploadLeaseTest {
 
     private long nowNs;
     private int leader;
+    private double uploaded;
     private boolean roomIsShort = true;
     private boolean isUploading = true;
     private final List<Member> members =
@@ -155,38 +166,77 @@ class UploadLeaseTest {
     }
 
     @Test
-    void otherFollowerTriesOnceWhenAShortageHasHalvedThePace() {
-        flow(30, 4);
-        assertThat(uploaders()).containsExactly(1);
+    void followerWithAQuickerPathTakesTheLeaseAndKeepsIt() {
+        assertThat(flow(30)).containsExactly(1);
 
-        flow(25, 1);
-        assertThat(uploaders()).containsExactly(2);
+        members.get(1).uploadMs = 4000;
 
-        flow(100, 1);
-        assertThat(uploaders()).containsExactly(2);
+        assertThat(flow(60)).containsExactly(1, 2);
+        assertThat(flow(1000)).containsExactly(2);
     }
 
     @Test
-    void leaderRelievesTheOnlyFollowerAndDoesNotHandBackAtOnce() {
-        members.get(2).isPaused = true;
-        flow(30, 4);
+    void leaseStaysWhereItIsWhenTheStoreBecomesSlowForAll() {
+        flow(30);
 
-        flow(25, 1);
-        assertThat(members.get(0).lease.mayUpload()).isTrue();
+        members.forEach(member -> member.uploadMs = 4000);
+
+        assertThat(flow(1000)).containsExactly(1);
+    }
+
+    @Test
+    void leaseReturnsFromASlowFollowerOnceAPassingSlowdownIsOver() {
+        members.get(0).uploadMs = 60_000;
+        members.get(2).uploadMs = 6000;
+        members.get(1).uploadMs = 20_000;
+        assertThat(flow(60)).containsExactly(1, 2);
+        flow(60);
+
+        members.get(1).uploadMs = 100;
+
+        assertThat(flow(100)).containsExactly(2, 1);
+    }
+
+    @Test
+    void slowStreamIsRelievedToo() {
+        members.forEach(member -> member.uploadMs = 24_000);
+        members.get(1).uploadMs = 100_000;
+
+        assertThat(flow(1000)).containsExactly(1, 2);
+    }
+
+    @Test
+    void leaseComesToRestAmongHostsWhoseOwnLinksAreFull() {
+        members.forEach(member -> member.streams = 1);
+        flow(300);
+
+        assertThat(flow(2000)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderRelievesSlowFollowersAndDoesNotHandBackAtOnce(boolean oneIsDown) {
+        members.get(2).isPaused = oneIsDown;
+        members.get(1).uploadMs = 20_000;
+        members.get(2).uploadMs = 20_000;
+
+        flow(25);
+        assertThat(uploaders()).containsExactly(0);
 
         roomIsShort = false;
         isUploading = false;
-        flow(60, 4);
+        flow(60);
         assertThat(uploaders()).containsExactly(0);
     }
 
     @Test
     void streamThatSlowsWhileRoomIsAmpleMovesNoLease() {
         roomIsShort = false;
-        flow(30, 4);
+        flow(30);
 
-        flow(100, 1);
-        assertThat(uploaders()).containsExactly(1);
+        members.get(1).uploadMs = 4000;
+
+        assertThat(flow(100)).containsExactly(1);
     }
 
     @Test
@@ -200,14 +250,30 @@ class UploadLeaseTest {
         assertThat(uploaders()).containsExactly(2);
     }
 
-    private void flow(int seconds, int segmentsPerSecond) {
-        for (int i = 0; i < seconds; i++) {
-            for (Member member : members) {
-                member.agreedEnd += segmentsPerSecond * SEGMENT;
-                member.storedEnd += segmentsPerSecond * SEGMENT;
+    /** The stream goes at the holder's pace. Returns the holders, in order. */
+    private List<Integer> flow(int seconds) {
+        List<Integer> holders = new ArrayList<>();
+        for (long endNs = nowNs + seconds * 1_000_000_000L; nowNs < endNs; pass(1)) {
+            Member holder = members.stream()
+                    .max(Comparator.comparingLong(member -> member.lease.number()))
+                    .orElseThrow();
+            if (holders.isEmpty() || holders.getLast() != holder.id) {
+                holders.add(holder.id);
             }
-            pass(33);
+            uploaded += holder.streams * SETTINGS.electionTimeoutNs() / (1e6 * holder.uploadMs);
+            for (Member member : members) {
+                member.agreedEnd += ((long) uploaded) * SEGMENT;
+                member.storedEnd += ((long) uploaded) * SEGMENT;
+                if (nowNs >= member.trialEndsNs) {
+                    member.lease.onTrial(member.uploadMs * 1_000_000);
+                    member.trialEndsNs = Long.MAX_VALUE;
+                } else if (member.lease.wantsTrial()) {
+                    member.trialEndsNs = Math.min(member.trialEndsNs, nowNs + member.uploadMs * 1_000_000);
+                }
+            }
+            uploaded %= 1;
         }
+        return holders;
     }
 
     private void pass(int timeouts) {

@@ -1,7 +1,7 @@
 package io.kestrel.sim.world;
 
+import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
-import io.kestrel.archive.cold.StoreProbe;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -30,16 +30,18 @@ public final class Bucket {
     }
 
     private final World world;
-    private final TreeMap<String, byte[]> objects = new TreeMap<>();
     /** What each host has under its mount. */
     private final Map<Machine, Map<String, byte[]>> mountPoints = new HashMap<>();
 
     private final double interleaving;
     private final Set<Task> callers = new LinkedHashSet<>();
 
+    private TreeMap<String, byte[]> objects = new TreeMap<>();
     private Predicate<Machine> affected = machine -> false;
     private Predicate<Machine> isUnmounted = machine -> false;
     private Predicate<String> isHeld = name -> false;
+    private Predicate<Machine> hasSlowUploads = machine -> false;
+    private long uploadNs;
     private long deleteNs;
     private double failures;
     private long slownessNs;
@@ -54,6 +56,11 @@ public final class Bucket {
     public Bucket(World world, double interleaving) {
         this.world = world;
         this.interleaving = interleaving;
+    }
+
+    /** From now on this is another world's way to the same store. */
+    public void shareObjectsOf(Bucket other) {
+        objects = other.objects;
     }
 
     /** What those hosts meet from now on. */
@@ -100,6 +107,12 @@ public final class Bucket {
         deleteNs = eachNs;
     }
 
+    /** From now on each segment that those hosts upload takes that much longer. */
+    public void slowUploads(Predicate<Machine> hosts, long eachNs) {
+        hasSlowUploads = hosts;
+        uploadNs = eachNs;
+    }
+
     public void heal() {
         affected = machine -> false;
         isUnmounted = machine -> false;
@@ -143,6 +156,9 @@ public final class Bucket {
                 world.mark(Mark.UPLOAD_DAMAGED);
                 bytes[world.random().nextInt(length)] ^= 1;
             }
+            if (name.endsWith(".zst") && hasSlowUploads.test(program.machine) && world.running != null) {
+                world.running.blockUntil(world.nowNs() + uploadNs);
+            }
             transfer(length, true);
             seen().put(name, bytes);
             world.note("uploads %s", name);
@@ -184,7 +200,7 @@ public final class Bucket {
             }
             seen().remove(name);
             world.note("expires %s", name);
-            if (!name.equals(StoreProbe.NAME)) {
+            if (Index.segmentOf(name) >= 0) {
                 world.mark(Mark.EXPIRED_IN_STORE);
             }
             step();

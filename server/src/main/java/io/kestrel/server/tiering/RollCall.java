@@ -1,0 +1,124 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.cold.Store;
+import io.kestrel.server.Context;
+import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a copy of a running cluster, as in a drill on hosts with the same names, from changing that cluster's store. The copy has
+ * all that a true restore has, so only the first cluster can tell it off, and only through the store.
+ *
+ * <p>A process that starts may only read the store. It is <i>cleared</i> to write by a peer that is cleared, or by a roll call that
+ * nobody answers. The call is a small object with a random number, and a cleared node that has a leader answers by deleting it.
+ * So a running cluster writes nothing to show that it lives. A cluster that cannot reach the store for the whole call is not noticed.
+ */
+public final class RollCall {
+    public static final String NAME = "roll-call";
+
+    private static final Logger LOG = LoggerFactory.getLogger(RollCall.class);
+
+    /** The same in every cluster, whatever its settings. */
+    private static final long LOOK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long LEAST_SILENCE_NS = 6 * LOOK_GAP_NS;
+    private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
+    private static final long NONE = 0;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Context node;
+    private final Store store;
+    private final UnsafeBuffer buffer;
+
+    private volatile boolean isCleared;
+    private long dueNs = Long.MIN_VALUE;
+    /** The number of the call that this node is watching, which may be a peer's. */
+    private long call = NONE;
+    /** Counted in looks that reached the store, as nobody can answer while that is down. */
+    private long silenceNs;
+
+    private long firstAnswerNs = NEVER;
+    /** Silence must last as long as answers have kept coming, so that a forgotten drill does not take over in a short outage. */
+    private long answeredForNs;
+
+    private long warningDueNs = Long.MIN_VALUE;
+
+    RollCall(Context node, Store store) {
+        this.node = node;
+        this.store = store;
+        this.buffer = node.host().memory().allocate(Long.BYTES);
+    }
+
+    /** For any thread. */
+    public boolean isCleared() {
+        return isCleared;
+    }
+
+    /** For any thread. */
+    void clear() {
+        isCleared = true;
+    }
+
+    /** For one thread, which may wait for the store. Failures are left to the cold tier's upkeep to report. */
+    void review(boolean hasLeader) {
+        if (node.nowNs() < dueNs) {
+            return;
+        }
+        long gapNs = LOOK_GAP_NS;
+        try {
+            if (!isCleared) {
+                gapNs = Math.max(gapNs, listen());
+            } else if (hasLeader && read() != NONE) {
+                store.delete(NAME);
+            }
+        } catch (UncheckedIOException e) {
+            LOG.debug("The object {} will be tried again: {}", NAME, e.getMessage());
+        }
+        dueNs = node.nowNs() + gapNs;
+    }
+
+    /** Returns how long to pause. A store that is full takes no call, and counts as silent, as only expiry can make room in it. */
+    private long listen() {
+        long found = read();
+        boolean isAnswered = found == NONE && call != NONE;
+        silenceNs = found == call ? silenceNs + LOOK_GAP_NS : 0;
+        call = found;
+        if (isAnswered) {
+            onAnswer();
+            return answeredForNs / 2;
+        }
+        if (silenceNs >= Math.max(LEAST_SILENCE_NS, answeredForNs)) {
+            clear();
+        } else if (found == NONE) {
+            long number = node.host().random().nextLong() | 1;
+            buffer.putLong(0, number);
+            store.put(NAME, buffer, Long.BYTES);
+            call = number;
+            silenceNs = 0;
+        }
+        return 0;
+    }
+
+    private void onAnswer() {
+        long nowNs = node.nowNs();
+        firstAnswerNs = Math.min(firstAnswerNs, nowNs);
+        answeredForNs = nowNs - firstAnswerNs;
+        // A node that has just started may be answered by its own peers before it hears from them.
+        if (answeredForNs >= LEAST_SILENCE_NS && nowNs >= warningDueNs) {
+            warningDueNs = nowNs + WARNING_GAP_NS;
+            LOG.warn(
+                    "The cold store {} is in use by nodes of this cluster that node {} does not hear, so it only reads there;"
+                            + " give a drill a copy of the store, or, after a restore, stop the old hosts and restart one node",
+                    node.settings().cold().store(),
+                    node.id());
+        }
+    }
+
+    private long read() {
+        buffer.putLong(0, NONE);
+        return store.get(NAME, 0, buffer, Long.BYTES) == Store.MISSING ? NONE : buffer.getLong(0) | 1;
+    }
+}
