@@ -6,12 +6,13 @@
 
 **Cause.** A holder kept the lease while its uploads advanced at all, on the ground that a slow store gains nothing by another uploader. That assumed that all hosts see the store alike.
 
-**Fix.** Nodes compare. Each sees the holder's pace in the accounts. While room is short, it now and then times one upload of its own to a scratch object (`UploadTrial`), and takes the lease if it can expect twice that pace.
-A follower expects its streams to add up, until it has held the lease and seen otherwise. A leader counts on one stream. The new holder takes the lease before the old one lets go, so uploads do not pause.
+**Fix.** Nodes compare. Each sees the holder's pace in the accounts. While room is short, it now and then times the upload of an eighth of a segment to a scratch object (`UploadTrial`), and takes the lease if that one stream
+would outrun all the holder's. So every change is for the better, and the lease cannot go round. The new holder takes the lease before the old one lets go, so uploads do not pause.
 
 **Tried first.** Letting the lease go round while room is short: with a store that is slow for all, each change repeated the uploads under way, and `SlowStoreScenarioTest` showed stalls of over a second.
 Then letting each follower hold it once when the pace halved: an independent check found that the last to try kept it even if it did worse, and that two slow followers, or a slow stream, were never relieved.
+Trials of a whole segment, whose node counted on all its streams, cost the slowest shared store a twentieth of its pace and moved the lease for nothing.
 
 **Tests.** `UploadLeaseTest`, and `SlowStoreScenarioTest.leaseEndsUpWithANodeWhosePathIsSound`.
 
-**Cost.** While room is short, each other node uploads one segment in vain for about every 50 that are stored, and takes a buffer of a segment's size for it. A path that costs less than half of the pace keeps the lease.
+**Cost.** While room is short, each other node uploads half a percent of the stream in vain. A holder keeps the lease while its streams together match one stream of another node: with four, its calls may be up to five times as slow.

@@ -48,20 +48,10 @@ public final class Packer {
     public void store(Index index, Runnable onWritten) {
         store.put(index.objectName(), object, index.objectBytes());
         onWritten.run();
-        if (!readsBack(index.objectName(), index)) {
+        if (!readsBack(index)) {
             throw failure(index.objectName() + " did not read back as the segment that was sealed");
         }
         store.put(Index.name(index.imprint().segment()), object, index.write(object, codec));
-    }
-
-    /** Does the work of {@link #store} under another name, and leaves nothing in the store. Returns whether it read back. */
-    public boolean rehearse(String name, Index index) {
-        try {
-            store.put(name, object, index.objectBytes());
-            return readsBack(name, index);
-        } finally {
-            store.delete(name);
-        }
     }
 
     /**
@@ -98,8 +88,8 @@ public final class Packer {
                 checksums);
     }
 
-    private boolean readsBack(String name, Index index) {
-        if (store.get(name, 0, object, index.objectBytes() + 1) != index.objectBytes()) {
+    private boolean readsBack(Index index) {
+        if (store.get(index.objectName(), 0, object, index.objectBytes() + 1) != index.objectBytes()) {
             return false;
         }
         hasher.reset();

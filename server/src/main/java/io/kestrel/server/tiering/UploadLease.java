@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
  * Decides whether this node is the one that uploads. The holder keeps the lease for as long as it answers its peers and
  * is fit to upload, whoever leads; a vacant lease goes to the first fit follower, and to the leader only if there is none.
  * The holder's own path to the store may be what is slow. So while room is short, the other nodes now and then time an {@link
- * UploadTrial}, and one that can expect twice the holder's pace takes the lease.
+ * UploadTrial}, and one whose single stream would outrun all the holder's takes the lease. So each change is for the better.
  *
  * <p>The lease is renewed by the accounts that nodes exchange anyway, so it needs no room in the log. It is no lock: two
  * holders only do some work twice, until the one with the lower lease number hears of the other. For any thread.
@@ -33,10 +33,10 @@ public final class UploadLease {
     private static final int PACE_WINDOW_SEGMENTS = 8;
 
     /** A change of holder repeats the uploads that are under way, so it must gain this factor. */
-    private static final int LEAST_GAIN = 2;
+    private static final double LEAST_GAIN = 1.25;
 
     /** A node's trials are as far apart as the holder takes for this many segments, so they cost a slow store little. */
-    private static final int SEGMENTS_BETWEEN_TRIALS = 50;
+    private static final int SEGMENTS_BETWEEN_TRIALS = 25;
 
     private static final long MIN_TRIAL_GAP_NS = TimeUnit.SECONDS.toNanos(30);
     private static final long MAX_TRIAL_GAP_NS = TimeUnit.MINUTES.toNanos(10);
@@ -76,13 +76,6 @@ public final class UploadLease {
     private long trialDueNs = Long.MIN_VALUE;
     /** As {@link #holderNs}, before the trial took its share of the store. */
     private long undisturbedNs;
-    /** The duration of the trial by which this node took the lease; 0 if it did not. */
-    private long winningNs;
-    /**
-     * How much faster this node's streams are together than one. Only holding the lease shows that, and until then it hopes for the
-     * best. So hosts whose own links are full do not take the lease from each other for ever.
-     */
-    private double parallelGain;
 
     private long relievesUntilNs = Long.MIN_VALUE;
     private boolean isHung;
@@ -96,7 +89,6 @@ public final class UploadLease {
         this.peers = peers;
         this.roomIsShort = roomIsShort;
         this.isUploading = isUploading;
-        this.parallelGain = node.settings().cold().streams();
     }
 
     public long number() {
@@ -134,7 +126,7 @@ public final class UploadLease {
         long nowNs = node.nowNs();
         judgeFitness(agreedEnd, storedEnd, nowNs);
         long rival = peers.furthest(Account::uploadLease);
-        timeHolder(Math.max(number, rival), agreedEnd, Math.max(storedEnd, peers.storedEnd()), nowNs);
+        timeHolder(leads, Math.max(number, rival), agreedEnd, Math.max(storedEnd, peers.storedEnd()), nowNs);
         highestNumber = Math.max(highestNumber, rival);
         boolean isFirst = true;
         int fitFollowers = 0;
@@ -147,7 +139,7 @@ public final class UploadLease {
         }
         // A node that is slow to find what its peers have stored would do no better.
         boolean isInStep = isFit && storedEnd + node.geometry().segmentBytes() >= peers.storedEnd();
-        boolean takesOver = winsTrial(leads, number == 0 && isInStep, nowNs);
+        boolean takesOver = winsTrial(number == 0 && isInStep, nowNs);
         relievesUntilNs = takesOver && leads ? nowNs + RELIEF_NS : relievesUntilNs;
         // Uploads cost a leader cores and bandwidth. It passes them on only when the store can afford the pause.
         boolean passesOn = leads && fitFollowers > 0 && !roomIsShort.getAsBoolean() && nowNs >= relievesUntilNs;
@@ -165,26 +157,23 @@ public final class UploadLease {
     }
 
     /** A holder without a backlog goes at the stream's pace, which says nothing of its own. */
-    private void timeHolder(long lease, long agreedEnd, long storedEnd, long nowNs) {
+    private void timeHolder(boolean leads, long lease, long agreedEnd, long storedEnd, long nowNs) {
         long elapsedNs = nowNs - windowBeganNs;
         long segments = (storedEnd - windowBeganAt) / node.geometry().segmentBytes();
         boolean isVoid = lease <= 0 || lease != timedNumber || storedEnd >= agreedEnd || segments < 0;
-        // The nodes' windows differ in length, so that their trials do not begin together.
-        boolean isLongEnough = elapsedNs >= PACE_WINDOW_NS + timeoutsNs(node.id() * TIMEOUTS_BEFORE_CLAIM);
+        // The nodes' windows differ in length, so that their trials do not begin together, and the leader comes last.
+        boolean isLongEnough =
+                elapsedNs >= (leads ? 2 : 1) * PACE_WINDOW_NS + timeoutsNs(node.id() * TIMEOUTS_BEFORE_CLAIM);
         holderNs = isVoid ? 0 : isLongEnough ? elapsedNs / (segments + 1) : holderNs;
         if (isVoid || (isLongEnough && segments >= PACE_WINDOW_SEGMENTS)) {
             timedNumber = lease;
             windowBeganNs = nowNs;
             windowBeganAt = storedEnd;
         }
-        if (number > 0 && winningNs > 0 && holderNs > 0) {
-            parallelGain = Math.clamp(
-                    (double) winningNs / holderNs, 1, node.settings().cold().streams());
-        }
     }
 
-    /** Starts a trial when one is due, and judges one that has ended. Uploads cost a leader more, so it must win with one stream. */
-    private boolean winsTrial(boolean leads, boolean mayTry, long nowNs) {
+    /** Starts a trial when one is due, and judges one that has ended. */
+    private boolean winsTrial(boolean mayTry, long nowNs) {
         long durationNs = trialNs;
         if (durationNs == NO_TRIAL && mayTry && holderNs > 0 && nowNs >= trialDueNs && roomIsShort.getAsBoolean()) {
             undisturbedNs = holderNs;
@@ -195,10 +184,7 @@ public final class UploadLease {
         }
         trialNs = NO_TRIAL;
         trialDueNs = nowNs + Math.clamp(SEGMENTS_BETWEEN_TRIALS * undisturbedNs, MIN_TRIAL_GAP_NS, MAX_TRIAL_GAP_NS);
-        double expectedNs = durationNs / (leads ? 1 : parallelGain);
-        boolean wins = mayTry && LEAST_GAIN * expectedNs < Math.min(undisturbedNs, holderNs);
-        winningNs = wins ? durationNs : winningNs;
-        return wins;
+        return mayTry && LEAST_GAIN * durationNs < Math.min(undisturbedNs, holderNs);
     }
 
     /** A node is unfit if its uploads fail, if they hang, as on a mount that has lost its server, or if it lacks the stream. */
@@ -222,7 +208,6 @@ public final class UploadLease {
 
     private void hold(long newNumber) {
         number = newNumber;
-        winningNs = newNumber == 0 ? 0 : winningNs;
         node.counters().set(Counter.UPLOAD_LEASE_HELD, Long.signum(newNumber));
     }
 

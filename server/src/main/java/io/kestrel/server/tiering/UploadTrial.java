@@ -1,16 +1,13 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.archive.Catalog;
-import io.kestrel.archive.Imprint;
 import io.kestrel.archive.StreamReader;
-import io.kestrel.archive.cold.Packer;
-import io.kestrel.log.Memory;
+import io.kestrel.archive.cold.Rehearsal;
 import io.kestrel.server.Context;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
 
 /**
- * Times one upload to a scratch object, when the {@link UploadLease} wants to know whether this node would do better than the
+ * Times a {@link Rehearsal}, when the {@link UploadLease} wants to know whether this node would do better than the
  * holder. It has a thread of its own, so nothing waits for it, however slow this node's path to the store is.
  */
 public final class UploadTrial {
@@ -20,43 +17,41 @@ public final class UploadTrial {
     private static final long NOT_STARTED = Long.MIN_VALUE;
 
     private final Context node;
+    private final Network network;
     private final Tiering parts;
     private final StreamReader reader;
-    private final Packer packer;
-    private final Catalog catalog;
+    private final Rehearsal rehearsal;
+    private final String name;
 
     private long startedNs = NOT_STARTED;
     private boolean succeeded;
 
     public UploadTrial(Context node, Network network, Tiering parts) {
-        Memory memory = node.host().memory();
         this.node = node;
+        this.network = network;
         this.parts = parts;
         this.reader = parts.readers().apply(network);
-        this.packer = new Packer(parts.store(), node.geometry(), memory, node.id(), network::giveWay);
-        this.catalog = parts.segments().catalog(memory);
+        this.rehearsal =
+                new Rehearsal(parts.store(), node.geometry(), node.host().memory());
+        this.name = PREFIX + node.id() + ".zst";
     }
 
-    /** Takes a step, and returns whether there was one. The clock is read in the next step, as a simulated call takes its time between two. */
+    /** Takes a step, and returns whether there was one. One step uploads, and the next reads the clock and clears up. */
     public boolean advance() {
-        if (startedNs != NOT_STARTED) {
-            parts.lease().onTrial(succeeded ? node.nowNs() - startedNs : UploadLease.FAILED);
-            startedNs = NOT_STARTED;
-        } else if (parts.lease().wantsTrial()) {
-            startedNs = node.nowNs();
-            succeeded = upload(PREFIX + node.id() + ".zst");
-        }
-        return startedNs != NOT_STARTED;
-    }
-
-    private boolean upload(String name) {
         try {
-            Imprint imprint =
-                    catalog.get(parts.agreedEnd().getAsLong() - node.geometry().segmentBytes());
-            return imprint != null && packer.rehearse(name, packer.pack(imprint, null, reader));
+            if (startedNs != NOT_STARTED) {
+                parts.lease().onTrial(succeeded ? rehearsal.scale() * (node.nowNs() - startedNs) : UploadLease.FAILED);
+                startedNs = NOT_STARTED;
+                succeeded = false;
+                parts.store().delete(name);
+            } else if (parts.lease().wantsTrial()) {
+                startedNs = node.nowNs();
+                long segment = parts.agreedEnd().getAsLong() - node.geometry().segmentBytes();
+                succeeded = rehearsal.upload(name, segment, reader, network::giveWay);
+            }
         } catch (UncheckedIOException e) {
             parts.tier().onFailure(e.getMessage());
-            return false;
         }
+        return startedNs != NOT_STARTED;
     }
 }

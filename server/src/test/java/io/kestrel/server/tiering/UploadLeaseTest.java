@@ -169,7 +169,7 @@ class UploadLeaseTest {
     void followerWithAQuickerPathTakesTheLeaseAndKeepsIt() {
         assertThat(flow(30)).containsExactly(1);
 
-        members.get(1).uploadMs = 4000;
+        members.get(1).uploadMs = 6000;
 
         assertThat(flow(60)).containsExactly(1, 2);
         assertThat(flow(1000)).containsExactly(2);
@@ -188,7 +188,7 @@ class UploadLeaseTest {
     void leaseReturnsFromASlowFollowerOnceAPassingSlowdownIsOver() {
         members.get(0).uploadMs = 60_000;
         members.get(2).uploadMs = 6000;
-        members.get(1).uploadMs = 20_000;
+        members.get(1).uploadMs = 40_000;
         assertThat(flow(60)).containsExactly(1, 2);
         flow(60);
 
@@ -200,17 +200,16 @@ class UploadLeaseTest {
     @Test
     void slowStreamIsRelievedToo() {
         members.forEach(member -> member.uploadMs = 24_000);
-        members.get(1).uploadMs = 100_000;
+        members.get(1).uploadMs = 200_000;
 
         assertThat(flow(1000)).containsExactly(1, 2);
     }
 
     @Test
-    void leaseComesToRestAmongHostsWhoseOwnLinksAreFull() {
+    void leaseStaysWhereItIsAmongHostsWhoseOwnLinksAreFull() {
         members.forEach(member -> member.streams = 1);
-        flow(300);
 
-        assertThat(flow(2000)).hasSize(1);
+        assertThat(flow(2000)).containsExactly(1);
     }
 
     @ParameterizedTest
@@ -234,7 +233,7 @@ class UploadLeaseTest {
         roomIsShort = false;
         flow(30);
 
-        members.get(1).uploadMs = 4000;
+        members.get(1).uploadMs = 6000;
 
         assertThat(flow(100)).containsExactly(1);
     }

@@ -225,7 +225,7 @@ public final class Bucket {
             int direction = sharing == Sharing.EACH_DIRECTION && isUpload ? 1 : 0;
             for (int left = bytes; left > 0; left -= PIECE_BYTES) {
                 long startNs =
-                        sharing == Sharing.EACH_CALL ? world.nowNs() : Math.max(world.nowNs(), freeNs[direction]);
+                        sharing == Sharing.EACH_CALL ? caller.ownNowNs() : Math.max(world.nowNs(), freeNs[direction]);
                 freeNs[direction] = startNs + Math.min(left, PIECE_BYTES) * World.SECOND / bytesPerSecond;
                 caller.blockUntil(freeNs[direction]);
             }

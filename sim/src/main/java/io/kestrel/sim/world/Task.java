@@ -73,6 +73,11 @@ public final class Task {
         }
     }
 
+    /** The time for this thread, which is ahead of the world's by what it owes for a cycle that could not stop. */
+    long ownNowNs() {
+        return coroutine == null ? Math.max(world.nowNs(), storeAnswersNs) : world.nowNs();
+    }
+
     void onStoreAnswered() {
         storeAnswersNs = 0;
         resume();
