@@ -15,15 +15,15 @@ says to give a drill a copy of the store. `kestrel claim-store` hands a store to
 **Cost.** One more step in the runbook when a host's address changes.
 
 **The same names.** A drill whose hosts have the very same names has all that a real restore has: the cluster file, the keys, the backups and the store. The two differ only in whether the first cluster still runs, so the
-drill asks (`RollCall`). Every process starts with leave only to read. A peer that may write passes that on; otherwise the node writes a small object, which a running cluster deletes, and may write once that has stood for 3 s.
+drill asks (`RollCall`). A process starts with leave only to read, unless its witness says that the last one could write to this store. Until then it accepts no loss either. A peer that may write passes that on; otherwise the node writes a small object, which a running cluster deletes, and may write once that has stood for 3 s.
 After an answer, the silence must last as long as answers have been coming, so a forgotten drill does not take over during a restart. The rule is in `GuardedStore`, and so covers uploads, expiry, `history` and the revoked keys, whatever flags the drill has.
 
 A lease that the running cluster renews was not chosen: it writes for ever, which fills a bucket that keeps versions, and it needs a way to tell one's own peers from a stranger.
 
 **Tests.** `StoreIdentityTest.drill...`, three of them.
 
-**Cost.** Each node reads one small object twice a second, and on a mount the identity too. After a restart of every node at once, uploads, expiry in the store and the record of an accepted loss wait about 3.5 s; publishing does not.
-While a majority of the old hosts runs and reaches the store, a true restore uploads nothing, and says why.
+**Cost.** Each node reads one small object twice a second, and on a mount the identity too. After a total power loss or an upgrade, uploads and expiry in the store wait about 3.5 s; publishing does not. Accepting a loss takes that much longer, and twice that if the store must be copied. The witness has one more word.
+While a majority of the old hosts runs and reaches the store, a true restore waits, and says why.
 
 **What cannot be fixed.** If the real cluster has no leader, or is cut off from the store, for the whole of the call, the drill sees exactly what a restore sees, and a restore must go ahead. A store that takes no writes cannot be asked, and counts as silent, as expiry
 must be able to make room in it.

@@ -270,10 +270,9 @@ class StoreIdentityTest {
         Map<String, byte[]> before = Map.copyOf(visible);
         Disaster drill = startDrill();
 
-        drill.writer(2).send(100, 500);
         runBeside(drill, 20);
 
-        assertThat(drill.hasLeader()).isTrue();
+        assertThat(drill.hasLeader()).isFalse();
         assertThat(withoutRollCall()).isEqualTo(before);
         assertThat(drill.trace).anyMatch(line -> line.contains("give a drill a copy of the store"));
     }
@@ -291,8 +290,8 @@ class StoreIdentityTest {
         assertThat(visible).doesNotContainKey(HistoryStore.HISTORY);
 
         cluster.sites.forEach(Site::kill);
-        drill.sites.getLast().start();
-        runBeside(drill, 6);
+        drill.sites.getFirst().start(drill.cluster, StartMode.ACCEPT_LOSS);
+        runBeside(drill, 10);
         assertThat(visible).containsKey(HistoryStore.HISTORY);
     }
 

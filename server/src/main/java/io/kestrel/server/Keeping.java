@@ -121,7 +121,7 @@ final class Keeping implements Retention.Custody {
     }
 
     private boolean reviewRollCall() {
-        storage.guard.reviewRollCall(storage.terms.isCurrent(node.nowNs()));
+        storage.reviewRollCall();
         return false;
     }
 

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -50,6 +51,7 @@ final class LossAcceptance {
     private final Announcer announcer;
     private final StartMode mode;
     private final Set<Long> holes;
+    private final BooleanSupplier awaitsRollCall;
     private final Consumer<String> stop;
     /** The part of the wait for absent nodes that follows a copy from the cold tier, as the node must then hear its peers anew. */
     private final long waitAfterImportNs;
@@ -97,6 +99,7 @@ final class LossAcceptance {
         this.announcer = new Announcer(node, peers);
         this.mode = mode;
         this.holes = storage.holes();
+        this.awaitsRollCall = storage::awaitsRollCall;
         this.stop = stop;
         this.hasLostBallot = storage.identity.found() == null;
         this.knownEnd = storage.knownEnd();
@@ -266,7 +269,7 @@ final class LossAcceptance {
                 election.startOver(election.state().with(DiskState.LOST), nowNs);
             }
         }
-        offersToAccept = accepts && mayGiveUpAbsent(survivors);
+        offersToAccept = accepts && !awaitsRollCall.getAsBoolean() && mayGiveUpAbsent(survivors);
         if (canGoOn || !survivors.anyAcceptsLoss() || !survivors.areAMajority()) {
             stuckSinceNs = NOT_YET;
             return;

@@ -15,6 +15,7 @@ import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.Settings;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
@@ -31,6 +32,7 @@ import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.tiering.GuardedStore;
 import io.kestrel.transport.Network;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -174,6 +176,17 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         return sealsErasedFrom;
     }
 
+    /** For one thread, which may wait for the store. */
+    void reviewRollCall() {
+        guard.reviewRollCall(terms.isCurrent(node.nowNs()));
+        witness.setClearedStore(guard.mayWrite() ? storeHash() : 0);
+    }
+
+    /** For any thread: another copy of the cluster may be using the store. One with no identity cannot be asked. */
+    boolean awaitsRollCall() {
+        return guard != null && guard.identity() != null && !guard.mayWrite();
+    }
+
     void setHistory(History saved) {
         history = saved;
         terms.setHistory(saved);
@@ -196,6 +209,11 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         stream.close();
     }
 
+    private int storeHash() {
+        Settings.Cold cold = node.settings().cold();
+        return Objects.hash(cold.store(), cold.endpoint(), node.cluster().membersChecksum()) | 1;
+    }
+
     private void open() {
         Recovery recovery = recover();
         HardState found = identity.found();
@@ -205,9 +223,13 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         witnessed = found != null && testimony != null && bearsOut(testimony);
         if (witnessed) {
             vouching = testimony.vouching();
+            if (guard != null && witness.clearedStore() == storeHash()) {
+                guard.resumeWriting();
+            }
         } else {
             witness.withdraw();
             witness.setOwesComparison(true);
+            witness.setClearedStore(0);
             weighEvidence(testimony, recovery);
             if (found != null && found.disk() != state.disk()) {
                 identity.save(state);

@@ -33,6 +33,7 @@ final class Witness implements AutoCloseable {
     private static final int CLUSTER = 8;
     private static final int BOOT = 16;
     private static final int OWES_COMPARISON = 24;
+    private static final int CLEARED_STORE = 28;
     private static final int SLOTS = 64;
     private static final int SLOT_BYTES = 96;
 
@@ -118,6 +119,18 @@ final class Witness implements AutoCloseable {
         owesComparison = owes;
         if (region != null) {
             region.buffer().putInt(OWES_COMPARISON, owes ? 1 : 0);
+        }
+    }
+
+    /** A hash of the name of the store to which the node's last process was cleared to write; or 0. */
+    int clearedStore() {
+        return region == null ? 0 : region.buffer().getInt(CLEARED_STORE);
+    }
+
+    /** For any thread. */
+    synchronized void setClearedStore(int hash) {
+        if (region != null) {
+            region.buffer().putInt(CLEARED_STORE, hash);
         }
     }
 

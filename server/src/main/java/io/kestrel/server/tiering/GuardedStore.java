@@ -131,6 +131,11 @@ public final class GuardedStore implements Store {
         return rollCall.isCleared();
     }
 
+    /** The node's last process on this host, with this folder and this store, was cleared to write. */
+    public void resumeWriting() {
+        rollCall.clear();
+    }
+
     /** Before the node's threads start. Until then it writes only sealed segments that the store has lost, which harms nobody. */
     public void onRunning() {
         isRunning = true;

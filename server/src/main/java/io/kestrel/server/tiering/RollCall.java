@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a copy of a running cluster, as in a drill on hosts with the same names, from changing that cluster's store. The copy has
  * all that a true restore has, so only the first cluster can tell it off, and only through the store.
  *
- * <p>A process that starts may only read the store. It is <i>cleared</i> to write by a peer that is cleared, or by a roll call that
+ * <p>A process that starts may only read the store. It is <i>cleared</i> to write by its witness, by a peer that is cleared, or by a roll call that
  * nobody answers. The call is a small object with a random number, and a cleared node that has a leader answers by deleting it.
  * So a running cluster writes nothing to show that it lives. A cluster that cannot reach the store for the whole call is not noticed.
  */
@@ -110,8 +110,8 @@ public final class RollCall {
         if (answeredForNs >= LEAST_SILENCE_NS && nowNs >= warningDueNs) {
             warningDueNs = nowNs + WARNING_GAP_NS;
             LOG.warn(
-                    "The cold store {} is in use by nodes of this cluster that node {} does not hear, so it only reads there;"
-                            + " give a drill a copy of the store, or, after a restore, stop the old hosts and restart one node",
+                    "The cold store {} is in use by nodes of this cluster that node {} does not hear, so it only reads there, and accepts no loss;"
+                            + " give a drill a copy of the store, or, after a restore, stop the old hosts and restart this node",
                     node.settings().cold().store(),
                     node.id());
         }
