@@ -7,12 +7,12 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Does what a {@link Packer} does, but to a scratch object and for a part of a segment, so that it can be timed at little cost. */
 public final class Rehearsal {
-    private static final int MAX_SCALE = 8;
+    /** A segment is this many times the part. */
+    public static final int SCALE = 8;
 
     private final Store store;
     private final Geometry geometry;
     private final Memory memory;
-    private final int scale;
     private final Codec codec = new Codec();
 
     private UnsafeBuffer stride;
@@ -22,17 +22,12 @@ public final class Rehearsal {
         this.store = store;
         this.geometry = geometry;
         this.memory = memory;
-        this.scale = Math.min(MAX_SCALE, geometry.segmentBytes() / geometry.strideBytes());
-    }
-
-    /** A segment is this many times the part. */
-    public int scale() {
-        return scale;
     }
 
     /** Returns false if the segment cannot be read, or the object does not come back whole. */
     public boolean upload(String name, long segment, StreamReader reader, Runnable giveWay) {
-        int strides = geometry.segmentBytes() / geometry.strideBytes() / scale;
+        int partBytes = geometry.segmentBytes() / SCALE;
+        int strides = Math.ceilDiv(partBytes, geometry.strideBytes());
         if (object == null) {
             stride = memory.allocate(geometry.strideBytes());
             object = memory.allocate(strides * Codec.bound(geometry.strideBytes()));
@@ -45,6 +40,8 @@ public final class Rehearsal {
             length += codec.compress(stride, object, length);
             giveWay.run();
         }
+        // The part may be less than a stride.
+        length = (int) ((long) length * partBytes / ((long) strides * stride.capacity()));
         store.put(name, object, length);
         return store.get(name, 0, object, length) == length;
     }

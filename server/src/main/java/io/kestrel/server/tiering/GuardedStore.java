@@ -288,7 +288,6 @@ public final class GuardedStore implements Store {
         warningDueNs = warningDueNs == Long.MAX_VALUE ? node.nowNs() + patienceNs : warningDueNs;
         if (found != StoreProbe.NONE && peersAlike >= size / 2) {
             adopt();
-            rollCall.clear();
             store.delete(StoreProbe.NAME);
         } else if (node.nowNs() >= warningDueNs) {
             warningDueNs = node.nowNs() + WARNING_GAP_NS;
@@ -335,6 +334,10 @@ public final class GuardedStore implements Store {
                                 + " mount the present one");
             }
             latestClaimNs.accumulateAndGet(found.claimedNs(), Math::max);
+            if (identity == null && probe != StoreProbe.NONE) {
+                // This process saw the store before it was adopted, so no earlier copy of the cluster uses it.
+                rollCall.clear();
+            }
             identity = found;
             expectsIdentity = true;
         }

@@ -36,7 +36,7 @@ public final class UploadLease {
     private static final double LEAST_GAIN = 1.25;
 
     /** A node's trials are as far apart as the holder takes for this many segments, so they cost a slow store little. */
-    private static final int SEGMENTS_BETWEEN_TRIALS = 25;
+    private static final int SEGMENTS_BETWEEN_TRIALS = 50;
 
     private static final long MIN_TRIAL_GAP_NS = TimeUnit.SECONDS.toNanos(30);
     private static final long MAX_TRIAL_GAP_NS = TimeUnit.MINUTES.toNanos(10);
@@ -74,8 +74,6 @@ public final class UploadLease {
     private volatile long trialNs;
 
     private long trialDueNs = Long.MIN_VALUE;
-    /** As {@link #holderNs}, before the trial took its share of the store. */
-    private long undisturbedNs;
 
     private long relievesUntilNs = Long.MIN_VALUE;
     private boolean isHung;
@@ -176,15 +174,14 @@ public final class UploadLease {
     private boolean winsTrial(boolean mayTry, long nowNs) {
         long durationNs = trialNs;
         if (durationNs == NO_TRIAL && mayTry && holderNs > 0 && nowNs >= trialDueNs && roomIsShort.getAsBoolean()) {
-            undisturbedNs = holderNs;
             trialNs = UNDER_WAY;
         }
         if (durationNs <= 0) {
             return false;
         }
         trialNs = NO_TRIAL;
-        trialDueNs = nowNs + Math.clamp(SEGMENTS_BETWEEN_TRIALS * undisturbedNs, MIN_TRIAL_GAP_NS, MAX_TRIAL_GAP_NS);
-        return mayTry && LEAST_GAIN * durationNs < Math.min(undisturbedNs, holderNs);
+        trialDueNs = nowNs + Math.clamp(SEGMENTS_BETWEEN_TRIALS * holderNs, MIN_TRIAL_GAP_NS, MAX_TRIAL_GAP_NS);
+        return mayTry && LEAST_GAIN * durationNs < holderNs;
     }
 
     /** A node is unfit if its uploads fail, if they hang, as on a mount that has lost its server, or if it lacks the stream. */

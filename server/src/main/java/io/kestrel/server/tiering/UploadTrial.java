@@ -40,7 +40,7 @@ public final class UploadTrial {
     public boolean advance() {
         try {
             if (startedNs != NOT_STARTED) {
-                parts.lease().onTrial(succeeded ? rehearsal.scale() * (node.nowNs() - startedNs) : UploadLease.FAILED);
+                parts.lease().onTrial(succeeded ? Rehearsal.SCALE * (node.nowNs() - startedNs) : UploadLease.FAILED);
                 startedNs = NOT_STARTED;
                 succeeded = false;
                 parts.store().delete(name);

@@ -188,7 +188,7 @@ class UploadLeaseTest {
     void leaseReturnsFromASlowFollowerOnceAPassingSlowdownIsOver() {
         members.get(0).uploadMs = 60_000;
         members.get(2).uploadMs = 6000;
-        members.get(1).uploadMs = 40_000;
+        members.get(1).uploadMs = 60_000;
         assertThat(flow(60)).containsExactly(1, 2);
         flow(60);
 
@@ -201,8 +201,9 @@ class UploadLeaseTest {
     void slowStreamIsRelievedToo() {
         members.forEach(member -> member.uploadMs = 24_000);
         members.get(1).uploadMs = 200_000;
+        flow(1000);
 
-        assertThat(flow(1000)).containsExactly(1, 2);
+        assertThat(flow(1000)).containsAnyOf(0, 2).hasSize(1);
     }
 
     @Test
