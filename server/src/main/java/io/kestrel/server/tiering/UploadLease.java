@@ -74,6 +74,7 @@ public final class UploadLease {
     private volatile long trialNs;
 
     private long trialDueNs = Long.MIN_VALUE;
+    private long lastTrialNs = FAILED;
 
     private long relievesUntilNs = Long.MIN_VALUE;
     private boolean isHung;
@@ -170,10 +171,11 @@ public final class UploadLease {
         }
     }
 
-    /** Starts a trial when one is due, and judges one that has ended. */
+    /** Starts a trial when one is due or the last would now win, and judges one that has ended. */
     private boolean winsTrial(boolean mayTry, long nowNs) {
         long durationNs = trialNs;
-        if (durationNs == NO_TRIAL && mayTry && holderNs > 0 && nowNs >= trialDueNs && roomIsShort.getAsBoolean()) {
+        boolean isDue = nowNs >= trialDueNs || wouldWin();
+        if (durationNs == NO_TRIAL && mayTry && holderNs > 0 && isDue && roomIsShort.getAsBoolean()) {
             trialNs = UNDER_WAY;
         }
         if (durationNs <= 0) {
@@ -181,7 +183,12 @@ public final class UploadLease {
         }
         trialNs = NO_TRIAL;
         trialDueNs = nowNs + Math.clamp(SEGMENTS_BETWEEN_TRIALS * holderNs, MIN_TRIAL_GAP_NS, MAX_TRIAL_GAP_NS);
-        return mayTry && LEAST_GAIN * durationNs < holderNs;
+        lastTrialNs = durationNs;
+        return mayTry && wouldWin();
+    }
+
+    private boolean wouldWin() {
+        return LEAST_GAIN * lastTrialNs < holderNs;
     }
 
     /** A node is unfit if its uploads fail, if they hang, as on a mount that has lost its server, or if it lacks the stream. */
