@@ -92,6 +92,11 @@ public final class Retention {
         /** Some node has found all before this in the store; negative if none is known to have looked. */
         long storedEnd();
 
+        /** How far, from the log's start up to {@code wanted}, a fresh copy may skip; negative while the store is being asked. */
+        default long skippableEnd(long oldest, long wanted) {
+            return oldest;
+        }
+
         /** Another node holds the upload lease, and so has had no trouble with the store. */
         default boolean isPeerUploading() {
             return false;
@@ -204,10 +209,7 @@ public final class Retention {
         return dueEnd;
     }
 
-    /**
-     * For any thread: at the present rate, the segments before this fall due within seconds, and so are about to be looked for in
-     * the store again. That they were there once says little, as that may have been days ago.
-     */
+    /** For any thread: at the present rate, the segments before this fall due within seconds. */
     public long soonDueEnd() {
         return soonDueEnd;
     }
@@ -243,8 +245,8 @@ public final class Retention {
         long keptBytes = geometry.segmentStart(usableBytes) - geometry.segmentStart(usableBytes / RESERVE_DIVISOR);
         dueEnd = Math.min(filesEnd - keptBytes, Math.min(mayGoEnd, custody.sealedEnd()));
         // Such damage may also be what keeps the segment from being sealed.
-        boolean isBeyondRepair = segments.damaged().lower(custody.peersOldest()) != null;
-        boolean isSpoilt = isBeyondRepair && segments.damaged().lower(next) != null;
+        boolean isBeyondRepair = segments.damaged().hasAnyIn(0, custody.peersOldest());
+        boolean isSpoilt = isBeyondRepair && segments.damaged().hasAnyIn(0, next);
         boolean makesRoom = policy.expireBySize()
                 ? filesEnd - segments.oldest() > sizeLimitBytes() || isSpoilt
                 : next <= Math.min(dueEnd, custody.heldEnd());
@@ -347,7 +349,7 @@ public final class Retention {
         long segment = SetAside.segmentOf(name);
         return segment >= segments.oldest()
                 && segment < settled
-                && segments.damaged().subSet(segment, segment + bytes(1)).isEmpty()
+                && !segments.damaged().hasAnyIn(segment, segment + bytes(1))
                 && isSound(segment)
                 && segments.resets() == resets;
     }

@@ -59,6 +59,7 @@ public final class ColdTierJanitor {
     private final Packer packer;
     private final Job expiring = new Job(this::review);
     private final Job vouching = new Job(() -> locateEnd() && vouch());
+    private final Job lookingAhead = new Job(this::lookAhead);
     private final Job releasing = new Job(this::releaseSetAside);
     private final Job repairing = new Job(this::repair);
 
@@ -105,7 +106,8 @@ public final class ColdTierJanitor {
     public boolean advance() {
         boolean vouched = reader.commit() > 0 && vouching.run();
         boolean released = releasing.run();
-        return repairing.run() || vouched || released;
+        boolean looked = lookingAhead.run();
+        return repairing.run() || vouched || released || looked;
     }
 
     /** Takes a step in finding where the store starts and in deleting what is too old. Returns whether there was one. */
@@ -347,6 +349,16 @@ public final class ColdTierJanitor {
         return sound;
     }
 
+    private boolean lookAhead() {
+        long segment = parts.headStart().next();
+        if (segment < 0) {
+            return false;
+        }
+        boolean sound = segment < segments.oldest() || (segment < tier.storedEnd() && isSoundInStore(segment));
+        parts.headStart().onLooked(segment, sound);
+        return sound;
+    }
+
     private boolean isSoundInStore(long segment) {
         Index index = cold.stored(segment);
         if (index == null) {
@@ -429,17 +441,17 @@ public final class ColdTierJanitor {
         int resets = segments.resets();
         // Files that are missing from the log's start are not worth fetching: a node that has lost the record of its
         // start would fetch the whole cold tier, only to recycle it.
-        Long next = segments.damaged()
-                .higher(Math.max(
-                        repaired, Math.min(segments.firstFile(), parts.peers().oldest()) - 1));
+        long firstWanted = Math.min(segments.firstFile(), parts.peers().oldest());
+        Long next =
+                firstWanted == Long.MAX_VALUE ? null : segments.damaged().ceiling(Math.max(repaired + 1, firstWanted));
         if (next == null || next + stride.capacity() > reader.commit()) {
             repaired = -1;
             repairing.backOff();
             return false;
         }
-        repaired = next;
         long segment = node.geometry().segmentStart(next);
         Index index = cold.index(segment);
+        repaired = index == null ? segment + segmentBytes - 1 : next;
         // The damage may be why this node has no imprint of its own.
         Imprint ours = catalog.get(segment);
         boolean trusted = index != null && (ours == null || ours.equals(index.imprint()));

@@ -1,0 +1,57 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.Rehearsal;
+import io.kestrel.server.Context;
+import io.kestrel.transport.Network;
+import java.io.UncheckedIOException;
+
+/**
+ * Times a {@link Rehearsal}, when the {@link UploadLease} wants to know whether this node would do better than the
+ * holder. It has a thread of its own, so nothing waits for it, however slow this node's path to the store is.
+ */
+public final class UploadTrial {
+    /** Followed by the node's ID. */
+    public static final String PREFIX = "trial-";
+
+    private static final long NOT_STARTED = Long.MIN_VALUE;
+
+    private final Context node;
+    private final Network network;
+    private final Tiering parts;
+    private final StreamReader reader;
+    private final Rehearsal rehearsal;
+    private final String name;
+
+    private long startedNs = NOT_STARTED;
+    private boolean succeeded;
+
+    public UploadTrial(Context node, Network network, Tiering parts) {
+        this.node = node;
+        this.network = network;
+        this.parts = parts;
+        this.reader = parts.readers().apply(network);
+        this.rehearsal =
+                new Rehearsal(parts.store(), node.geometry(), node.host().memory());
+        this.name = PREFIX + node.id() + ".zst";
+    }
+
+    /** Takes a step, and returns whether there was one. One step uploads, and the next reads the clock and clears up. */
+    public boolean advance() {
+        try {
+            if (startedNs != NOT_STARTED) {
+                parts.lease().onTrial(succeeded ? Rehearsal.SCALE * (node.nowNs() - startedNs) : UploadLease.FAILED);
+                startedNs = NOT_STARTED;
+                succeeded = false;
+                parts.store().delete(name);
+            } else if (parts.lease().wantsTrial()) {
+                startedNs = node.nowNs();
+                long segment = parts.agreedEnd().getAsLong() - node.geometry().segmentBytes();
+                succeeded = rehearsal.upload(name, segment, reader, network::giveWay);
+            }
+        } catch (UncheckedIOException e) {
+            parts.tier().onFailure(e.getMessage());
+        }
+        return startedNs != NOT_STARTED;
+    }
+}
