@@ -45,11 +45,6 @@ public record Index(Imprint imprint, int uploader, long endTimeNs, int[] ends, i
         return segmentOf(name) >= 0 && name.equals(name(segmentOf(name)));
     }
 
-    /** As {@link #isName}, for a name in the store itself, which may have a history's ID in it. */
-    public static boolean isOfAnyHistory(String storedName) {
-        return storedName.endsWith(SUFFIX);
-    }
-
     static int bytes(int pieces) {
         return PIECES + pieces * PIECE_BYTES + Integer.BYTES;
     }

@@ -32,9 +32,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's way to the store. Every call fails, as in an outage, unless the store has this cluster's {@link StoreIdentity}.
  *
- * <p>The identity is read at the first call, after a refusal, with each listing, before each deletion, and before an index is
- * written, as that is what lets a segment be recycled and later passes for proof of the store. A mount can go at
- * any time, so there it is also read before each write, and after each answer that an object is absent. A read that finds
+ * <p>The identity is read at the first call, after a refusal, with each listing, and before each deletion. A mount can go at
+ * any time, so there it is also read before each write, and after each answer that an object is absent. That would slow a bucket down, so
+ * there it is read only until a segment has been seen, and when one is absent that is not beyond all that were seen. A read that finds
  * its object needs only the last check, as the object speaks for itself.
  *
  * <p>What one host sees may be its own bare mount point, so no node writes an identity on its own view of an empty store. A cluster that
@@ -64,6 +64,9 @@ public final class GuardedStore implements Store {
     private final Slots file;
     private final RollCall rollCall;
     private final AtomicLong latestClaimNs = new AtomicLong();
+    /** The last segment of which this process has read or written an object; or -1. */
+    private final AtomicLong furthestSeen = new AtomicLong(-1);
+
     private final long startedNs;
     private final boolean mayHaveUploaded;
     private final Queue<UnsafeBuffer> buffers = new ConcurrentLinkedQueue<>();
@@ -204,10 +207,11 @@ public final class GuardedStore implements Store {
     @Override
     public void put(String name, UnsafeBuffer from, int length) {
         requireClearance(name);
-        if (store.isMounted() || !passedLastCheck || !expectsIdentity || Index.isOfAnyHistory(name)) {
+        if (store.isMounted() || !passedLastCheck || !expectsIdentity || furthestSeen.get() < 0) {
             requireIdentity();
         }
         store.put(name, from, length);
+        furthestSeen.accumulateAndGet(Index.segmentOf(name), Math::max);
     }
 
     @Override
@@ -216,7 +220,10 @@ public final class GuardedStore implements Store {
             check();
         }
         int count = store.get(name, offset, into, length);
-        if (count == MISSING && store.isMounted()) {
+        long segment = Index.segmentOf(name);
+        if (count != MISSING) {
+            furthestSeen.accumulateAndGet(segment, Math::max);
+        } else if (store.isMounted() || (segment >= 0 && segment <= furthestSeen.get())) {
             check();
         }
         return count;
