@@ -211,7 +211,7 @@ public final class GuardedStore implements Store {
             requireIdentity();
         }
         store.put(name, from, length);
-        furthestSeen.accumulateAndGet(Index.segmentOf(name), Math::max);
+        furthestSeen.accumulateAndGet(segmentOf(name), Math::max);
     }
 
     @Override
@@ -220,7 +220,7 @@ public final class GuardedStore implements Store {
             check();
         }
         int count = store.get(name, offset, into, length);
-        long segment = Index.segmentOf(name);
+        long segment = segmentOf(name);
         if (count != MISSING) {
             furthestSeen.accumulateAndGet(segment, Math::max);
         } else if (store.isMounted() || (segment >= 0 && segment <= furthestSeen.get())) {
@@ -252,6 +252,11 @@ public final class GuardedStore implements Store {
         requireClearance(name);
         requireIdentity();
         store.delete(name);
+    }
+
+    /** As {@link Index#segmentOf}, for a name that may have a history's ID in it. */
+    private static long segmentOf(String name) {
+        return Index.segmentOf(name.replace('-', '.'));
     }
 
     private void requireClearance(String name) {
