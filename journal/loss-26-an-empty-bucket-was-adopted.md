@@ -6,11 +6,17 @@
 
 **Cause.** [loss-1's fix](loss-1-bare-mount-taken-for-the-store.md) read a bucket's identity only with a listing, every 10 s. Before that, a node missed its oldest segment there and uploaded it again, and the index that it had just written then passed for proof that this was the real store.
 
-**Fix.** A node reads the identity before its first upload, and whenever it misses a segment that is not beyond all that it has seen in the bucket. The look before recycling is such a miss, and after the refusal nothing is written.
+**Fix.** A node that misses a segment which it believed stored reads the identity before it uploads that again. After the refusal it writes nothing, and it recycles nothing, as each segment is looked for first.
 
-**What is left.** If no segment on the uploader's disk is in the store yet, as when a slow store is a whole disk behind, and the swap falls between two uploads, nothing is missed, and the empty bucket can still be adopted. That is from reading.
-Reading the identity before every index closes it, and was tried. On the two slowest stores of `SlowStoreScenarioTest`, the slowest second then fell 3 and 7% short of its floor.
+**Still open.** If no segment on the uploader's disk is in the store yet, as in a new cluster or when the store is a whole disk behind, nothing is missed. An upload that comes before the next listing then still gets the empty bucket adopted.
 
-**Test.** `EmptyBucketTest`.
+| tried | result in `SlowStoreScenarioTest` |
+|---|---|
+| Read the identity before every index | On the two slowest stores, the slowest second fell 3 and 7% short of its floor |
+| Read it before the first upload, and at each miss below the furthest segment seen | The slowest store's rate fell 2% short, and a paused uploader caused a second's silence |
 
-**Cost.** A read of 40 bytes for each such miss, as when uploads fill a gap.
+Each was run on one seed, so some of that may be chance. The first closes nearly all of the gap.
+
+**Test.** `EmptyBucketTest`, whose second test is expected to fail.
+
+**Cost.** A listing of one name, and a read of 40 bytes, for each segment that the store has lost.

@@ -362,6 +362,9 @@ public final class ColdTierJanitor {
     private boolean isSoundInStore(long segment) {
         Index index = cold.stored(segment);
         if (index == null) {
+            // A listing fails unless the store has the cluster's identity. Otherwise the segment would go into a bucket that
+            // has come back empty, and there pass for proof that this is the real one.
+            store.list("", 1);
             tier.setStoredEnd(segment);
             return false;
         }

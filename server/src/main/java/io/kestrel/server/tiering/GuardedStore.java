@@ -5,7 +5,6 @@ import io.kestrel.archive.Segments;
 import io.kestrel.archive.Slots;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
-import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoreProbe;
@@ -33,8 +32,7 @@ import org.slf4j.LoggerFactory;
  * A node's way to the store. Every call fails, as in an outage, unless the store has this cluster's {@link StoreIdentity}.
  *
  * <p>The identity is read at the first call, after a refusal, with each listing, and before each deletion. A mount can go at
- * any time, so there it is also read before each write, and after each answer that an object is absent. That would slow a bucket down, so
- * there it is read only until a segment has been seen, and when one is absent that is not beyond all that were seen. A read that finds
+ * any time, so there it is also read before each write, and after each answer that an object is absent. A read that finds
  * its object needs only the last check, as the object speaks for itself.
  *
  * <p>What one host sees may be its own bare mount point, so no node writes an identity on its own view of an empty store. A cluster that
@@ -64,9 +62,6 @@ public final class GuardedStore implements Store {
     private final Slots file;
     private final RollCall rollCall;
     private final AtomicLong latestClaimNs = new AtomicLong();
-    /** The last segment of which this process has read or written an object; or -1. */
-    private final AtomicLong furthestSeen = new AtomicLong(-1);
-
     private final long startedNs;
     private final boolean mayHaveUploaded;
     private final Queue<UnsafeBuffer> buffers = new ConcurrentLinkedQueue<>();
@@ -207,11 +202,10 @@ public final class GuardedStore implements Store {
     @Override
     public void put(String name, UnsafeBuffer from, int length) {
         requireClearance(name);
-        if (store.isMounted() || !passedLastCheck || !expectsIdentity || furthestSeen.get() < 0) {
+        if (store.isMounted() || !passedLastCheck || !expectsIdentity) {
             requireIdentity();
         }
         store.put(name, from, length);
-        furthestSeen.accumulateAndGet(segmentOf(name), Math::max);
     }
 
     @Override
@@ -220,10 +214,7 @@ public final class GuardedStore implements Store {
             check();
         }
         int count = store.get(name, offset, into, length);
-        long segment = segmentOf(name);
-        if (count != MISSING) {
-            furthestSeen.accumulateAndGet(segment, Math::max);
-        } else if (store.isMounted() || (segment >= 0 && segment <= furthestSeen.get())) {
+        if (count == MISSING && store.isMounted()) {
             check();
         }
         return count;
@@ -252,11 +243,6 @@ public final class GuardedStore implements Store {
         requireClearance(name);
         requireIdentity();
         store.delete(name);
-    }
-
-    /** As {@link Index#segmentOf}, for a name that may have a history's ID in it. */
-    private static long segmentOf(String name) {
-        return Index.segmentOf(name.replace('-', '.'));
     }
 
     private void requireClearance(String name) {
