@@ -10,6 +10,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
 import io.kestrel.server.tiering.RetentionGrace;
+import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Program;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +78,32 @@ class RetentionGraceTest {
         assertThat(keepsTheFirstSegment()).isFalse();
         cluster.sites.forEach(Site::kill);
         changeFolders(disk -> assertThat(disk.list()).doesNotContain(RetentionGrace.CONFIRMATION));
+    }
+
+    @Test
+    void backupThatIsOlderThanTheRetentionPutsNothingBackInTheStore() {
+        Disaster old = new Disaster(1, 3, true, 20 * SECOND);
+        Disaster.Writer writer = old.writer(1).publish(400);
+        old.world.runFor(SECOND);
+        Folder backup = old.sites.getFirst().backUp();
+        writer.publish(2000);
+        old.world.runFor(35 * SECOND);
+        writer.publish(2000);
+        old.world.runFor(11 * SECOND);
+        assertThat(old.bucket.objects()).doesNotContainKey(Index.name(0));
+        old.sites.forEach(Site::wipe);
+        old.sites.getFirst().comeBackWith(backup);
+
+        old.sites.forEach(site -> site.start(old.cluster, site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL));
+        old.awaitHealthy();
+        old.world.runFor(5 * SECOND);
+
+        assertThat(old.bucket.objects().keySet()).doesNotContain(Index.name(0));
+        assertThat(old.reader(From.START)
+                        .awaitOrError(writer.acknowledged.lowerKey(
+                                old.sites.getFirst().state().oldest()))
+                        .error)
+                .isNull();
     }
 
     private boolean keepsTheFirstSegment() {

@@ -402,6 +402,19 @@ class StoreIdentityTest {
         requireWholeStream();
     }
 
+    @Test
+    void fullStoreOfAnEarlierBuildIsExpiredThoughItTakesNoIdentity() {
+        Disaster old = new Disaster(1, 3, true, 10 * SECOND);
+        old.writer(1).publish(3000);
+        old.world.runFor(SECOND);
+        forgetIdentity(old);
+        old.bucket.fill();
+
+        old.sites.forEach(Site::start);
+
+        old.await("the oldest object expires", () -> !old.bucket.objects().containsKey(Index.name(0)));
+    }
+
     /** Some may be refused for want of room. */
     private void publish(int count) {
         Disaster.Writer writer = cluster.writer(++clients).publish(1);
@@ -478,8 +491,12 @@ class StoreIdentityTest {
     }
 
     private void forgetIdentity() {
-        visible.remove(StoreIdentity.NAME);
-        for (Site site : cluster.sites) {
+        forgetIdentity(cluster);
+    }
+
+    private static void forgetIdentity(Disaster of) {
+        of.bucket.objects().remove(StoreIdentity.NAME);
+        for (Site site : of.sites) {
             site.kill();
             Program earlierBuild = site.host.start("earlier build");
             Disk disk = site.drive.mount(earlierBuild);

@@ -78,6 +78,10 @@ public final class ColdTierJanitor {
     private int locatedResets;
     private StoreIdentity checkedIdentity;
     private String lastAside = "";
+    /** The store's first segment, if age explains why it has nothing before that; otherwise 0. */
+    private long expiredEnd;
+
+    private long expiredDueNs = Long.MIN_VALUE;
 
     public ColdTierJanitor(Context node, Network network, Tiering parts) {
         Memory memory = node.host().memory();
@@ -416,11 +420,27 @@ public final class ColdTierJanitor {
         } else if (segment < segments.oldest() && segment < parts.agreedEnd().getAsLong()) {
             if (ours == null) {
                 parts.sealer().doubt(segment);
-            } else {
+            } else if (!mayHaveExpired(segment)) {
                 upload(name, ours, index);
             }
         }
         return true;
+    }
+
+    /** An old backup has what the store has since expired. Such a file stays aside until it goes for its age. */
+    private boolean mayHaveExpired(long segment) {
+        if (node.nowNs() >= expiredDueNs) {
+            long timeNs = parts.peers().majorityTimeByKnownRetentionsNs();
+            if (timeNs == 0) {
+                return true;
+            }
+            long first = cold.first();
+            boolean isOld = first != Long.MAX_VALUE
+                    && dates.beganBefore(first, timeNs - node.settings().retentionNs());
+            expiredEnd = isOld ? first : 0;
+            expiredDueNs = node.nowNs() + MAX_REVIEW_GAP_NS;
+        }
+        return segment < expiredEnd;
     }
 
     /** The file may be short or damaged. A peer may yet upload that segment, and the store is not to blame. */

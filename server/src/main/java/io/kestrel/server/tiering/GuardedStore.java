@@ -79,6 +79,7 @@ public final class GuardedStore implements Store {
     private long warningDueNs = Long.MAX_VALUE;
 
     private volatile boolean isRunning;
+    private volatile boolean hasShownOwnSeal;
     private volatile long probe;
     private volatile boolean expectsIdentity;
     private volatile boolean passedLastCheck;
@@ -143,7 +144,7 @@ public final class GuardedStore implements Store {
 
     /** For one thread, which may wait for the store. */
     public void reviewRollCall(boolean hasLeader) {
-        if (identity != null) {
+        if (identity != null || hasShownOwnSeal) {
             rollCall.review(hasLeader);
         }
     }
@@ -230,7 +231,7 @@ public final class GuardedStore implements Store {
             return names;
         }
         if (hasOwnSeal(true)) {
-            adoptBySeal();
+            adoptBySealIfRoom();
         } else if (mayHaveUploaded || segments.oldest() > segments.expiry().end()) {
             // This node's segments went to a store, and this one shows no sign of them.
             throw noIdentity();
@@ -241,7 +242,10 @@ public final class GuardedStore implements Store {
     @Override
     public void delete(String name) {
         requireClearance(name);
-        requireIdentity();
+        if (!check()) {
+            requireOwnSeal();
+            adoptBySealIfRoom();
+        }
         store.delete(name);
     }
 
@@ -254,13 +258,27 @@ public final class GuardedStore implements Store {
     }
 
     private void requireIdentity() {
-        if (check()) {
-            return;
+        if (!check()) {
+            requireOwnSeal();
+            adoptBySeal();
         }
+    }
+
+    private void requireOwnSeal() {
         if (!hasOwnSeal(true)) {
             throw noIdentity();
         }
-        adoptBySeal();
+    }
+
+    /** A store that is full takes no identity until expiry has made room in it, and that must list and delete. */
+    private void adoptBySealIfRoom() {
+        hasShownOwnSeal = true;
+        try {
+            adoptBySeal();
+        } catch (UncheckedIOException e) {
+            LOG.debug("The cold store will be given its identity later: {}", e.getMessage());
+            check();
+        }
     }
 
     private void compareProbes() {
@@ -398,10 +416,10 @@ public final class GuardedStore implements Store {
     }
 
     private void adopt() {
-        LOG.info("The cold store has no identity yet, and is adopted; `kestrel verify` names anything that it lacks");
         long nowNs = node.host().wallClock().nanoTime();
         new StoreIdentity(node.cluster().id(), node.cluster().membersChecksum(), nowNs, false)
                 .writeTo(store, node.host().memory().allocate(StoreIdentity.BYTES));
+        LOG.info("The cold store has no identity yet, and is adopted; `kestrel verify` names anything that it lacks");
         check();
     }
 
