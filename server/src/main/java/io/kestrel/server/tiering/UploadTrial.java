@@ -11,8 +11,8 @@ import java.io.UncheckedIOException;
  * holder. It has a thread of its own, so nothing waits for it, however slow this node's path to the store is.
  */
 public final class UploadTrial {
-    /** Followed by the node's ID. */
-    public static final String PREFIX = "trial-";
+    /** Followed by the node's ID, as in the name of a segment's object. */
+    public static final String PREFIX = "trial.";
 
     private static final long NOT_STARTED = Long.MIN_VALUE;
 
