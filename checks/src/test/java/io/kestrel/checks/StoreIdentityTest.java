@@ -415,6 +415,22 @@ class StoreIdentityTest {
         old.await("the oldest object expires", () -> !old.bucket.objects().containsKey(Index.name(0)));
     }
 
+    @KnownIssue("loss-29")
+    @Test
+    void objectThatRotsWhileTheNodesHaveItsSegmentIsUploadedAgain() {
+        publish(200);
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() == 0);
+        String name = visible.keySet().stream()
+                .filter(each -> Index.segmentOf(each) == 0 && !Index.isName(each))
+                .findFirst()
+                .orElseThrow();
+        byte[] rotten = visible.get(name).clone();
+        rotten[100] ^= 1;
+        visible.put(name, rotten);
+
+        requireWholeStream();
+    }
+
     /** Some may be refused for want of room. */
     private void publish(int count) {
         Disaster.Writer writer = cluster.writer(++clients).publish(1);
