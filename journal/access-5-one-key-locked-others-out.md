@@ -15,7 +15,7 @@
 
 **The client table.** A key with a wide range could fill it for good. Two rules now hold.
 
-- Fences and checkpoints say which key has opened an ID, and a revocation frees the IDs that only that key opened and that never had a message. They are set aside until the revocation is
+- Fences and checkpoints say which key has opened an ID, and once the table is an eighth full, a revocation frees the IDs that only that key opened and that never had a message. They are set aside until the revocation is
   committed, so that it can be undone, and are not opened again meanwhile.
 - An ID that has had a message can never go, or its numbers could be sequenced again. So the last eighth of the table is kept for keys of at most 256 IDs.
 

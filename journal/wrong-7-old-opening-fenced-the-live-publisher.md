@@ -32,5 +32,10 @@ A further independent check showed that a resumed publisher counted as newer tha
 So both times are in the log and its checkpoints, and both are written as they came. A first version kept the second only in the leader's memory, and wrote the first back less the tolerance, and the next check broke both.
 Tests: `FencingTest.resumedPublisherIsNoNewerThanAStandbyThatIsStillOpening`, `resumptionThatWasHeldUpDoesNotFenceALaterOne`, `publisherGrowsNoOlderByBeingResumedUnderOneLeaderAfterAnother`.
 
-**Open.** Independent checks found two faults of resuming. A resumption's time leaves 11 random bits in its token, so two that begin in one millisecond may share it; the time should go in the fence instead.
-And a resumption of an unused ID that a revocation has freed is told that it is fenced. Resuming is kept, as without it every new login fenced a successor.
+**Two resumptions shared a token.** An independent check found that the time left 11 random bits, so one pair in 2,048 that began in the same millisecond both held the ID. Those bits now hold the generation
+that the request competes for. Only one request wins a generation, so chance plays no part; a token could recur only after 2,048 further fences by resumptions no newer than it. After an accepted loss, generations are used again, so the history shifts them.
+Putting the time in the fence would have needed 4 more bytes for each client in a checkpoint, for which a full table has no room. Test: `FencingTest.ofTwoThatResumeInOneMillisecondOnlyOneHoldsTheId`. No format changed.
+
+**A resumption with a new key was told that it was fenced.** The same check revoked the key of a publisher that had sent nothing, which freed its ID and forgot its resume code. Letting any resumption have a free ID would let in
+a publisher that had been replaced, and turn its successor away. So a revocation now frees IDs only if the table is an eighth full, which is when they matter. If an ID has been freed, the resumption is told that nobody has it, and to open anew.
+Tests: `FencingTest.publisherThatHasSentNothingResumesWithANewKeyAndItsPredecessorDoesNot`, `publisherWhoseIdWasFreedFromACrowdedTableIsToldSoAndNotThatItIsFenced`. The cost: up to an eighth of the table may stay with revoked keys.

@@ -4,13 +4,16 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient;
 import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 
 /** A plain client on a host of its own, which can be cut off from a {@link Rig}. */
 final class Desk {
     final PlainClient client;
+    final Key key;
 
     private final Rig rig;
     private final Machine host;
@@ -18,7 +21,9 @@ final class Desk {
     Desk(Rig rig, long timeoutNs) {
         this.rig = rig;
         this.host = rig.fabric.addMachine();
-        this.client = new PlainClient(host.start("desk"), rig.cluster, rig.key(Grant.Role.PUBLISH, 1, 9), timeoutNs);
+        Program program = host.start("desk");
+        this.key = rig.key(Grant.Role.PUBLISH, 1, 9);
+        this.client = new PlainClient(program, rig.cluster, key, timeoutNs);
     }
 
     static byte[] message(String text) {

@@ -4,9 +4,21 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
+import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.PlainClient;
 import io.kestrel.client.PlainClient.Caller;
+import io.kestrel.client.Via;
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -159,11 +171,71 @@ class FencingTest {
     }
 
     @Test
+    void ofTwoThatResumeInOneMillisecondOnlyOneHoldsTheId() {
+        Caller original = first.awaitOpen(first.client.gateway(1));
+        List<PlainClient> clients = List.of(clientWithFewRandomBits(), clientWithFewRandomBits());
+        for (int round = 0; round < 10; round++) {
+            List<Caller> pair = clients.stream().map(it -> it.resume(original)).toList();
+            rig.world.runFor(100 * MS);
+
+            assertThat(pair.stream().map(it -> first.publish(it, "one")))
+                    .filteredOn(Outcome.Sequenced.class::isInstance)
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void publisherThatHasSentNothingResumesWithANewKeyAndItsPredecessorDoesNot() {
+        Caller predecessor = first.awaitOpen(first.client.gateway(1));
+        Caller holder = first.awaitOpen(first.client.gateway(1));
+
+        revoke(first);
+
+        assertThat(second.publish(second.client.resume(predecessor), "stale"))
+                .isEqualTo(new Outcome.Refused(Outcome.NO_SEQ, Failure.FENCED.reason()));
+        assertThat(second.publish(second.client.resume(holder), "one")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void publisherWhoseIdWasFreedFromACrowdedTableIsToldSoAndNotThatItIsFenced() {
+        PlainClient crowd =
+                new PlainClient(rig.outside.start("crowd"), rig.cluster, rig.key(Grant.Role.PUBLISH, 10, 999), SECOND);
+        Caller holder = first.awaitOpen(first.client.gateway(1));
+        IntStream.range(10, 110).mapToObj(crowd::gateway).toList().forEach(first::awaitOpen);
+
+        revoke(first);
+
+        assertThat(second.publish(second.client.resume(holder), "one"))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class, no -> assertThat(no.reason()).startsWith("nobody has this client ID"));
+        assertThat(second.publish(second.client.gateway(1), "one")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
     void openingWhoseFirstNumberSkipsAheadFencesNobody() {
         Caller live = first.awaitOpen(first.client.gateway(1));
 
         assertThat(second.publish(second.client.gateway(1, 5), 5, "skips"))
                 .isEqualTo(new Outcome.Unknown(5, "this number skips ahead; the client's next number is 1"));
         assertThat(first.publish(live, "one")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    /** Its random numbers have the same high bits as any other such client's, as happens by chance now and then. */
+    private PlainClient clientWithFewRandomBits() {
+        Program program = rig.outside.start("resumer");
+        Host own = program.host();
+        RandomGenerator random = () -> own.random().nextLong() & 0xFFFF_FFFFL;
+        Host host = new Host(own.clock(), own.wallClock(), random, own.memory(), own.networks());
+        return new PlainClient(
+                program, host, rig.cluster, first.key, new Kestrel.Options(Via.UDP, Duration.ofSeconds(1)));
+    }
+
+    private void revoke(Desk desk) {
+        Program program = rig.outside.start("operator");
+        Network network = program.host().networks().get();
+        Connection operator = new Connection(
+                program.host(), network, rig.cluster, rig.key(Grant.Role.ADMIN, 0), Connection.Options.DEFAULTS);
+        Rig.run(program, network, operator::poll);
+        rig.await("it is revoked", operator.revoke(desk.key.grant().keyId())::isDone);
     }
 }

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.PlainClient;
+import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
@@ -35,6 +39,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -176,19 +181,24 @@ class HostileTest {
     void publisherThatInsistsOnSharedMemoryOffersAgainAfterAFailure(boolean inboxWasGone) {
         Rig rig = new Rig();
         Program program = rig.hosts.get(rig.leader()).start("publisher");
-        long mendedNs = rig.world.nowNs() + 100 * World.MS;
+        long startNs = rig.world.nowNs();
+        long mendedNs = startNs + 3 * World.SECOND;
+        List<Long> offeredNs = new ArrayList<>();
+        Memory real = program.host().memory();
         Memory failing = (Memory) Proxy.newProxyInstance(
                 Memory.class.getClassLoader(), new Class<?>[] {Memory.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("offer") && rig.world.nowNs() < mendedNs) {
+                    boolean isBroken = rig.world.nowNs() < mendedNs;
+                    if (method.getName().equals("offer") && isBroken) {
+                        offeredNs.add(rig.world.nowNs());
                         if (inboxWasGone) {
                             return null;
                         }
                         throw new UncheckedIOException(new IOException("Too many open files"));
                     }
                     if (method.getName().equals("hasInbox")) {
-                        return true;
+                        return inboxWasGone && !isBroken && real.exists((String) arguments[0]);
                     }
-                    return method.invoke(program.host().memory(), arguments);
+                    return method.invoke(real, arguments);
                 });
         Network network = program.host().networks().get();
         Connection connection = new Connection(
@@ -200,6 +210,28 @@ class HostileTest {
         Rig.run(program, network, connection::poll);
 
         rig.await("it is served", connection.revoke(99)::isDone);
+        assertThat(rig.world.nowNs()).isBetween(mendedNs, mendedNs + 2 * World.SECOND);
+        assertThat(offeredNs.getLast() > startNs + World.SECOND)
+                .as("it goes on making offers, unless it can see that there is no inbox")
+                .isEqualTo(!inboxWasGone);
+    }
+
+    @Test
+    void publisherThatInsistsOnSharedMemoryBlamesThatOrTheMajorityWhicheverIsTheCause() {
+        Rig rig = new Rig();
+        int leader = rig.leader();
+        int local = rig.follower();
+        Program program = rig.hosts.get(local).start("publisher");
+        Kestrel.Options options = new Kestrel.Options(Via.SHM, Duration.ofSeconds(1));
+        Caller gateway = new PlainClient(program, program.host(), rig.cluster, rig.key(Grant.Role.PUBLISH, 1), options)
+                .gateway(1);
+
+        assertThat(whyRefused(rig, gateway))
+                .contains("insists on shared memory", "the leader, node " + leader, "another host");
+
+        rig.programs[leader].kill();
+        rig.programs[3 - leader - local].kill();
+        assertThat(whyRefused(rig, gateway)).startsWith("no majority");
     }
 
     /** A stranger knows the session but not its key. */
@@ -287,6 +319,12 @@ class HostileTest {
         });
 
         assertThat(rig.nodes[victim].state().epoch()).isGreaterThan(oldEpoch);
+    }
+
+    private static String whyRefused(Rig rig, Caller gateway) {
+        gateway.publish(new byte[1]);
+        rig.await("it has its outcome", gateway.outcomes.getLast()::isDone);
+        return ((Outcome.Refused) gateway.outcomes.getLast().join()).reason();
     }
 
     private static Sender fill(Rig rig) {

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,8 +58,11 @@ public final class PlainClient {
     private final Dispatcher dispatcher;
 
     public PlainClient(Program program, Cluster cluster, Key key, long timeoutNs) {
-        Kestrel.Options options = new Kestrel.Options(Via.UDP, Duration.ofNanos(timeoutNs));
-        dispatcher = new Dispatcher(program.host(), cluster, key, options, new HashSet<>());
+        this(program, program.host(), cluster, key, new Kestrel.Options(Via.UDP, Duration.ofNanos(timeoutNs)));
+    }
+
+    public PlainClient(Program program, Host host, Cluster cluster, Key key, Kestrel.Options options) {
+        dispatcher = new Dispatcher(host, cluster, key, options, new HashSet<>());
         program.run(dispatcher);
     }
 

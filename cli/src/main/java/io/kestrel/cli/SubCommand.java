@@ -182,7 +182,9 @@ final class SubCommand implements Runnable {
         }
         wasTurnedAway = isTurnedAway;
         if (hopeless) {
-            throw new KestrelException("No node or relay supplied the stream in time; check `kestrel status`.");
+            throw new KestrelException(subscriber
+                    .whyNoSharedMemory()
+                    .orElse("No node or relay supplied the stream in time; check `kestrel status`."));
         }
     }
 

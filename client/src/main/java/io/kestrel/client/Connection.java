@@ -64,6 +64,8 @@ public final class Connection implements AutoCloseable {
     private Line leader;
     /** The pipe on which the leader announced itself; it is worthless once its line has another. */
     private Pipe leaderPipe;
+    /** A node that has said since that it leads, but with which this client has no pipe; or null. */
+    private Line leaderWithoutPipe;
 
     private long attempt;
     private long beginDueNs = Long.MAX_VALUE;
@@ -207,6 +209,20 @@ public final class Connection implements AutoCloseable {
         return history != 0;
     }
 
+    long history() {
+        return history;
+    }
+
+    /** Null unless this client insists on shared memory, and has none with the last node that said it leads. */
+    String whyLeaderIsOutOfReach() {
+        String why = leaderWithoutPipe == null ? null : leaderWithoutPipe.whyNoPipe(nowNs);
+        return why == null
+                ? null
+                : "this client insists on shared memory, and has none with the leader, node "
+                        + Arrays.asList(lines).indexOf(leaderWithoutPipe) + " (" + why
+                        + "); allow UDP, or mend that, then retry";
+    }
+
     Publisher open(int client, boolean twin, Opening opening, Publisher.Listener listener) {
         touch();
         return requests.open(this, client, twin, opening, listener);
@@ -263,7 +279,7 @@ public final class Connection implements AutoCloseable {
     }
 
     private int readAnswers(Line line) {
-        Pipe pipe = line.pipe();
+        Pipe pipe = line.answers();
         int count = pipe == null ? 0 : pipe.readable() / Answer.BYTES;
         for (int i = 0; i < count && !closed; i++) {
             Answer kind = Answer.kind(pipe.in(), pipe.consumed());
@@ -284,7 +300,10 @@ public final class Connection implements AutoCloseable {
     /** Never back to an earlier history or epoch: that leader may not know of this connection's fences. */
     private void onLeading(Line line, int leaderEpoch) {
         int order = line.history != history ? Long.compare(line.history, history) : Integer.compare(leaderEpoch, epoch);
-        if (order > 0 || (order == 0 && line.pipe() != leaderPipe)) {
+        if (line.pipe() == null) {
+            leaderWithoutPipe = order >= 0 ? line : leaderWithoutPipe;
+        } else if (order > 0 || (order == 0 && line.pipe() != leaderPipe)) {
+            leaderWithoutPipe = null;
             if (line.history != history) {
                 requests.onLossAccepted();
             }

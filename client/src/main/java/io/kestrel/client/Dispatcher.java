@@ -9,6 +9,7 @@ import io.kestrel.transport.Worker;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +75,9 @@ final class Dispatcher implements Worker {
     private int sharedRoomBytes = ROOM_BYTES;
     private boolean hasOwner;
     private volatile Rejection rejection;
+    /** What is known to keep this client from the leader, or null. */
+    private volatile String cause;
+
     private volatile String ended;
 
     /** @param owners the threads of all of a client's dispatchers, none of which may wait for any */
@@ -110,8 +114,11 @@ final class Dispatcher implements Worker {
                 .completeOnTimeout(NOT_SENT, timeoutNs, TimeUnit.NANOSECONDS)
                 .join();
         if (obstacle != null) {
-            Rejection claimed = rejection;
-            String message = "Cannot publish as client " + dispatch.client + ": " + explain(obstacle, claimed) + ".";
+            // What a leader has answered stands, whatever another node has claimed.
+            boolean timedOut = obstacle.equals(NOT_SENT);
+            Rejection claimed = timedOut ? rejection : null;
+            String reason = timedOut ? Objects.requireNonNullElse(cause, obstacle) : obstacle;
+            String message = "Cannot publish as client " + dispatch.client + ": " + reason + ".";
             throw claimed == null ? new KestrelException(message) : new TurnedAwayException(message, claimed);
         }
     }
@@ -172,7 +179,7 @@ final class Dispatcher implements Worker {
         int work = connection.poll();
         if (!opening.isEmpty()) {
             opening.removeIf(dispatch -> dispatch.pollOpening(connection));
-            rejection = connection.rejection().orElse(null);
+            noteCause();
         }
         long nowNs = clock.nanoTime();
 
@@ -385,11 +392,14 @@ final class Dispatcher implements Worker {
     }
 
     private String diagnose(String reason) {
-        rejection = connection.rejection().orElse(null);
-        return explain(reason, rejection);
+        noteCause();
+        return Objects.requireNonNullElse(cause, reason);
     }
 
-    private static String explain(String reason, Rejection claimed) {
-        return claimed == null ? reason : "a node turned this client away, as " + claimed.advice();
+    private void noteCause() {
+        String outOfReach = connection.whyLeaderIsOutOfReach();
+        Rejection claimed = outOfReach == null ? connection.rejection().orElse(null) : null;
+        rejection = claimed;
+        cause = claimed == null ? outOfReach : "a node turned this client away, as " + claimed.advice();
     }
 }

@@ -100,6 +100,7 @@ public final class Kestrel implements AutoCloseable {
     /**
      * As {@link #gateway(int, long)}, in the place of the gateway that had that {@link Gateway#resumeCode}, and with the
      * same code. If any other has taken the client ID since, that one keeps it, and {@link Gateway#lastSequenced} throws.
+     * It also throws, with other words, if the cluster has no record of the ID.
      */
     public Gateway resume(int client, long firstSeq, int resumeCode) {
         if (resumeCode >>> Gateway.RESUME_CODE_BITS != 0) {

@@ -53,7 +53,8 @@ final class Line {
     private Memory.Region region;
     private Memory.Offer offered;
     private long offeredNs;
-    private boolean offerHasFailed;
+    /** Why the last offer could not be made, or null. */
+    private String offerFailure;
     /** For {@link Via#SHM}, when to offer again after an offer has failed, or has not been taken up. */
     private long offerAgainNs = NOT_WAITING;
     /** For {@link Via#SHM}, when to look for an inbox again, after none was found. */
@@ -81,6 +82,26 @@ final class Line {
     /** Null until there is a session. A new session has a new pipe. */
     Pipe pipe() {
         return pipe;
+    }
+
+    /** Where the node's answers come. If that is not the {@link #pipe}, it only shows whether the node leads. */
+    Pipe answers() {
+        return pipe != null || session == null ? pipe : udp;
+    }
+
+    /** Null unless the node is in touch, and only the want of shared memory keeps this client from it. */
+    String whyNoPipe(long nowNs) {
+        if (session == null
+                || pipe != null
+                || (silentSinceNs != NOT_WAITING && nowNs - silentSinceNs >= KEEP_ALIVE_NS)) {
+            return null;
+        }
+        if (offerFailure != null) {
+            return offerFailure;
+        }
+        return lookAgainNs == NOT_WAITING
+                ? "it has not taken up this client's offer"
+                : "it is on another host, or its shared_memory folder is missing or not shared with this user's group";
     }
 
     boolean sharesMemory() {
@@ -171,7 +192,7 @@ final class Line {
             offered = null;
             pipe = MemoryPipe.asking(region.buffer(), offeredWindowBytes);
         }
-        offerAgainNs = pipe == null && (offered != null || offerHasFailed) ? nowNs + OFFER_GAP_NS : NOT_WAITING;
+        offerAgainNs = pipe == null && (offered != null || offerFailure != null) ? nowNs + OFFER_GAP_NS : NOT_WAITING;
         lookAgainNs = pipe == null && offerAgainNs == NOT_WAITING ? nowNs + OFFER_GAP_NS : NOT_WAITING;
         withdrawOffer();
         silentSinceNs = NOT_WAITING;
@@ -184,7 +205,7 @@ final class Line {
             withdrawOffer();
             offeredAttempt = handshake.attempt();
             offeredNs = nowNs;
-            offerHasFailed = false;
+            offerFailure = null;
             offeredWindowBytes = handshake.windowBytes();
             if (Integer.bitCount(offeredWindowBytes) != 1
                     || offeredWindowBytes < MIN_WINDOW_BYTES
@@ -197,7 +218,7 @@ final class Line {
                         Session.regionName(proof, handshake.id(), offeredAttempt),
                         MemoryPipe.regionBytes(offeredWindowBytes, Answer.ringBytes(offeredWindowBytes)));
             } catch (UncheckedIOException e) {
-                offerHasFailed = true;
+                offerFailure = e.getMessage();
                 return false;
             }
         }

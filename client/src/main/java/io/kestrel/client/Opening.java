@@ -43,8 +43,10 @@ final class Opening {
     }
 
     /** A single publisher's token, once it has a ticket. */
-    long tokenWith(long token, long ticket, long nowNs) {
-        return resumes() && ticket != Open.NO_TICKET ? Open.resumptionToken(token, ticket, nowNs - beganNs) : token;
+    long tokenWith(long token, long ticket, long history, long nowNs) {
+        return resumes() && ticket != Open.NO_TICKET
+                ? Open.resumptionToken(resumeCode, ticket, nowNs - beganNs, history)
+                : token;
     }
 
     /** Whether it may have the ID only as its holder's successor. */

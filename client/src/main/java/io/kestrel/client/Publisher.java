@@ -223,6 +223,10 @@ public final class Publisher {
         return isReopening;
     }
 
+    void onTicket(long ticket, long nowNs) {
+        token = opening.tokenWith(token, ticket, connection.history(), nowNs);
+    }
+
     void onOpened(long lastSeq, int generation) {
         state = state == State.OPENING ? State.OPEN : state;
         isReopening = false;

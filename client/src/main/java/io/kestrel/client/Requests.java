@@ -30,6 +30,9 @@ final class Requests {
             + Grant.MAX_NARROW_CLIENTS + " IDs, for which it keeps a reserve";
     private static final String ARCHIVE_FULL =
             "the cluster has no room to hand the client ID over; ask the operator to free space, then try again";
+    private static final String NOTHING_TO_RESUME =
+            "nobody has this client ID, and the cluster has no record of a publisher to resume, as when a revocation has"
+                    + " freed an unused ID; unless another publisher is to have it, open it anew with the client ID";
 
     final Outbox outbox;
     final Credit credit;
@@ -345,7 +348,14 @@ final class Requests {
                 publisher.token = publisher.twin ? generation : publisher.token;
                 publisher.onOpened(value, generation);
             }
-            case FENCED -> publisher.onNotOpened(Publisher.State.FENCED, publisher.whyFenced());
+            case FENCED -> {
+                // Nobody has an ID whose next fence is its first.
+                if (generation == 1 && publisher.opening.resumes()) {
+                    publisher.onNotOpened(Publisher.State.REFUSED, NOTHING_TO_RESUME);
+                } else {
+                    publisher.onNotOpened(Publisher.State.FENCED, publisher.whyFenced());
+                }
+            }
             case GAP -> publisher.onNotOpened(Publisher.State.REFUSED, publisher.whySkipsAhead(value));
             case FULL -> publisher.onNotOpened(Publisher.State.REFUSED, ARCHIVE_FULL);
             default ->
@@ -389,7 +399,7 @@ final class Requests {
 
     private void addOpen(Publisher publisher, long ticket) {
         long nowNs = host.clock().nanoTime();
-        publisher.token = publisher.opening.tokenWith(publisher.token, ticket, nowNs);
+        publisher.onTicket(ticket, nowNs);
         // Generations are used again after a loss, so a twin needs a new token. With its old one it can only rejoin.
         boolean isNewTwin = publisher.twin && ticket != Open.NO_TICKET && !mayStillHold(publisher, ticket);
         long token = isNewTwin ? Open.generation(ticket) + 1L : publisher.token;

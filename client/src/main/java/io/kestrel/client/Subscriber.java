@@ -284,6 +284,15 @@ public final class Subscriber implements AutoCloseable {
         return upstream == null ? Optional.empty() : upstream.rejection();
     }
 
+    /** A sentence for an error message, if it has not started only because it insists on shared memory. */
+    public Optional<String> whyNoSharedMemory() {
+        return located || via != Via.SHM || from.kind() != From.Kind.LIVE
+                ? Optional.empty()
+                : Optional.of(
+                        "This subscriber insists on shared memory, and no node or relay on this host shares a current"
+                                + " stream with this user; check `kestrel status` and the shared_memory folder, or allow UDP.");
+    }
+
     /** Whether a node or relay is serving it, however quiet the stream. If none is, {@link #rejection} may say why. */
     public boolean hasSource() {
         return local.terms() != null || (upstream != null && upstream.isServed());

@@ -183,7 +183,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         try {
             pollUntil(subscriber::isLocated, timeoutNs);
             if (!closed && !subscriber.isLocated()) {
-                throw subscriber.rejection().map(Subscription::turnedAway).orElseGet(Subscription::unanswered);
+                throw subscriber.rejection().map(Subscription::turnedAway).orElseGet(this::unanswered);
             }
         } catch (RuntimeException e) {
             close();
@@ -242,8 +242,9 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         }
     }
 
-    private static KestrelException unanswered() {
-        return new KestrelException("No node or relay answered; check `kestrel status`.");
+    private KestrelException unanswered() {
+        return new KestrelException(
+                subscriber.whyNoSharedMemory().orElse("No node or relay answered; check `kestrel status`."));
     }
 
     private static KestrelException turnedAway(Rejection why) {

@@ -31,7 +31,7 @@ public final class Ledger implements Appender.Checkpoints {
     private static final int BEGAN = 16;
     private static final int OPENER = 32;
 
-    /** In a revocation's client: earlier releases wrote 0, and freed nothing. */
+    /** In a revocation's client. One with 0 there, as all of earlier releases have, frees nothing. */
     private static final int FREES_IDS = 1;
 
     /** One part in this many of the client table is kept for keys with few client IDs. */
@@ -124,11 +124,11 @@ public final class Ledger implements Appender.Checkpoints {
     }
 
     /**
-     * An opener takes room in a checkpoint, so that of a key with few client IDs is noted only while the table is mostly
-     * empty. Otherwise a crowd of gateways that open at once could be refused.
+     * An opener takes room in a checkpoint, so that of a key with few client IDs is noted only until the table is crowded.
+     * Otherwise a crowd of gateways that open at once could be refused.
      */
-    public boolean hasRoomForEveryOpener() {
-        return clients.size() < maxClients / RESERVE_DIVISOR;
+    public boolean isCrowded() {
+        return clients.size() >= maxClients / RESERVE_DIVISOR;
     }
 
     /** Whether a revocation that is not yet committed has freed that ID. Until then it must not be opened again. */
@@ -297,10 +297,14 @@ public final class Ledger implements Appender.Checkpoints {
     /**
      * Frees the client IDs that have had no message, so that no number is forgotten, if only this key has opened them. Those
      * that an earlier release opened go too: it did not note the key, and none of its publishers can talk to this release.
+     * To free an ID forgets who holds it, which a publisher needs that resumes with a new key, so only a crowded table does it.
      */
     public void appendRevocation(Appender appender, long keyId) {
-        long position = appender.claim(Frame.REVOCATION, FREES_IDS, keyId, 0);
-        freeIds(keyId, position);
+        boolean freesIds = isCrowded();
+        long position = appender.claim(Frame.REVOCATION, freesIds ? FREES_IDS : 0, keyId, 0);
+        if (freesIds) {
+            freeIds(keyId, position);
+        }
         onRevocation(keyId, position);
     }
 

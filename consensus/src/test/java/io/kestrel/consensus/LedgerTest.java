@@ -12,11 +12,14 @@ import io.kestrel.log.TermBuffers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LedgerTest {
     private static final Geometry GEOMETRY = Geometry.of(4096);
@@ -154,6 +157,7 @@ class LedgerTest {
         appender.flush();
         leader.apply(chain.batch());
         leader.appendFence(appender, 2, -1, 0, 5);
+        crowd(leader, appender);
         while (appender.position() < GEOMETRY.segmentBytes()) {
             leader.appendMarker(appender, 1);
         }
@@ -181,29 +185,60 @@ class LedgerTest {
         assertThat(count).isEqualTo(32_768);
     }
 
-    @Property
-    void fullestCheckpointFitsInOneStride(@ForAll @IntRange(min = 14, max = 20) int segmentBits) {
+    /** The size of a checkpoint is capped, so only restoring shows that nothing was left out. */
+    @ParameterizedTest
+    @CsvSource({"14, 0", "14, 50", "14, 100", "17, 0", "17, 30", "20, 100", "22, 0", "22, 10", "22, 100"})
+    void fullestCheckpointFitsInOneStride(int segmentBits, int percentWithMessages) {
         Geometry geometry = Geometry.of(1 << segmentBits);
         Ledger ledger = new Ledger(42, geometry);
-        for (int i = 1; ledger.hasRoomForClient(true); i++) {
-            ledger.setHolder(i, 1, i, 0, -i);
-            ledger.onBatch(i, i);
-            if (ledger.hasRoomForRevocation(true)) {
-                ledger.onRevocation(i, i);
+        long nowNs = 6_700_000_000L << 28;
+        int clients = 0;
+        while (ledger.hasRoomForClient(true)) {
+            int id = ++clients;
+            Client client = ledger.setHolder(id, id, -id, nowNs - ((long) id << 28), -id);
+            if (id % 100 < percentWithMessages) {
+                ledger.onMessage(client, 1, id);
             }
         }
-
-        assertThat(Batch.HEADER_BYTES + Frame.bytes(ledger.checkpointBytes())).isLessThan(geometry.strideBytes());
+        int keys = 0;
+        while (ledger.hasRoomForRevocation(true)) {
+            ledger.onRevocation(++keys, 0);
+        }
+        int lastEpoch = 2_000;
+        for (int epoch = 1; epoch <= lastEpoch; epoch++) {
+            ledger.onCommit(8L * epoch);
+            ledger.onBatch(epoch, 8L * epoch);
+        }
         TermBuffers terms = TermBuffers.create(
                 new UnsafeBuffer(new byte[TermBuffers.regionBytes(geometry.segmentBytes(), 4)]),
                 geometry.segmentBytes());
-        Appender appender = new Appender(geometry, terms, new Chain(geometry), ledger, () -> 0, 1);
+        Chain chain = new Chain(geometry);
+        chain.startAt(geometry.segmentBytes());
+        Appender appender = new Appender(geometry, terms, chain, ledger, () -> nowNs, lastEpoch);
+
         appender.claim(Frame.MARKER, 0, 0, 0);
         appender.flush();
+
+        Batch first = new Batch().wrap(terms.ring().buffer(), geometry.segmentBytes());
+        assertThat(first.end() - first.position())
+                .isBetween(geometry.strideBytes() * 9L / 10, (long) geometry.strideBytes());
         Ledger restored = new Ledger(42, geometry);
-        restored.apply(new Batch().wrap(terms.ring().buffer(), 0));
-        for (int i = 1; ledger.client(i) != null; i++) {
-            assertThat(restored.client(i).opener).isEqualTo(-i);
+        restored.apply(first);
+        for (int id = 1; id <= clients; id++) {
+            Client client = restored.client(id);
+            boolean hasMessage = id % 100 < percentWithMessages;
+            assertThat(new long[] {client.generation, client.token, client.lastSeq, client.beganNs, client.opener})
+                    .containsExactly(id, -id, hasMessage ? 1 : 0, nowNs - ((long) id << 28), hasMessage ? 0 : -id);
+        }
+        assertThat(LongStream.rangeClosed(1, keys)).allMatch(restored::isRevoked);
+        assertThat(restored.epochs().checkpointEntries())
+                .isEqualTo(ledger.epochs().checkpointEntries());
+    }
+
+    /** With IDs that no revocation frees. */
+    private static void crowd(Ledger leader, Appender appender) {
+        for (int id = 100; !leader.isCrowded(); id++) {
+            leader.appendFence(appender, id, -1, 0, 0);
         }
     }
 
@@ -243,6 +278,9 @@ class LedgerTest {
             for (int epoch = 1; chain.position() < 5L * GEOMETRY.segmentBytes(); epoch += 1 + random.nextInt(2)) {
                 Appender appender = new Appender(GEOMETRY, terms, chain, leader, () -> 0, epoch);
                 leader.appendMarker(appender, epoch);
+                if (freesIds) {
+                    crowd(leader, appender);
+                }
                 // Few enough epochs for a checkpoint of this size to hold them all.
                 for (int i = 0; i < 130; i++) {
                     append(appender, random);

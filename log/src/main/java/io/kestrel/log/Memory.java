@@ -51,6 +51,11 @@ public interface Memory {
         /** Hands over the region that has been offered under that name, once. Returns null if none has arrived. It never waits. */
         Region take(String name);
 
+        /** What keeps senders out that only the operator can mend, or null. */
+        default String trouble() {
+            return null;
+        }
+
         @Override
         void close();
     }

@@ -49,6 +49,7 @@ final class Intakes implements Gate.Sessions {
     private final Queue<UnsafeBuffer> spareRings = new ArrayDeque<>();
 
     private int assigned;
+    private String loggedTrouble;
 
     Intakes(Context node, Lane lane, long address, Ledger ledger) {
         this.node = node;
@@ -134,6 +135,11 @@ final class Intakes implements Gate.Sessions {
     /** Lets go of those that have fallen silent, or whose key has been revoked and which the sequencer ignores. */
     void sweep(long nowNs) {
         sweep(nowNs, Feeds.SESSION_TIMEOUT_NS);
+        String trouble = inbox == null ? null : inbox.trouble();
+        if (trouble != null && !trouble.equals(loggedTrouble)) {
+            LOG.warn("{}", trouble);
+        }
+        loggedTrouble = trouble;
     }
 
     private void sweep(long nowNs, long timeoutNs) {

@@ -271,7 +271,7 @@ final class Registrar {
             ledger.appendResumption(appender, client, token, keyId);
         } else {
             long beganNs = Math.max(issuedNs - waitedNs, holds ? holderBeganNs : 0);
-            boolean notesKey = client != null || !isNarrow || ledger.hasRoomForEveryOpener();
+            boolean notesKey = client != null || !isNarrow || !ledger.isCrowded();
             ledger.appendFence(appender, id, holds ? client.token() : token, beganNs, notesKey ? keyId : 0);
         }
         if (client != null && !holds) {

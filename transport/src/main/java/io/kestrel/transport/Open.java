@@ -27,10 +27,10 @@ public final class Open {
     /** As many as fit in a SoupBinTCP session's name, beside the client ID. */
     public static final int RESUME_CODE_BITS = 19;
 
-    /** In a token: it resumes a publisher, and the 32 bits above its resume code are a ticket's time, at which it began. */
+    /** In a token: it resumes a publisher. Above its resume code are a ticket's time, at which it began, and then its turn. */
     private static final long RESUMPTION = 1L << 62;
 
-    private static final long RESUMPTION_TIME = 0xFFFF_FFFFL << RESUME_CODE_BITS;
+    private static final int TURN_SHIFT = RESUME_CODE_BITS + Integer.SIZE;
 
     private static final int WAITED_NS = Request.HEADER_BYTES;
     private static final int VALID_NS = WAITED_NS + Long.BYTES;
@@ -71,14 +71,20 @@ public final class Open {
     }
 
     /**
-     * That token, saying when its resumption began, unless it does already. The fence of a resumption keeps the publisher's
-     * first time, so this is where the log has the time by which two resumptions are ordered.
+     * The token with which to resume a publisher under that ticket. The fence of a resumption keeps the publisher's first
+     * time, so this is where the log has the time by which two resumptions are ordered. Two that began in one millisecond
+     * differ in their turn, which is the low bits of the ticket's generation: only one request ever wins a generation.
+     *
+     * @param history shifts the turn, as generations are used again after a loss
      */
-    public static long resumptionToken(long token, long ticket, long waitedNs) {
-        long beganMs = (ticket >>> Integer.SIZE) - Math.ceilDiv(waitedNs, MILLISECOND_NS);
-        return (token & RESUMPTION) != 0
-                ? token
-                : token & ~RESUMPTION_TIME | RESUMPTION | beganMs << RESUME_CODE_BITS & RESUMPTION_TIME;
+    public static long resumptionToken(int resumeCode, long ticket, long waitedNs, long history) {
+        int beganMs = (int) ((ticket >>> Integer.SIZE) - Math.ceilDiv(waitedNs, MILLISECOND_NS));
+        long turn = (long) generation(ticket) + Long.hashCode(history);
+        return Long.MIN_VALUE
+                | RESUMPTION
+                | turn << TURN_SHIFT
+                | Integer.toUnsignedLong(beganMs) << RESUME_CODE_BITS
+                | resumeCode;
     }
 
     /** When the resumption with that token began at the earliest; 0 if it is none. After 24 days the time wraps round to the future. */

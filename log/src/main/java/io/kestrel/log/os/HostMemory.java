@@ -131,7 +131,7 @@ public final class HostMemory implements Memory {
 
     @Override
     public Inbox openInbox(String name, int bytes) {
-        return new SocketInbox(() -> listen(name), () -> isGone(name), () -> remove(name), bytes);
+        return new SocketInbox(() -> listen(name), () -> isGone(name), () -> remove(name), folder::trouble, bytes);
     }
 
     @Override

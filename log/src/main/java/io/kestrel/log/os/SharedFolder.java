@@ -36,7 +36,9 @@ final class SharedFolder {
 
     private final Path path;
     /** How the folder was last seen to be shared, for when it must be made again; null if it has not been seen. */
-    private volatile Sharing sharing;
+    private Sharing sharing;
+
+    private volatile String trouble;
 
     SharedFolder(Path path) {
         this.path = path;
@@ -46,9 +48,15 @@ final class SharedFolder {
         return path;
     }
 
-    void makeOrRefuse() throws IOException {
-        if (sharing != null && !Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
-            remake(sharing);
+    /** Null unless the folder has had to be made again without the sharing that it had, and still lacks that. */
+    String trouble() {
+        return trouble;
+    }
+
+    synchronized void makeOrRefuse() throws IOException {
+        Sharing former = Files.exists(path, LinkOption.NOFOLLOW_LINKS) ? null : sharing;
+        if (former != null) {
+            remake(former);
         }
         if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
             Files.createDirectories(
@@ -67,14 +75,23 @@ final class SharedFolder {
             Files.setAttribute(path, "unix:mode", attribute("mode") & ~GROUP_WRITES);
         }
         noteSharing();
+        if (former != null && (former.mode & GROUP_READS) != 0 && !former.equals(sharing)) {
+            trouble = String.format(
+                    "%s was removed, and this user could not share it with group %d again, so other users' clients get no"
+                            + " shared memory. Make this user a member of that group, give the folder that group and the"
+                            + " mode %o, and restart.",
+                    path, former.group, former.mode);
+        }
     }
 
     /** The owner may share the folder, or stop sharing it, at any time. */
-    void noteSharing() {
+    synchronized void noteSharing() {
         try {
-            int mode = attribute("mode") & PERMISSIONS & ~GROUP_WRITES;
-            sharing =
-                    isTrusted() && attribute("uid") == GETEUID.call(0) ? new Sharing(attribute("gid"), mode) : sharing;
+            Sharing seen = new Sharing(attribute("gid"), attribute("mode") & PERMISSIONS & ~GROUP_WRITES);
+            if (!seen.equals(sharing) && isTrusted() && attribute("uid") == GETEUID.call(0)) {
+                sharing = seen;
+                trouble = null;
+            }
         } catch (IOException e) {
             // It is gone, and what was last seen stands.
         }

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * An inbox as a Unix socket. A sender connects and passes one {@link SealedFile} with a name, and the inbox hangs up once it has
@@ -29,6 +30,7 @@ final class SocketInbox implements Memory.Inbox {
     private final IntSupplier listen;
     private final BooleanSupplier nameIsGone;
     private final Runnable freeName;
+    private final Supplier<String> folderTrouble;
     private final int bytes;
     /** Keeps the name from being made again once it has been freed. */
     private final Object naming = new Object();
@@ -39,11 +41,20 @@ final class SocketInbox implements Memory.Inbox {
     private final SequencedMap<String, Held> held = new LinkedHashMap<>();
 
     private volatile boolean isClosed;
+    /** Why the name could not be made again, or null. */
+    private volatile String failure;
+
     private int listener;
     private long lookDueNs = System.nanoTime();
 
     /** @param listen gives a new socket the inbox's name, and returns its descriptor */
-    SocketInbox(IntSupplier listen, BooleanSupplier nameIsGone, Runnable freeName, int bytes) {
+    SocketInbox(
+            IntSupplier listen,
+            BooleanSupplier nameIsGone,
+            Runnable freeName,
+            Supplier<String> folderTrouble,
+            int bytes) {
+        this.folderTrouble = folderTrouble;
         this.listen = listen;
         this.nameIsGone = nameIsGone;
         this.listener = listen.getAsInt();
@@ -63,6 +74,12 @@ final class SocketInbox implements Memory.Inbox {
         }
         Pages.populate(taken.mapping.buffer());
         return taken.mapping;
+    }
+
+    @Override
+    public String trouble() {
+        String own = failure;
+        return own != null ? own : folderTrouble.get();
     }
 
     @Override
@@ -109,8 +126,10 @@ final class SocketInbox implements Memory.Inbox {
                     listener = listen.getAsInt();
                     Descriptors.close(old);
                 }
+                failure = null;
             } catch (UncheckedIOException e) {
-                // New publishers are left with UDP until a later try succeeds.
+                // Each try names another draft, so the first one's words stand.
+                failure = failure != null ? failure : "New publishers get no shared memory: " + e.getMessage();
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.kestrel.log.os;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -7,10 +8,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.kestrel.log.Memory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.concurrent.FutureTask;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -127,6 +131,37 @@ class HostMemoryTest {
 
         assertThat((Integer) Files.getAttribute(folder(), "unix:mode") & 0xFFF).isEqualTo(0b010_111_101_000);
         assertThat(permissions(folder().resolve("witness"))).isEqualTo("rw-r-----");
+    }
+
+    @Test
+    void anInboxSaysSoIfItsFolderCannotBeSharedAsItWas() throws Exception {
+        assumeTrue(Files.getAttribute(parent, "unix:uid").equals(0), "only root can give a folder a strange group");
+        HostMemory memory = memory();
+        Files.setAttribute(memory.makeFolder(), "unix:gid", 12_345);
+        Files.setAttribute(folder(), "unix:mode", 0b010_111_101_000);
+        memory.makeFolder();
+        Files.delete(folder());
+        FutureTask<String> trouble = new FutureTask<>(() -> {
+            giveUpThisThreadsRightToChown();
+            try (Memory.Inbox inbox = memory.openInbox("lane", 8192)) {
+                return inbox.trouble();
+            }
+        });
+
+        Thread.ofPlatform().start(trouble);
+
+        assertThat(trouble.get()).contains(folder().toString(), "group 12345", "mode 2750");
+    }
+
+    private static void giveUpThisThreadsRightToChown() {
+        try (Arena arena = Arena.ofConfined()) {
+            // Version 3 of the interface, and this thread. CAP_CHOWN is the lowest bit of the first word.
+            MemorySegment header = arena.allocateFrom(JAVA_INT, 0x20080522, 0);
+            MemorySegment sets = arena.allocate(JAVA_INT, 6);
+            LibcFunction.require(LibcFunction.named("capget").call(header.address(), sets.address(), 0), "capget");
+            sets.set(JAVA_INT, 0, sets.get(JAVA_INT, 0) & ~1);
+            LibcFunction.require(LibcFunction.named("capset").call(header.address(), sets.address(), 0), "capset");
+        }
     }
 
     @Test
