@@ -26,3 +26,6 @@ once the table is an eighth full are never freed: noting its key too left no roo
 
 An independent check filled the table with 20dc3a8 and then upgraded. That release did not note keys, but none of its publishers can talk to this one, so the next revocation of any key frees all its IDs that have had
 no message (`LedgerTest.revocationFreesTheUnusedIdsOfAnEarlierReleaseUnlessThatWroteIt`). If the culprit was revoked before the upgrade, make a key and revoke that.
+
+**Look-ups.** An independent check suspected that a key with many client IDs could make another key's old retry wait for all of its own. In the simulator, that retry waited for 284 of 300 look-ups. Keys now take turns (`Waiters`;
+`GreedyKeyTest.keyWithManyOldRetriesDoesNotMakeAnothersWaitForThemAll`). Such a key can still use up the table of recent positions, so that others' retries need a look-up sooner.

@@ -14,3 +14,6 @@
 
 **`max_sessions` itself** could be set to a million, whatever the heap. With 1,000 of each, a publisher's session measured 8.5 KB and a reader's 3.8 KB. A node or relay now refuses to start if they would not fit, and names the
 heap that it needs (`HeapNeed`; `OperatorToolsIT.moreSessionsThanTheHeapHoldsStartNoNodeOrRelayUntilItIsRaised`). The launcher's heap holds about 12,000 on a node, and 40,000 on a relay.
+
+**The margin.** That rule counted the young space too. A node with 12,000 publishers and a full client table held 159 MiB, nearly all of its old space, so its next collection was a full one: 253 ms, or eight election timeouts.
+Sessions must now fit the old space, and the launcher lets that grow by 128 MiB, so the numbers above stand. The same collection takes 1.3 ms (`OperatorToolsIT.sessionsAreCountedAgainstTheOldSpaceAlone`). Whoever has set `-Xmx` may be asked for 128 MiB more.

@@ -186,6 +186,20 @@ class DatagramFuzzTest {
         own.await("it has taken the epoch", () -> own.nodes[to].state().epoch() >= epoch);
     }
 
+    /** Data has a sender's address and numbers of its own. */
+    @Test
+    void lyingPeersDataIsBelieved() {
+        Rig own = new Rig();
+        Forger forger = new Forger(own).overhearPeers();
+        int to = own.follower();
+        int epoch = own.nodes[to].state().epoch() + 100;
+
+        forger.wire.begin(new ReplicateEncoder()).sender(own.leader()).epoch(epoch);
+        forger.sendAsPeer(to, own.cluster.peerAddress(to));
+
+        own.await("it has taken the epoch", () -> own.nodes[to].state().epoch() >= epoch);
+    }
+
     private long staleDatagrams() {
         return Arrays.stream(rig.nodes)
                 .mapToLong(node -> node.counters().get(Counter.STALE_DATAGRAMS))

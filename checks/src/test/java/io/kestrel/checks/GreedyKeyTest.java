@@ -11,6 +11,7 @@ import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
@@ -137,6 +138,29 @@ class GreedyKeyTest {
 
         assertThat(publish(rig, plain(rig, rig.key(Grant.Role.PUBLISH, 7)).gateway(7)))
                 .isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void keyWithManyOldRetriesDoesNotMakeAnothersWaitForThemAll() {
+        int crowdSize = 300;
+        Rig rig = new Rig(Long.MAX_VALUE, 2 * crowdSize, 2 * Rig.SEGMENT_BYTES);
+        Key wide = rig.key(Grant.Role.PUBLISH, 100, 999);
+        Sender honest = new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+        List<Sender> crowd = IntStream.range(100, 100 + crowdSize)
+                .mapToObj(id -> new Sender(rig, rig.outside, wide, id, false)
+                        .awaitOpen()
+                        .publish(1))
+                .toList();
+        honest.publish(10 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
+        rig.drives.forEach(drive -> drive.slowReadsBy(20 * MS));
+        crowd.forEach(sender -> assertThat(sender.offerAs(1)).isTrue());
+        rig.world.runFor(50 * MS);
+        Counters counters = rig.nodes[rig.leader()].counters();
+        long lookUpsBefore = counters.get(Counter.ARCHIVE_LOOKUPS);
+
+        assertThat(honest.publishAs(1).failures).isEmpty();
+
+        assertThat(counters.get(Counter.ARCHIVE_LOOKUPS) - lookUpsBefore).isBetween(1L, crowdSize / 10L);
     }
 
     @Test

@@ -41,7 +41,7 @@ final class Sender implements Publisher.Listener {
         this(rig, machine, rig.key(Grant.Role.PUBLISH, client), client, false);
     }
 
-    private Sender(Rig rig, Machine machine, Key key, int client, boolean twin) {
+    Sender(Rig rig, Machine machine, Key key, int client, boolean twin) {
         this.rig = rig;
         this.key = key;
         this.program = machine.start("publisher " + client);

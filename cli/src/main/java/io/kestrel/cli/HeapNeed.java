@@ -9,8 +9,11 @@ enum HeapNeed {
     NODE(16 << 10),
     RELAY(5 << 10);
 
-    /** A full client table with its recent positions, or a relay's SoupBinTCP sessions as well, and some room to collect in. */
-    private static final long FIXED_BYTES = 192 << 20;
+    /** The launcher's. Sessions that overflowed into it would make every collection a full one, which outlasts an election timeout. */
+    private static final long YOUNG_BYTES = 224 << 20;
+
+    /** Besides, a full client table with its recent positions, which was measured at 80 MiB, or a relay's SoupBinTCP sessions. */
+    private static final long FIXED_BYTES = YOUNG_BYTES + (96 << 20);
 
     private final int sessionBytes;
 

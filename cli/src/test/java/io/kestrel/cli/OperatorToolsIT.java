@@ -86,6 +86,23 @@ class OperatorToolsIT {
         }
     }
 
+    /** With a full client table, so many publishers' sessions took 159 MiB, and an old space of 176 MiB then needed full collections. */
+    @Test
+    void sessionsAreCountedAgainstTheOldSpaceAlone() {
+        try (ProcessCluster cluster = ProcessCluster.planned(3, "max_sessions=12000")) {
+            ProcessBuilder node =
+                    Run.launcher("node", "--json", "--id=0", "--data", cluster.data(0), "--cluster", cluster.file);
+            try (Run roomy = new Run(cluster.folder, node)) {
+                roomy.awaitJson(1);
+            }
+
+            node.environment().put("KESTREL_JAVA_OPTS", "-Xmx400m");
+            try (Run tight = new Run(cluster.folder, node)) {
+                tight.failsWith(1, "max_sessions");
+            }
+        }
+    }
+
     @Test
     void hostThatCannotLoadTheColdTiersLibraryFailsDoctorAndStartsNoNode() {
         try (ProcessCluster cluster = ProcessCluster.planned(3, "cold_store=/no/such/store")) {

@@ -76,27 +76,27 @@ final class Recalls {
      * Null if the answer is not at hand; the caller asks again later. A client that retries one number after another, as a
      * twin that lags does, has its next run read ahead, up to its {@code lastSeq}.
      */
-    Recall find(int client, long seq, long lastSeq, long nowNs) {
+    Recall find(long keyId, int client, long seq, long lastSeq, long nowNs) {
         keepFinished(nowNs);
         Recall recall = keptFor(client, seq, nowNs);
         if (recall == null) {
-            want(client, seq, nowNs);
+            want(keyId, client, seq, nowNs);
             return null;
         }
         recall.unclaimedUntilNs = Long.MIN_VALUE;
         if (!recall.isFollowed && recall.hasRunUpTo(seq)) {
             recall.isFollowed = true;
             if (recall.nextSeq() <= lastSeq && keptFor(client, recall.nextSeq(), nowNs) == null) {
-                want(client, recall.nextSeq(), nowNs);
+                want(keyId, client, recall.nextSeq(), nowNs);
             }
         }
         return recall;
     }
 
     /** For a number that the recall lacks, though it is past {@code expiredEnd}: whether it is too soon to call it missing. */
-    boolean awaitsPeers(Recall recall, int client, long seq, long expiredEnd, long nowNs) {
+    boolean awaitsPeers(Recall recall, long keyId, int client, long seq, long expiredEnd, long nowNs) {
         if (recall.staleNs == Long.MAX_VALUE && nowNs >= peersFailedUntilNs) {
-            wantFromPeers(client, seq, nowNs);
+            wantFromPeers(keyId, client, seq, nowNs);
             return atPeers == null || nowNs - atPeers.askedNs < SLOW_PEERS_NS;
         }
         // One wait for all, as each holds up a whole connection.
@@ -123,8 +123,8 @@ final class Recalls {
         return null;
     }
 
-    private void want(int client, long seq, long nowNs) {
-        waiting.onAsked(client, seq, !isPending(client, seq), nowNs);
+    private void want(long keyId, int client, long seq, long nowNs) {
+        waiting.onAsked(keyId, client, seq, !isPending(client, seq), nowNs);
         while (!waiting.isEmpty() && pendingOnDisk() < MAX_PENDING && hasRoomForAnother(nowNs)) {
             int next = waiting.next(nowNs);
             if (next == Waiters.NOBODY) {
@@ -140,8 +140,8 @@ final class Recalls {
         }
     }
 
-    private void wantFromPeers(int client, long seq, long nowNs) {
-        waitingForPeers.onAsked(client, seq, atPeers == null || atPeers.client != client, nowNs);
+    private void wantFromPeers(long keyId, int client, long seq, long nowNs) {
+        waitingForPeers.onAsked(keyId, client, seq, atPeers == null || atPeers.client != client, nowNs);
         int next = atPeers == null ? waitingForPeers.next(nowNs) : Waiters.NOBODY;
         if (next != Waiters.NOBODY) {
             long nextSeq = waitingForPeers.seq();

@@ -146,7 +146,7 @@ final class Registrar {
         }
         if (seq != client.lastSeq() + 1) {
             value = client.lastSeq();
-            return seq > client.lastSeq() ? Answer.GAP : retry(client, id, seq, in, at);
+            return seq > client.lastSeq() ? Answer.GAP : retry(client, id, seq, keyId, in, at);
         }
         // The copy before a repeat was turned down, and its client may have promised to resend that one.
         if (appender.position() >= roomEnd || Request.isRepeat(in, at)) {
@@ -163,18 +163,18 @@ final class Registrar {
         return Answer.SEQUENCED;
     }
 
-    private Answer retry(Client client, int id, long seq, Ring in, long at) {
+    private Answer retry(Client client, int id, long seq, long keyId, Ring in, long at) {
         DirectBuffer first = terms;
         value = client.positionOf(seq);
         int offset = buffers.ring().offset(value);
         long twin = client.twinOf(seq);
         if (value < buffers.floor()) {
-            Recall recall = recalls.find(id, seq, client.lastSeq(), nowNs);
+            Recall recall = recalls.find(keyId, id, seq, client.lastSeq(), nowNs);
             long expiredEnd = recall != null && recall.lacks(seq) ? recalls.expiredEnd() : 0;
             boolean isMissing = recall != null && recall.lacks(seq) && recall.oldest() > expiredEnd;
             if (recall == null
                     || expiredEnd < 0
-                    || (isMissing && recalls.awaitsPeers(recall, id, seq, expiredEnd, nowNs))) {
+                    || (isMissing && recalls.awaitsPeers(recall, keyId, id, seq, expiredEnd, nowNs))) {
                 value = client.lastSeq();
                 return Answer.AGAIN;
             }

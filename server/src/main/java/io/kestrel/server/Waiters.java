@@ -1,12 +1,15 @@
 package io.kestrel.server;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntArrayQueue;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * The clients that wait for a search, each for the number that it last asked for. First come, first served, or the same few
- * would always win. A client asks again once a round trip, so one that has missed a few of its turns is taken to be gone.
+ * The clients that wait for a search, each for the number that it last asked for. Keys take turns (round robin), so that one with many
+ * clients holds up no other. Within a key it is first come, first served, or the same few would always win. A client asks again once a round trip, so one that has missed a few of its turns is taken to be gone.
  */
 final class Waiters {
     /** From {@link #next}. */
@@ -22,7 +25,9 @@ final class Waiters {
     /** A client that has asked only once may be far away. */
     private static final long UNKNOWN_GAP_NS = MAX_GAP_NS / GAPS_OF_PATIENCE;
 
-    private final IntArrayQueue queue = new IntArrayQueue();
+    /** The keys that have a client waiting, in the order of their turns. */
+    private final SequencedMap<Long, IntArrayQueue> byKey = new LinkedHashMap<>();
+
     private final Long2LongHashMap wanted = new Long2LongHashMap(NO_SEQ);
     private final Long2LongHashMap askedNs = new Long2LongHashMap(NEVER);
     private final Long2LongHashMap gapsNs = new Long2LongHashMap(NEVER);
@@ -30,18 +35,22 @@ final class Waiters {
     private long seq;
 
     /** @param needsSearch false if one is under way for it already */
-    void onAsked(int client, long wantedSeq, boolean needsSearch, long nowNs) {
+    void onAsked(long keyId, int client, long wantedSeq, boolean needsSearch, long nowNs) {
         long beforeNs = askedNs.put(client, nowNs);
         gapsNs.put(client, beforeNs == NEVER || nowNs - beforeNs > MAX_GAP_NS ? UNKNOWN_GAP_NS : nowNs - beforeNs);
         if (needsSearch && wanted.put(client, wantedSeq) == NO_SEQ) {
-            queue.addInt(client);
+            byKey.computeIfAbsent(keyId, _ -> new IntArrayQueue()).addInt(client);
         }
     }
 
     /** Takes the next client that is still there, or returns {@link #NOBODY}. */
     int next(long nowNs) {
-        while (!queue.isEmpty()) {
-            int client = queue.pollInt();
+        while (!byKey.isEmpty()) {
+            Map.Entry<Long, IntArrayQueue> turn = byKey.pollFirstEntry();
+            int client = turn.getValue().pollInt();
+            if (!turn.getValue().isEmpty()) {
+                byKey.putLast(turn.getKey(), turn.getValue());
+            }
             seq = wanted.remove(client);
             if (nowNs < goneNs(client)) {
                 return client;
@@ -56,7 +65,7 @@ final class Waiters {
     }
 
     boolean isEmpty() {
-        return queue.isEmpty();
+        return byKey.isEmpty();
     }
 
     /** When a client that has asked is taken to be gone, unless it asks again. */
