@@ -73,3 +73,15 @@ what the link could replicate. The code gave 4.7 commits and 80%, and the test n
 The strict form is back beside it, marked as a known issue.
 
 Less credit does not reach it. With a horizon of 1.25 commits instead of 1.75, the light gateway waited for 7 to 11 commits instead of 4.4, and with a floor of 1 KiB as well, for 8 to 13 (three seeds each).
+
+**Priority inheritance does not reach it either.** We lent a session, and its key, one burst of virtual time while it held a light gateway's request behind a runaway's, and cut its credit by an eighth in each interval in which that put
+it ahead of its share. The order of answers stays as it is. These are p99s in commits, for three seeds each:
+
+| the runaway's socket competes with | the gateway on that socket: before; with the loan | a light gateway of its key, on its own socket |
+|---|---|---|
+| its own key and another, as in the test | 4.3 to 5.1; 2.3 to 2.6 | 2.2; 2.4 to 3.1 |
+| another key | 3.5 to 4.6; 2.8 to 3.3 | 2.2 to 3.1; 3.2 to 6.3 |
+| nobody | 3.2 to 3.5; 3.6 to 3.8 | 2.1 to 2.3; 2.8 to 3.1 |
+
+The runaway's messages ride along into the window's reserve, which is what keeps the other light gateways quick. So the loan meets the test's three commits, but breaks the same aim for gateways that now have it, and we left it out.
+Without the cut in credit, the gateway waited for 12 to 18 commits. The test's other limit, a payload of 81%, has nothing to do with order: every form gave 75 to 79% there.
