@@ -35,6 +35,7 @@ Tests: `FencingTest.resumedPublisherIsNoNewerThanAStandbyThatIsStillOpening`, `r
 **Two resumptions shared a token.** An independent check found that the time left 11 random bits, so one pair in 2,048 that began in the same millisecond both held the ID. Those bits now hold the generation
 that the request competes for. Only one request wins a generation, so chance plays no part; a token could recur only after 2,048 further fences by resumptions no newer than it. After an accepted loss, generations are used again, so the history shifts them.
 Putting the time in the fence would have needed 4 more bytes for each client in a checkpoint, for which a full table has no room. Test: `FencingTest.ofTwoThatResumeInOneMillisecondOnlyOneHoldsTheId`. No format changed.
+A resumption whose answer was lost now asks again with another token, so a holder with the same time never counts as newer (`resumptionWhoseAnswerWasLostIsNotFencedByItsOwnFence`).
 
 **A resumption with a new key was told that it was fenced.** The same check revoked the key of a publisher that had sent nothing, which freed its ID and forgot its resume code. Letting any resumption have a free ID would let in
 a publisher that had been replaced, and turn its successor away. So a revocation now frees IDs only if the table is an eighth full, which is when they matter. If an ID has been freed, the resumption is told that nobody has it, and to open anew.

@@ -11,7 +11,10 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient;
 import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
@@ -19,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.NanoClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -182,6 +186,30 @@ class FencingTest {
                     .filteredOn(Outcome.Sequenced.class::isInstance)
                     .hasSize(1);
         }
+    }
+
+    /** By its fast clock it has waited for so long that it seems older than itself. */
+    @Test
+    void resumptionWhoseAnswerWasLostIsNotFencedByItsOwnFence() {
+        Caller original = first.awaitOpen(first.client.gateway(1));
+        Machine machine = rig.fabric.addMachine();
+        Program program = machine.start("resumer");
+        Host own = program.host();
+        long startNs = own.clock().nanoTime();
+        NanoClock fast = () -> own.clock().nanoTime() + (own.clock().nanoTime() - startNs) / 1000;
+        Host host = new Host(fast, own.wallClock(), own.random(), own.memory(), own.networks());
+        Kestrel.Options patient = new Kestrel.Options(Via.UDP, Duration.ofMinutes(2));
+        Caller resumed = new PlainClient(program, host, rig.cluster, first.key, patient).resume(original);
+        Machine leader = rig.hosts.get(rig.leader());
+        rig.await("its fence is in", () -> rig.nodes[rig.leader()].counters().get(Counter.FENCES) == 2);
+        rig.fabric.cut(leader, machine);
+        rig.fabric.cut(machine, leader);
+        rig.world.runFor(2 * Feeds.SESSION_TIMEOUT_NS);
+
+        rig.fabric.mend(leader, machine);
+        rig.fabric.mend(machine, leader);
+
+        assertThat(first.publish(resumed, "one")).isInstanceOf(Outcome.Sequenced.class);
     }
 
     @Test

@@ -163,7 +163,7 @@ public final class Kestrel implements AutoCloseable {
         }
     }
 
-    /** Ends every gateway and subscription without waiting. Whatever is unanswered is reported as unknown. */
+    /** Ends every gateway and subscription without waiting. Whatever is unanswered is reported as unknown, or as refused if it never had a number. */
     @Override
     public void close() {
         synchronized (this) {

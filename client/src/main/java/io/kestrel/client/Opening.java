@@ -45,7 +45,7 @@ final class Opening {
     /** A single publisher's token, once it has a ticket. */
     long tokenWith(long token, long ticket, long history, long nowNs) {
         return resumes() && ticket != Open.NO_TICKET
-                ? Open.resumptionToken(resumeCode, ticket, nowNs - beganNs, history)
+                ? Open.resumptionToken(token, ticket, nowNs - beganNs, history)
                 : token;
     }
 

@@ -245,7 +245,10 @@ final class Registrar {
         boolean isResumed = resumes && hasResumeCodeOf(client, token);
         long resumedNs = isResumed ? client.byOwnClockNs(Open.resumedNs(client.token(), timeNs)) : 0;
         long rivalBeganNs = Math.max(holderBeganNs, resumedNs > timeNs ? 0 : resumedNs);
-        boolean isOlder = rivalBeganNs > 0 && timeNs - waitedNs < rivalBeganNs;
+        // The holder may be this very resumption, under the token of an earlier ticket whose answer was lost.
+        long ownNs = Open.resumedNs(token, timeNs);
+        boolean beganTogether = isResumed && ownNs != 0 && ownNs == Open.resumedNs(client.token(), timeNs);
+        boolean isOlder = !beganTogether && rivalBeganNs > 0 && timeNs - waitedNs < rivalBeganNs;
         boolean onlyRejoins = token > 0 && token <= generation;
         if (!holds && (isOlder || onlyRejoins)) {
             return Answer.FENCED;

@@ -75,16 +75,19 @@ public final class Open {
      * time, so this is where the log has the time by which two resumptions are ordered. Two that began in one millisecond
      * differ in their turn, which is the low bits of the ticket's generation: only one request ever wins a generation.
      *
+     * @param token its last, whose time is kept if it has one
      * @param history shifts the turn, as generations are used again after a loss
      */
-    public static long resumptionToken(int resumeCode, long ticket, long waitedNs, long history) {
-        int beganMs = (int) ((ticket >>> Integer.SIZE) - Math.ceilDiv(waitedNs, MILLISECOND_NS));
+    public static long resumptionToken(long token, long ticket, long waitedNs, long history) {
+        int beganMs = (token & RESUMPTION) != 0
+                ? (int) (token >>> RESUME_CODE_BITS)
+                : (int) ((ticket >>> Integer.SIZE) - Math.ceilDiv(waitedNs, MILLISECOND_NS));
         long turn = (long) generation(ticket) + Long.hashCode(history);
         return Long.MIN_VALUE
                 | RESUMPTION
                 | turn << TURN_SHIFT
                 | Integer.toUnsignedLong(beganMs) << RESUME_CODE_BITS
-                | resumeCode;
+                | resumeCode(token);
     }
 
     /** When the resumption with that token began at the earliest; 0 if it is none. After 24 days the time wraps round to the future. */
