@@ -192,6 +192,7 @@ class FencingTest {
     @Test
     void resumptionWhoseAnswerWasLostIsNotFencedByItsOwnFence() {
         Caller original = first.awaitOpen(first.client.gateway(1));
+        rig.drives.forEach(drive -> drive.slowBy(5 * MS));
         Machine machine = rig.fabric.addMachine();
         Program program = machine.start("resumer");
         Host own = program.host();
@@ -205,6 +206,7 @@ class FencingTest {
         rig.fabric.cut(leader, machine);
         rig.fabric.cut(machine, leader);
         rig.world.runFor(2 * Feeds.SESSION_TIMEOUT_NS);
+        assertThat(resumed.hasOpened()).isFalse();
 
         rig.fabric.mend(leader, machine);
         rig.fabric.mend(machine, leader);
