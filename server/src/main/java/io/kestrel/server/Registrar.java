@@ -146,7 +146,7 @@ final class Registrar {
         }
         if (seq != client.lastSeq() + 1) {
             value = client.lastSeq();
-            return seq > client.lastSeq() ? Answer.GAP : retry(client, id, seq, in, at);
+            return seq > client.lastSeq() ? Answer.GAP : retry(client, id, seq, keyId, in, at);
         }
         // The copy before a repeat was turned down, and its client may have promised to resend that one.
         if (appender.position() >= roomEnd || Request.isRepeat(in, at)) {
@@ -163,18 +163,18 @@ final class Registrar {
         return Answer.SEQUENCED;
     }
 
-    private Answer retry(Client client, int id, long seq, Ring in, long at) {
+    private Answer retry(Client client, int id, long seq, long keyId, Ring in, long at) {
         DirectBuffer first = terms;
         value = client.positionOf(seq);
         int offset = buffers.ring().offset(value);
         long twin = client.twinOf(seq);
         if (value < buffers.floor()) {
-            Recall recall = recalls.find(id, seq, client.lastSeq(), nowNs);
+            Recall recall = recalls.find(keyId, id, seq, client.lastSeq(), nowNs);
             long expiredEnd = recall != null && recall.lacks(seq) ? recalls.expiredEnd() : 0;
             boolean isMissing = recall != null && recall.lacks(seq) && recall.oldest() > expiredEnd;
             if (recall == null
                     || expiredEnd < 0
-                    || (isMissing && recalls.awaitsPeers(recall, id, seq, expiredEnd, nowNs))) {
+                    || (isMissing && recalls.awaitsPeers(recall, keyId, id, seq, expiredEnd, nowNs))) {
                 value = client.lastSeq();
                 return Answer.AGAIN;
             }
@@ -245,7 +245,10 @@ final class Registrar {
         boolean isResumed = resumes && hasResumeCodeOf(client, token);
         long resumedNs = isResumed ? client.byOwnClockNs(Open.resumedNs(client.token(), timeNs)) : 0;
         long rivalBeganNs = Math.max(holderBeganNs, resumedNs > timeNs ? 0 : resumedNs);
-        boolean isOlder = rivalBeganNs > 0 && timeNs - waitedNs < rivalBeganNs;
+        // The holder may be this very resumption, under the token of an earlier ticket whose answer was lost.
+        long ownNs = Open.resumedNs(token, timeNs);
+        boolean beganTogether = isResumed && ownNs != 0 && ownNs == Open.resumedNs(client.token(), timeNs);
+        boolean isOlder = !beganTogether && rivalBeganNs > 0 && timeNs - waitedNs < rivalBeganNs;
         boolean onlyRejoins = token > 0 && token <= generation;
         if (!holds && (isOlder || onlyRejoins)) {
             return Answer.FENCED;
@@ -271,7 +274,7 @@ final class Registrar {
             ledger.appendResumption(appender, client, token, keyId);
         } else {
             long beganNs = Math.max(issuedNs - waitedNs, holds ? holderBeganNs : 0);
-            boolean notesKey = client != null || !isNarrow || ledger.hasRoomForEveryOpener();
+            boolean notesKey = client != null || !isNarrow || !ledger.isCrowded();
             ledger.appendFence(appender, id, holds ? client.token() : token, beganNs, notesKey ? keyId : 0);
         }
         if (client != null && !holds) {
