@@ -261,7 +261,10 @@ public final class Retention {
             recycledNs.add(nowNs);
             agedEnd = makesRoom ? agedEnd : next;
             agedBeforeNs = makesRoom ? agedBeforeNs : keepsFromNs();
+        } else if (isSpoilt && next <= Math.min(mayGoEnd, segments.expiry().end())) {
+            setSpoiltStartAside(next, resets);
         }
+        segments.setLastCopyEnd(custody.heldEnd() < 0 ? custody.peersOldest() : -1);
         while (recycledNs.size() > MAX_HEAD_START_SEGMENTS
                 || (!recycledNs.isEmpty() && nowNs - recycledNs.getFirst() > HEAD_START_NS)) {
             recycledNs.remove();
@@ -280,6 +283,19 @@ public final class Retention {
                 && (wantedBytes + segments.aside().bytesBefore(NEVER) > sizeLimitBytes()
                         || wantedBytes > capacityBytes);
         return releaseSetAside(isOverBudget, settled, resets) || expires;
+    }
+
+    /**
+     * The peers have let this node's first segment go, and its own copy is damaged. As long as it claimed that segment, the stream
+     * would start there, where nobody can read it. Their word is no proof, so the file is kept.
+     */
+    private void setSpoiltStartAside(long next, int resets) {
+        long segment = next - geometry.segmentBytes();
+        Long damaged = segments.damaged().ceiling(segment);
+        if (damaged != null && damaged < next && reader.read(damaged, stride) < 0) {
+            LOG.warn("Setting the segment at position {} aside: it is damaged, and has expired on the peers", segment);
+            segments.setFirstAside(segment, resets);
+        }
     }
 
     /** Whether the node would keep the segment that ends at its log's start, were it there. */

@@ -50,6 +50,7 @@ public final class Segments implements Shelf {
     private volatile int resets;
     private volatile long lastDamaged = -1;
     private volatile long damagedInMemory = -1;
+    private volatile long lastCopyEnd = -1;
     private LongToIntFunction epochs = _ -> ANY_EPOCH;
 
     public Segments(Disk disk, Memory memory, Geometry geometry, Counters counters) {
@@ -180,6 +181,16 @@ public final class Segments implements Shelf {
         }
     }
 
+    /** Nothing within reach has a copy of what is before that position, so damage there cannot be repaired for now. */
+    void setLastCopyEnd(long position) {
+        lastCopyEnd = position;
+    }
+
+    @Override
+    public boolean isMissing(long stride) {
+        return stride < lastCopyEnd && damaged.contains(stride);
+    }
+
     /** The segment is not the one that was sealed, so none of it is read until it has been replaced. */
     synchronized void condemn(long segment, int expectedResets) {
         if (resets == expectedResets && segment >= oldest) {
@@ -256,6 +267,14 @@ public final class Segments implements Shelf {
                     oldest,
                     first);
             moveStartTo(first);
+        }
+    }
+
+    /** Takes the first segment out of the log, but keeps its file. After a crash in between, that file is merely missing from the start. */
+    synchronized void setFirstAside(long segment, int expectedResets) {
+        if (resets == expectedResets && segment == oldest) {
+            setAside(files.subSet(segment, true, segment, true));
+            expireBefore(segment + geometry.segmentBytes(), expectedResets);
         }
     }
 

@@ -35,7 +35,7 @@ public interface Shelf {
     /** The stride should have been here and intact, but was not. */
     void onDamage(long stride);
 
-    /** Whether the last read was of that stride, and showed that it is gone from where only an operator can put it back. */
+    /** Just after a read of that stride has failed: whether no sound copy is within reach, from which it could be put back. */
     default boolean isMissing(long stride) {
         return false;
     }

@@ -16,7 +16,7 @@ public final class StreamReader {
     public static final int EXPIRED = -1;
     /** The stride cannot be read now. If it is damaged, the shelf has been told. */
     public static final int UNREADABLE = -2;
-    /** The cold tier should have the stride, and answers, but has no sound copy. */
+    /** The stride should be here or in the cold tier, but is not sound there, and there is nothing to repair it from. */
     public static final int MISSING = -3;
 
     private final TermBuffers terms;

@@ -5,6 +5,7 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.Expiry;
+import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
@@ -289,6 +290,40 @@ class MissingOrExpiredTest {
                 cluster.new Reader(cluster.outside, From.START, feeds(hung.id, (hung.id + 1) % 3, (hung.id + 2) % 3));
 
         assertThat(reader.awaitOrError(last).error).isNull();
+    }
+
+    @Test
+    void startThatOnlyADamagedCopyOutlastsHasExpired() {
+        Site keeper = publishWithOneNodeThatKeepsAll();
+
+        keeper.drive.folder().flipBit(Segments.name(0), 100, 3);
+
+        assertThat(read(From.START, feeds(0, 1, 2)).delivered).isEqualTo(acknowledged.tailMap((long) SEGMENT));
+        requireStartHasExpired(SEGMENT);
+        assertThat(keeper.drive.folder().names()).anyMatch(name -> name.endsWith(".aside"));
+    }
+
+    @Test
+    void replayThatComesToDamageInTheOnlyCopyIsToldSo() {
+        Site keeper = publishWithOneNodeThatKeepsAll();
+        long hole = 5L * SEGMENT;
+
+        keeper.drive.folder().flipBit(Segments.name(hole), 100, 3);
+
+        Reader reader = read(From.START, feeds(0, 1, 2));
+        assertThat(reader.error).contains("missing or damaged");
+        assertThat(reader.delivered).isEqualTo(acknowledged.headMap(hole));
+        assertThat(read(From.position(acknowledged.higherKey(hole)), feeds(2)).error)
+                .contains("missing or damaged");
+        long after = acknowledged.higherKey(hole + SEGMENT + SEGMENT / 2);
+        assertThat(read(numberAt(after), feeds(0, 1, 2)).delivered).isEqualTo(acknowledged.tailMap(after));
+    }
+
+    private Site publishWithOneNodeThatKeepsAll() {
+        cluster = new Disaster(1, 3, false);
+        cluster.sites.subList(0, 2).forEach(site -> restart(site, 12L * SEGMENT, true));
+        publish();
+        return cluster.sites.getLast();
     }
 
     @Test

@@ -1,0 +1,15 @@
+# hang-33: readers waited for ever at damage in the only copy
+
+**Found by** the simulator, with seed 930062291 of 3303f0c2.
+
+**How it showed.** A reader from the start never found its place, and got no error.
+
+**Cause.** Two nodes had expired a segment. The third still had it, damaged, and the majority's time had since gone back, so it did not expire there. As that node claimed the segment, the stream
+started there for everybody. It could neither read it nor have it repaired, and "cannot read it now" is no reason for a reader to give up. Damage further on in such a last copy held readers in the same way.
+
+**Fix.** A node whose first segment is damaged, on record as expired, and on no peer that answers, sets that file aside, so the stream starts after it. The peers' word is no proof, so nothing is deleted.
+Any other damaged stride that no answering peer has is called *missing*, as a hole in the cold tier is: a reader gets an error after 3 s, and a search goes past it.
+
+**Tests.** `MissingOrExpiredTest.startThatOnlyADamagedCopyOutlastsHasExpired` and `replayThatComesToDamageInTheOnlyCopyIsToldSo`.
+
+**Cost.** The sound strides of a segment that is set aside are not served.
