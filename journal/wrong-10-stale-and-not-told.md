@@ -27,4 +27,7 @@ Another found that a reader which left a stopped node was told that it had caugh
 ([hang-22](hang-22-soup-dropped-a-slow-publisher.md)). The rest cannot be fixed within that protocol. The reader's kernel acknowledges bytes whether or not the program reads them, and its heartbeats name no number, so the relay sees the same in both cases; and
 a notice could not overtake what has been delivered.
 
-**Open.** An independent check found that a commit which only a dead leader knew of is dated from its successor's, so such a message can be stale with no notice. No fix has been tried yet.
+**A commit that only a dead leader knew of.** An independent check found that it was dated from its successor's, so an acknowledged message could come seconds later with no notice. No node can tell
+whether the dead leader had committed it, so the new leader assumes that it had, as soon as the new leader received it (`InheritedAge`). A leader that wrote those messages itself knows better. After a restart no monotonic clock
+reaches back so far, and the timestamps are used. Followers are told these ages in a heartbeat, and take no commit from a new leader before that. The simulator's rule against false alarms now counts an inherited message from its
+append. Tests: `UnheardCommitTest`. Cost: after an outage of over `behind_after`, a notice also comes before inherited messages that had not been committed; they are that old all the same. Wrong clocks can cause or hide one after a restart of the new leader.

@@ -18,6 +18,7 @@ import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.Relay;
+import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Address;
@@ -204,6 +205,35 @@ class CurrentSourceTest implements Subscriber.Handler {
         sender.publish(3);
 
         rig.await("it gets them", () -> delivered.size() == 3);
+    }
+
+    @ParameterizedTest(name = "the new stream has {0} messages")
+    @ValueSource(ints = {3, 40})
+    void relayThatOutlivesItsClusterServesTheStreamOfTheOneThatIsFormattedInItsPlace(int count) {
+        Machine host = rig.fabric.addMachine();
+        Relay relay = startRelay(host);
+        long last = sender.publish(10).positions.get(10L);
+        rig.await("the relay has the old stream", () -> relay.commit() > last);
+        sender.program.kill();
+        for (int id = 0; id < Rig.NODES; id++) {
+            rig.hosts.get(id).losePower();
+            rig.drives.get(id).replace(new Folder(rig.world));
+            rig.fabric.cut(rig.hosts.get(id), host);
+        }
+        rig.found();
+        new Sender(rig, rig.outside, 2).awaitOpen();
+        Sender successor = new Sender(rig, rig.outside, 1).awaitOpen().publish(count);
+        rig.hosts.forEach(node -> rig.fabric.mend(node, host));
+        rig.world.runFor(3 * SECOND);
+
+        subscribe(rig.outside, From.START, Via.UDP, host.address(RELAY_PORT));
+        rig.world.runFor(SECOND);
+        successor.publish(1);
+        rig.world.runFor(SECOND);
+
+        assertThat(delivered).containsExactlyElementsOf(successor.positions.values());
+        assertThat(relay.isCurrent()).isTrue();
+        assertThat(relay.commit()).isEqualTo(rig.nodes[rig.leader()].state().commit());
     }
 
     @Test

@@ -230,9 +230,9 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /**
-     * For how long the bytes at {@link #position} have been committed, or 0 if nothing is known to be waiting. No wall
-     * clock is involved. The answer is never too high. It may be low by an eighth for each hop, and a node knows only
-     * of the last eight minutes, and of nothing before it started. For the thread that polls, which may ask from its
+     * For how long the bytes at {@link #position} have been committed, or 0 if nothing is known to be waiting. The answer
+     * is never too high, except that what a new leader inherits counts from when it got that. It may be low by an eighth for each hop, and a node knows only
+     * of the last eight minutes. For the thread that polls, which may ask from its
      * handler; it takes up to a microsecond.
      */
     public long lagNs() {

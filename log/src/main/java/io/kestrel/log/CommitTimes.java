@@ -5,7 +5,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * When the stream was committed, by this host's monotonic clock. Each sample says "all before this position was
- * committed by this time", so an age that is read from here may be too low, but is never too high.
+ * committed by this time", so an age that is read from here may be too low, but is never too high. The one exception is
+ * what a new leader inherits, which is given the earliest time at which that leader thinks it may have been committed.
  *
  * <p>The samples are kept as in a round-robin database: in rings of 32 slots, where a slot of the first ring covers 17 ms
  * and one of each later ring four times as long. An age of up to eight minutes is thus low by at most 17 ms or about an eighth.

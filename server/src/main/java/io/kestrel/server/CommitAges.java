@@ -6,7 +6,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The end of a heartbeat to a follower that trails: how long ago the parts that it lacks were committed. The follower would
- * otherwise date them from when it got them, and its subscribers would take old messages for new.
+ * otherwise date them from when it got them, and its subscribers would take old messages for new. A follower that is new to its
+ * leader is told the ages of what it has as well.
  */
 final class CommitAges {
     /** A follower that trails by less is told nothing. */

@@ -72,6 +72,8 @@ final class Follower {
     private long echoNs = Long.MIN_VALUE;
     private long heartbeatQueueNs = -1;
     private long leaderCommit;
+    /** A heartbeat has come since the leader's first commit, with the ages of what it inherited. Until then only heartbeats commit. */
+    private boolean hasAges;
 
     private long leaderFloor;
     private long offeredEnd;
@@ -203,11 +205,15 @@ final class Follower {
             replica.terms.commitTimes().record(heartbeat.commit(), sentNs);
         }
         commitAges.read(peers.wire, sentNs);
+        if (heartbeat.confirmedNs() != Long.MIN_VALUE) {
+            hasAges = true;
+            replica.inheritedAge.onTold();
+        }
     }
 
     /** The bytes are next in the wire. */
     void onReplicate(ReplicateDecoder data, long nowNs) {
-        leaderCommit = Math.max(leaderCommit, data.commit());
+        leaderCommit = hasAges ? Math.max(leaderCommit, data.commit()) : leaderCommit;
         Wire wire = peers.wire;
         if (stage == Stage.LIVE && wire.restBytes() == 0) {
             inflow.onSent(Math.min(data.position(), limit()), nowNs);

@@ -65,6 +65,10 @@ final class Leader {
     /** The time in each follower's last report, by its own clock. */
     private final long[] reportTimesNs;
 
+    /** Each follower is told the ages of the whole log, until it has answered a heartbeat that left after this time. */
+    private final long[] needsAllAgesUntilNs;
+
+    private final long inheritedEnd;
     private final CommitAges commitAges;
     private final Retention retention;
 
@@ -93,6 +97,9 @@ final class Leader {
         this.replica = parts.replica();
         this.clockOffsetsNs = new long[node.cluster().size()];
         this.reportTimesNs = new long[node.cluster().size()];
+        this.needsAllAgesUntilNs = new long[node.cluster().size()];
+        Arrays.fill(needsAllAgesUntilNs, nowNs);
+        this.inheritedEnd = replica.end();
         this.commitAges = new CommitAges(replica.terms.commitTimes());
         this.retention = parts.retention();
         this.custody = parts.custody();
@@ -170,6 +177,7 @@ final class Leader {
         if (quorum.incarnation(sender) != earlierIncarnation) {
             // The node may be on another host now, with another clock.
             reportDelays[sender] = new BaseDelay();
+            needsAllAgesUntilNs[sender] = nowNs;
         }
         if (report.incarnation() == quorum.incarnation(sender)) {
             noteTimeOfReport(sender, report.timeNs(), nowNs);
@@ -297,6 +305,10 @@ final class Leader {
         if (commit == previous) {
             return 0;
         }
+        if (previous < 0) {
+            replica.inheritedAge.date(replica.terms.commitTimes(), inheritedEnd, replica.chain.timeNs(), nowNs);
+            Arrays.fill(needsAllAgesUntilNs, nowNs);
+        }
         reign.onCommitted(commit);
         sequencer.onCommit(previous, commit, nowNs);
         replica.commitTo(commit);
@@ -361,7 +373,8 @@ final class Leader {
                 for (int admitted = 0; admitted < Admissions.MAX_NODES; admitted++) {
                     heartbeat.admissions(admitted, election.state().admissions().of(admitted));
                 }
-                commitAges.write(peers.wire, quorum.durable(peer), nowNs);
+                boolean hasAges = quorum.echoNs(peer) > needsAllAgesUntilNs[peer];
+                commitAges.write(peers.wire, hasAges ? quorum.durable(peer) : 0, nowNs);
                 peers.send(peer);
             }
         }

@@ -29,6 +29,11 @@ final class Mirror implements Worker {
     /** Ample for finding another source, even over links that are full. */
     private static final long SEARCH_NS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Time enough to try every source, as one alone may have damaged memory. */
+    private static final long UNJOINED_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long NEVER = Long.MAX_VALUE;
+
     private final NanoClock clock;
     private final Network network;
     private final Upstream upstream;
@@ -45,6 +50,10 @@ final class Mirror implements Worker {
     private int[] relays = new int[Feeds.MAX_HOPS];
     private boolean located;
     private long nowNs;
+    /** All that it has was committed before this time. */
+    private long grewNs = NEVER;
+
+    private long unjoinedSinceNs = NEVER;
     private long warningDueNs = Long.MIN_VALUE;
     private long hopefulUntilNs = Long.MIN_VALUE;
 
@@ -112,6 +121,8 @@ final class Mirror implements Worker {
 
     private void locateAgain() {
         located = false;
+        grewNs = NEVER;
+        unjoinedSinceNs = NEVER;
         lease = new ReadLease();
         terms.markCurrentUntil(Long.MIN_VALUE);
         upstream.seek(From.LIVE, nowNs);
@@ -153,6 +164,26 @@ final class Mirror implements Worker {
         return 1;
     }
 
+    /** Whether the cluster's stream does not go on from this copy: it is confirmed to be shorter, or no source's next batch joins. */
+    private boolean isContradicted(Chain.Link link) {
+        if (link == Chain.Link.BROKEN) {
+            unjoinedSinceNs = Math.min(unjoinedSinceNs, nowNs);
+            return nowNs - unjoinedSinceNs >= UNJOINED_NS;
+        }
+        return upstream.commit() < chain.position() && upstream.confirmedNs() > grewNs && upstream.isCurrent();
+    }
+
+    private void forgetStream() {
+        LOG.warn(
+                "The cluster's stream does not go on from this relay's copy at position {}, as if the cluster had been"
+                        + " formatted again; dropping the copy",
+                chain.position());
+        terms.restartAt(Long.MAX_VALUE);
+        terms.commitTimes().clear();
+        upstream.commitTimes().clear();
+        locateAgain();
+    }
+
     private int copy() {
         long before = chain.position();
         terms.reserve(before + windowBytes);
@@ -175,8 +206,12 @@ final class Mirror implements Worker {
         if (chain.position() > before) {
             terms.publish(chain.position());
             feed.onPublished();
+            grewNs = clock.nanoTime();
+            unjoinedSinceNs = NEVER;
         }
-        if (link == Chain.Link.BROKEN) {
+        if (isContradicted(link)) {
+            forgetStream();
+        } else if (link == Chain.Link.BROKEN) {
             upstream.distrust(chain.position(), nowNs);
         } else if (upstream.goneBefore() >= 0) {
             locateAgain();

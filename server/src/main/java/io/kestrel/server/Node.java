@@ -21,6 +21,7 @@ import io.kestrel.client.Upstream;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.consensus.RevokedKeys;
+import io.kestrel.log.Chain;
 import io.kestrel.log.Counters;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
@@ -61,6 +62,7 @@ public final class Node implements AutoCloseable {
 
     private Core core;
     private Vitals vitals;
+    private Chain chain;
     private RevokedKeys revoked;
 
     /**
@@ -144,6 +146,11 @@ public final class Node implements AutoCloseable {
         return vitals.state(false);
     }
 
+    /** For the core's thread: how far the log goes, synced or not. */
+    public long logEnd() {
+        return chain.position();
+    }
+
     /** For any thread: the operator's word that those keys were revoked, whatever the log says. */
     public void rememberRevoked(long[] keyIds) {
         revoked.remember(keyIds);
@@ -188,6 +195,7 @@ public final class Node implements AutoCloseable {
         }
         Storage storage = new Storage(node, disk, store, mode);
         peers.enter(storage.history());
+        chain = storage.chain;
         revoked = storage.ledger.revokedKeys();
         resources.add(storage::close);
         Segments segments = storage.segments;

@@ -30,6 +30,7 @@ final class Replica {
     final TermBuffers terms;
     final Chain chain;
     final Ledger ledger;
+    final InheritedAge inheritedAge;
 
     private final NanoClock clock;
     private final Storage storage;
@@ -61,6 +62,7 @@ final class Replica {
         this.terms = storage.terms;
         this.chain = storage.chain;
         this.ledger = storage.ledger;
+        this.inheritedAge = new InheritedAge(chain.timeNs(), clock.nanoTime());
         this.clock = clock;
         this.storage = storage;
         this.writer = writer;
@@ -258,12 +260,14 @@ final class Replica {
     /** Verifies and applies the whole batches that lie between the log's end and {@code received}. */
     Chain.Link absorb(long received) {
         long before = end();
+        long messagesBefore = chain.messages();
         Chain.Link link;
         while ((link = chain.extend(terms.ring().buffer(), terms.ring().offset(end()), received - end()))
                 == Chain.Link.JOINED) {
             ledger.apply(chain.batch());
         }
         if (end() > before) {
+            inheritedAge.onReceived(chain.messages() > messagesBefore, clock.nanoTime());
             onAppended();
         }
         return link;

@@ -61,7 +61,6 @@ final class Venue {
         this.fabric = new Fabric(world, plan.networkLatencyNs());
         this.bucket = new Bucket(world, plan.interleaving());
         this.nodeKey = Key.found(world.random().nextLong(), world.random());
-        this.commits = new CommitHistory(world);
         this.elections = new Elections(plan.nodes());
         this.relays = new Program[plan.relays()];
         IntStream.range(0, plan.nodes()).forEach(id -> members.add(new Member(this, id)));
@@ -81,6 +80,7 @@ final class Venue {
                 new Clocks(members.stream().map(member -> member.machine).toList()),
                 plan.settings().segmentBytes(),
                 plan::keptFrom);
+        this.commits = new CommitHistory(world, chronicle);
         this.history = new History(world, chronicle);
         this.wiretap = new Wiretap(this);
         TraceLogging.sendTo(world);

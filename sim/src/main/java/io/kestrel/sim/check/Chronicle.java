@@ -144,6 +144,11 @@ public final class Chronicle {
         return first(entries, isReached);
     }
 
+    /** The batch that holds that position, or null. */
+    StoredBatch batchAt(long position) {
+        return position >= 0 && position < end() ? batches.get(firstBatchFrom(position + 1) - 1) : null;
+    }
+
     private int firstBatchFrom(long position) {
         return first(batches, batch -> batch.position() >= position);
     }

@@ -9,29 +9,40 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /** When each position truly became available to readers, by the world's own clock, and what has left any memory. */
 public final class CommitHistory {
     private final World world;
+    private final Chronicle chronicle;
     /** From a commit position to the time at which any node first published it. */
     private final NavigableMap<Long, Long> first = new TreeMap<>();
     /** The same for each life of each node. */
     private final List<NavigableMap<Long, Long>> lives = new ArrayList<>();
 
-    private long highestFloor;
+    /** From a position to the time at which any node's log first reached it. */
+    private final NavigableMap<Long, Long> appended = new TreeMap<>();
 
-    public CommitHistory(World world) {
+    private long highestFloor;
+    private long lastStartNs;
+
+    public CommitHistory(World world, Chronicle chronicle) {
+        this.chronicle = chronicle;
         this.world = world;
     }
 
     /** Once its workers have been started. */
-    public void watchNode(Program node) {
+    public void watchNode(Program node, LongSupplier logEnd) {
+        lastStartNs = world.nowNs();
         NavigableMap<Long, Long> life = new TreeMap<>();
         lives.add(life);
         TermBuffers terms = termsOf(node);
         long[] seen = {0};
         watch(node, () -> {
             highestFloor = Math.max(highestFloor, terms.floor());
+            if (appended.isEmpty() || logEnd.getAsLong() > appended.lastKey()) {
+                appended.put(logEnd.getAsLong(), world.nowNs());
+            }
             if (terms.commit() > seen[0]) {
                 seen[0] = terms.commit();
                 life.put(seen[0], world.nowNs());
@@ -51,6 +62,22 @@ public final class CommitHistory {
     /** Since the first node published it. */
     long ageNs(long position) {
         return ageNs(first, position, 0);
+    }
+
+    /**
+     * The most that a subscriber may be told. That is its true age, unless a later leader has inherited it. That leader cannot know when
+     * it was committed, and counts from when it was appended; or by the timestamps, if its process has started since.
+     */
+    long greatestAgeNs(long position) {
+        chronicle.claim(first.isEmpty() ? 0 : first.lastKey(), this);
+        StoredBatch own = chronicle.batchAt(position);
+        StoredBatch last = chronicle.batchAt(chronicle.end() - 1);
+        if (own == null || own.epoch() == last.epoch()) {
+            return ageNs(position);
+        }
+        long sinceAppendedNs = ageNs(appended, position, 0);
+        long byStampsNs = last.timeNs() - own.timeNs() + ageNs(appended, last.position(), 0);
+        return world.nowNs() - sinceAppendedNs < lastStartNs ? Math.max(sinceAppendedNs, byStampsNs) : sinceAppendedNs;
     }
 
     /** Since the last node did, of those that have. A reader cannot know of more, as that node may be its source. */

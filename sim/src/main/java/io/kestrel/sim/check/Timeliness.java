@@ -37,7 +37,7 @@ public final class Timeliness implements Subscriber.Handler {
 
     @Override
     public void onFellBehind(long position) {
-        if (commits.ageNs(position) < behindAfterNs && !commits.hasLeftSomeMemory(position)) {
+        if (commits.greatestAgeNs(position) < behindAfterNs && !commits.hasLeftSomeMemory(position)) {
             throw new Violation(
                     "%s was told that it fell behind at %d, which is in memory and %d ms old",
                     next, position, commits.ageNs(position) / World.MS);

@@ -1,0 +1,128 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Message;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that has a message, but hears only much later that it is committed, does not pass it off as new. All times are virtual. */
+class UnheardCommitTest {
+    private final Rig rig = new Rig();
+    private final Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+    private final int leader = rig.leader();
+    private final int first = rig.follower();
+    private final int second = (first + 1) % Rig.NODES;
+    private final List<Events> readers = List.of(readerOf(first), readerOf(second));
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatOnlyADeadLeaderKnewToBeCommittedComesWithANotice(boolean bothFollowersHaveIt) {
+        acknowledgeUnheard(bothFollowersHaveIt);
+        rig.programs[leader].kill();
+
+        keepFollowersApartFor(3 * SECOND);
+
+        requireEach("behind", "message");
+    }
+
+    @Test
+    void soItDoesIfEveryNodeWasDown() {
+        acknowledgeUnheard(true);
+        IntStream.range(0, Rig.NODES).forEach(id -> rig.programs[id].kill());
+        rig.world.runFor(3 * SECOND);
+
+        rig.start(first);
+        rig.start(second);
+
+        requireEach("behind", "message");
+    }
+
+    @Test
+    void plainFailOverBringsNoNoticeWhateverTheClocksSay() {
+        rig.hosts.get(first).jumpWallClock(3600 * SECOND);
+        rig.hosts.get(second).jumpWallClock(3600 * SECOND);
+        acknowledgeUnheard(true);
+
+        rig.programs[leader].kill();
+
+        requireEach("message");
+    }
+
+    @Test
+    void norDoesALeaderThatKnowsThatItDidNotCommit() {
+        Machine host = rig.hosts.get(leader);
+        rig.hosts.forEach(other -> rig.fabric.cut(host, other));
+        rig.programs[second].kill();
+        sender.offer();
+        rig.world.runFor(3 * SECOND);
+
+        rig.hosts.forEach(other -> rig.fabric.mend(host, other));
+
+        rig.await("it has the message", () -> readers.getFirst().seen.contains("message"));
+        assertThat(readers.getFirst().seen).containsExactly("message");
+    }
+
+    /** The followers' syncs are reported, but the news of the commit is lost. */
+    private void acknowledgeUnheard(boolean bothFollowersHaveIt) {
+        Machine host = rig.hosts.get(leader);
+        rig.drives.get(first).delayWritesBy(5 * MS);
+        rig.drives.get(second).delayWritesBy(5 * MS);
+        if (!bothFollowersHaveIt) {
+            rig.fabric.cut(host, rig.hosts.get(second));
+        }
+        sender.offer();
+        rig.world.runFor(2 * MS);
+        rig.hosts.forEach(other -> rig.fabric.cut(host, other));
+        rig.await("it is acknowledged", () -> sender.positions.size() == 1);
+        assertThat(rig.leader()).isEqualTo(leader);
+        assertThat(readers).allMatch(reader -> reader.seen.isEmpty());
+    }
+
+    private void keepFollowersApartFor(long durationNs) {
+        rig.fabric.cut(rig.hosts.get(first), rig.hosts.get(second));
+        rig.fabric.cut(rig.hosts.get(second), rig.hosts.get(first));
+        rig.world.runFor(durationNs);
+        rig.fabric.mend(rig.hosts.get(first), rig.hosts.get(second));
+        rig.fabric.mend(rig.hosts.get(second), rig.hosts.get(first));
+    }
+
+    private void requireEach(String... expected) {
+        rig.await("all have the message", () -> readers.stream().allMatch(reader -> reader.seen.contains("message")));
+        assertThat(readers).allSatisfy(reader -> assertThat(reader.seen).startsWith(expected));
+    }
+
+    /** On that node's host, and so through its shared memory while that is current. */
+    private Events readerOf(int node) {
+        Events events = new Events();
+        Subscriber.Options options = new Subscriber.Options(Via.AUTO, List.of(rig.cluster.feedAddress(node)));
+        Subscriber subscriber = rig.subscribe(rig.hosts.get(node).start("subscriber"), From.LIVE, options, events);
+        rig.await("it has found its place", subscriber::isLocated);
+        rig.world.runFor(2 * SECOND);
+        return events;
+    }
+
+    private static final class Events implements Subscriber.Handler {
+        final List<String> seen = new ArrayList<>();
+
+        @Override
+        public void onMessage(Message message) {
+            seen.add("message");
+        }
+
+        @Override
+        public void onFellBehind(long position) {
+            seen.add("behind");
+        }
+    }
+}

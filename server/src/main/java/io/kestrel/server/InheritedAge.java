@@ -1,0 +1,49 @@
+package io.kestrel.server;
+
+import io.kestrel.log.CommitTimes;
+
+/**
+ * How old the end of the log is when a new leader first commits it. Its predecessor may have committed and acknowledged those messages
+ * without anybody else hearing of it, and no node can tell whether it did. So they count as committed from when this node got them.
+ * It belongs to the core's thread.
+ */
+final class InheritedAge {
+    private static final long NOTHING = Long.MAX_VALUE;
+
+    /** When the last message came from another node; {@link #NOTHING} if this node has led since. */
+    private long receivedNs;
+
+    /** The log's last timestamp at this process's start, until the monotonic clock can tell the age of its end; then {@link #NOTHING}. */
+    private long recoveredStampNs;
+
+    InheritedAge(long lastStampNs, long nowNs) {
+        this.receivedNs = nowNs;
+        this.recoveredStampNs = lastStampNs > 0 ? lastStampNs : NOTHING;
+    }
+
+    /** The marker of a leader that then fails makes the messages before it no younger. */
+    void onReceived(boolean hasMessages, long nowNs) {
+        receivedNs = hasMessages ? nowNs : Math.min(receivedNs, nowNs);
+        recoveredStampNs = hasMessages ? NOTHING : recoveredStampNs;
+    }
+
+    /** A leader that knows better has told this node the ages. */
+    void onTold() {
+        recoveredStampNs = NOTHING;
+    }
+
+    /**
+     * This node leads, and has just committed the log that it inherited, which ends there. No monotonic clock outlasts a restart, so
+     * the age of what was found on the disk is taken from the timestamps, of which {@code stampNs} is this leader's latest.
+     */
+    void date(CommitTimes times, long inheritedEnd, long stampNs, long nowNs) {
+        if (recoveredStampNs != NOTHING) {
+            times.record(inheritedEnd, Math.min(receivedNs, nowNs - (stampNs - recoveredStampNs)));
+        } else if (receivedNs != NOTHING && inheritedEnd > times.end()) {
+            // A sample speaks for all before it, so it must not be older than the last commit that is known.
+            times.record(inheritedEnd, times.end() > 0 ? Math.max(receivedNs, times.newestNs()) : receivedNs);
+        }
+        receivedNs = NOTHING;
+        recoveredStampNs = NOTHING;
+    }
+}
