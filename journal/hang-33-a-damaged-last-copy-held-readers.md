@@ -13,3 +13,5 @@ Any other damaged stride that no answering peer has is called *missing*, as a ho
 **Tests.** `MissingOrExpiredTest.startThatOnlyADamagedCopyOutlastsHasExpired` and `replayThatComesToDamageInTheOnlyCopyIsToldSo`.
 
 **Cost.** The sound strides of a segment that is set aside are not served.
+
+An independent check of 3303f0c2 found the second form with real processes, and with seed 914009316.

@@ -24,5 +24,7 @@ Two changes make the tests of full links hold across seeds. A slow start steps b
 **Cost.** One byte in a `Demand`. Under lasting jitter, readers get little for about half a second in every 30 s, while the trial is repeated. While a delay is ignored, so is a queue of the node's own of up to twice that length, so
 publishers can wait in it.
 
-**Open.** A leader that is holding publishers back for slow commits makes no trial, so under jitter its own readers still get only their floor (`soDoThoseOfALeaderThatHoldsPublishersBack`). Replication may be what fills its link. No pause of
-the readers would shorten that queue, and giving them more would not lengthen it, as the commit window would take the difference from the publishers.
+**A leader that holds publishers back** for slow commits makes no trial, so under jitter its own readers still got only their floor. Replication may be what fills its link. No pause of
+the readers would shorten that queue, and giving them more would not lengthen it, as the commit window would take the difference from the publishers. But a reader's datagrams would wait in that queue too, so it is
+no longer than a reader's whole round trip. Such a leader now believes no more of its peers' delay than that (`soDoThoseOfALeaderThatHoldsPublishersBack`). With the shortest recent round trip as the bound, readers took 5% from
+publishers on a link that really was full, so it is the longest. The bound says nothing if the readers are further away than the jitter is long.

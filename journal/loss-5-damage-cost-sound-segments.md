@@ -9,7 +9,7 @@ the last copy of an object that the store had lost.
 
 **Fix.** Both paths are gone, and only `Retention` moves the start. Without proof it passes only segments that have no file. A damaged stride is asked for until its segment goes like any other, so
 damage must not stop that: an unreadable segment is dated by a later one, need not be sealed to expire, and is repaired from the store even if the damage kept it from being sealed.
-An independent check then showed the same loss under `expire_by_size`, which the first fix took for proof even within the budget. That setting now costs only the damaged segment, once it is the oldest.
+An independent check then showed the same loss under `expire_by_size`, which the first fix took for proof even within the budget. That setting now costs only the damaged segment, once it is the oldest, and that is merely set aside.
 
 **Tests.** `DeletionScenarioTest`: `expiryBySizeIsNoProofWhileTheNodeIsWithinItsBudget`, `damageThatNoPeerCanRepairForNowCostsNoSoundSegment`, `damageOnTheLargestDiskIsRepairedFromTheStoreAndSkipsNoSecondLook`.
 

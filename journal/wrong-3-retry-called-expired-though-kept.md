@@ -26,3 +26,6 @@ An independent check of 20dc3a8 also saw the waits of 2 s add up, one for each c
 A further check hung one peer's disk, and the search gave up before its `Upstream` had left that peer. It now outlasts that, and after 3 s goes on without holding up any connection
 (`MissingOrExpiredTest.retryIsComparedWithOnePeersCopyThoughTheOthersDiskHangs`).
 It also ran four such clients at once, and two starved. Clients now queue for the search, which keeps its sessions and reads on from a client's last run (`MissingOrExpiredTest.clientsTakeTurnsAtThePeers`).
+
+It was suspected that slow peers give a false `MISSING`. They do give one after 3 s, as a longer wait would time out the connection's other messages. But it says only that the leader does not have the copy, and to retry; the search goes on, and
+a later retry is compared (`MissingOrExpiredTest.retryThatSlowPeersHaveNotSuppliedInTimeIsComparedWhenItIsSentAgain`). Its text now says that a peer may yet supply it.

@@ -246,7 +246,7 @@ public final class Retention {
         boolean isBeyondRepair = segments.damaged().lower(custody.peersOldest()) != null;
         boolean isSpoilt = isBeyondRepair && segments.damaged().lower(next) != null;
         boolean makesRoom = policy.expireBySize()
-                ? filesEnd - segments.oldest() > sizeLimitBytes() || isSpoilt
+                ? filesEnd - segments.oldest() > sizeLimitBytes()
                 : next <= Math.min(dueEnd, custody.heldEnd());
         boolean expires = next <= mayGoEnd
                 && (next <= custody.sealedEnd() || isBeyondRepair)
@@ -261,8 +261,10 @@ public final class Retention {
             recycledNs.add(nowNs);
             agedEnd = makesRoom ? agedEnd : next;
             agedBeforeNs = makesRoom ? agedBeforeNs : keepsFromNs();
-        } else if (isSpoilt && next <= Math.min(mayGoEnd, segments.expiry().end())) {
-            setSpoiltStartAside(next, resets);
+        } else if (isSpoilt
+                && next <= mayGoEnd
+                && (policy.expireBySize() || next <= segments.expiry().end())) {
+            setSpoiltStartAside(next, settled, resets);
         }
         segments.setLastCopyEnd(custody.heldEnd() < 0 ? custody.peersOldest() : -1);
         while (recycledNs.size() > MAX_HEAD_START_SEGMENTS
@@ -289,13 +291,26 @@ public final class Retention {
      * The peers have let this node's first segment go, and its own copy is damaged. As long as it claimed that segment, the stream
      * would start there, where nobody can read it. Their word is no proof, so the file is kept.
      */
-    private void setSpoiltStartAside(long next, int resets) {
+    private void setSpoiltStartAside(long next, long settled, int resets) {
         long segment = next - geometry.segmentBytes();
         Long damaged = segments.damaged().ceiling(segment);
-        if (damaged != null && damaged < next && reader.read(damaged, stride) < 0) {
-            LOG.warn("Setting the segment at position {} aside: it is damaged, and has expired on the peers", segment);
+        if (damaged == null || damaged >= next) {
+            return;
+        }
+        // A read error may have passed, or may be the whole disk's, and then says nothing of this segment.
+        boolean isIntact = isReadable(damaged) && reader.verifies(damaged, stride, stride.capacity());
+        if (isIntact && reader.read(damaged, stride) > 0) {
+            segments.damaged().remove(damaged);
+        } else if (isReadable(settled - bytes(1))) {
+            LOG.warn("Setting the segment at position {} aside: it is damaged, and no peer has it", segment);
+            segments.expiry().extendTo(next);
+            segments.expiry().record();
             segments.setFirstAside(segment, resets);
         }
+    }
+
+    private boolean isReadable(long position) {
+        return segments.read(position, stride, stride.capacity());
     }
 
     /** Whether the node would keep the segment that ends at its log's start, were it there. */

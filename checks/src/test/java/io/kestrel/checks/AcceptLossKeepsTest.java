@@ -203,8 +203,8 @@ class AcceptLossKeepsTest extends LossScenario {
     @Test
     void startOfASegmentThatOnlyThisDiskHasIsNotDroppedForWhatTheStoreHasBeyondIt() {
         begin(1, true);
+        long segment = unfinishedSegmentWithAMessage();
         Folder behind = site(0).backUp();
-        long segment = writer.acknowledged.lastKey() / SEGMENT_BYTES * SEGMENT_BYTES;
         writer.publish(300);
         cluster.world.runFor(SECOND);
         cluster.sites.forEach(Site::wipe);
@@ -219,8 +219,8 @@ class AcceptLossKeepsTest extends LossScenario {
     @Test
     void startOfASegmentThatOnlyAPeerHasIsNotDroppedEither() {
         begin(1, true);
+        long segment = unfinishedSegmentWithAMessage();
         Folder behind = site(1).backUp();
-        long segment = writer.acknowledged.lastKey() / SEGMENT_BYTES * SEGMENT_BYTES;
         writer.publish(300);
         cluster.world.runFor(SECOND);
         cluster.sites.forEach(Site::wipe);
@@ -401,5 +401,14 @@ class AcceptLossKeepsTest extends LossScenario {
         assertThat(cluster.sites).as(describe()).allMatch(Site::runs);
         assertThat(cluster.reader(From.position(messages.firstKey())).awaitOrError(messages.lastKey()).delivered)
                 .containsAllEntriesOf(messages);
+    }
+
+    /** The marker after the last message may have begun another segment. */
+    private long unfinishedSegmentWithAMessage() {
+        while (writer.acknowledged.lastKey() / SEGMENT_BYTES != site(0).state().durable() / SEGMENT_BYTES) {
+            writer.publish(1);
+            cluster.world.runFor(SECOND / 10);
+        }
+        return writer.acknowledged.lastKey() / SEGMENT_BYTES * SEGMENT_BYTES;
     }
 }

@@ -237,6 +237,43 @@ class CurrentSourceTest implements Subscriber.Handler {
     }
 
     @Test
+    void relayThatReachesOnlyItsParentGoesOnWhenThatIsRestartedFurtherOn() {
+        Machine parent = rig.fabric.addMachine();
+        Machine host = rig.fabric.addMachine();
+        rig.hosts.forEach(node -> rig.fabric.cut(host, node));
+        startRelay(parent);
+        Relay leaf = startRelay(host, parent.address(RELAY_PORT));
+        rig.await("the leaf is current", leaf::isCurrent);
+
+        long last = restartTheFirstRelayFurtherOn(parent);
+
+        rig.await("the leaf has the end", () -> leaf.isCurrent() && leaf.commit() > last);
+    }
+
+    @Test
+    void subscriberThatReachesOnlyItsRelayIsToldWhenThatHasLeftItBehind() {
+        Machine relay = rig.fabric.addMachine();
+        Machine host = rig.fabric.addMachine();
+        rig.hosts.forEach(node -> rig.fabric.cut(host, node));
+        rig.await("the relay is current", startRelay(relay)::isCurrent);
+        rig.await("it has found its place", subscribe(host, From.LIVE, Via.UDP, relay.address(RELAY_PORT))::isLocated);
+
+        restartTheFirstRelayFurtherOn(relay);
+
+        rig.await("it is told", () -> deliveredBeforeNotice == 0);
+        rig.hosts.forEach(node -> rig.fabric.mend(host, node));
+        rig.await("it has missed nothing", () -> delivered.size() == 50);
+    }
+
+    /** Returns the position of the last message. */
+    private long restartTheFirstRelayFurtherOn(Machine host) {
+        relayPrograms.getFirst().kill();
+        long last = sender.publish(50).positions.get(50L);
+        startRelay(host);
+        return last;
+    }
+
+    @Test
     void lastOfALongChainOfRelaysIsCurrent() {
         Machine parent = rig.fabric.addMachine();
         Relay last = startRelay(parent);

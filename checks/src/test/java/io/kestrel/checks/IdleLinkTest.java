@@ -81,7 +81,6 @@ class IdleLinkTest implements Subscriber.Handler {
         requireAllKeepUp(8);
     }
 
-    @KnownIssue("hang-4")
     @Test
     void soDoThoseOfALeaderThatHoldsPublishersBack() {
         rig.drives.forEach(drive -> drive.limitTo(2 << 20));

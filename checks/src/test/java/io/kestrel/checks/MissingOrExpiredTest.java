@@ -128,6 +128,13 @@ class MissingOrExpiredTest {
                 .orElseThrow();
         follower.kill();
         acknowledged = cluster.writer(2).publish(300).acknowledged;
+        // Otherwise expiry may overtake the reader, which is then rightly told so. Two of the 12 files are at or past
+        // the end.
+        cluster.await(
+                "the others have let it go",
+                () -> cluster.sites.stream()
+                        .filter(Site::runs)
+                        .allMatch(site -> site.state().oldest() > site.state().durable() - 11L * SEGMENT));
 
         assertThat(read(From.START, feeds(0, 1, 2)).error).isNull();
     }
@@ -319,6 +326,20 @@ class MissingOrExpiredTest {
         assertThat(read(numberAt(after), feeds(0, 1, 2)).delivered).isEqualTo(acknowledged.tailMap(after));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readErrorsThatPassCostTheOnlyCopyNothing(boolean expiresBySize) {
+        Site keeper = publishWithOneNodeThatKeepsAll();
+        restart(keeper, 1000L * SEGMENT, expiresBySize);
+        keeper.drive.failReads(true);
+        assertThat(read(From.START, feeds(2)).delivered).isEmpty();
+
+        keeper.drive.failReads(false);
+        cluster.world.runFor(3 * SECOND);
+
+        assertThat(read(From.START, feeds(0, 1, 2)).delivered).isEqualTo(acknowledged);
+    }
+
     private Site publishWithOneNodeThatKeepsAll() {
         cluster = new Disaster(1, 3, false);
         cluster.sites.subList(0, 2).forEach(site -> restart(site, 12L * SEGMENT, true));
@@ -412,6 +433,21 @@ class MissingOrExpiredTest {
             long seq = acknowledged.headMap(position).size();
             assertThat(cluster.writer(1).retry(seq, "other bytes").failures).containsExactly(Failure.CONFLICT);
         }
+    }
+
+    @Test
+    void retryThatSlowPeersHaveNotSuppliedInTimeIsComparedWhenItIsSentAgain() {
+        leadWithTheSmallestArchive();
+        cluster.sites.subList(1, 3).forEach(site -> site.drive.slowReadsBy(700 * MS));
+        long seq = acknowledged.headMap(acknowledged.lastKey() / 3).size();
+        Disaster.Writer writer = cluster.writer(1);
+
+        for (int i = 0; i < 10 && !writer.failures.contains(Failure.CONFLICT); i++) {
+            writer.retry(seq, "other bytes");
+            cluster.world.runFor(3 * SECOND);
+        }
+
+        assertThat(writer.failures).endsWith(Failure.CONFLICT);
     }
 
     @Test

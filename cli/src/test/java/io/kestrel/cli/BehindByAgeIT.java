@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Gateway;
@@ -97,6 +98,21 @@ class BehindByAgeIT {
             Run.until("the marker after that message is old", () -> hasWaited(witness));
 
             assertThat(level.lag()).isZero();
+        }
+    }
+
+    @Test
+    void anInterruptEndsASubscriptionsWait() {
+        try (Kestrel kestrel = cluster.connect(Via.SHM)) {
+            Subscription subscription = kestrel.subscribe(From.LIVE);
+
+            Thread.currentThread().interrupt();
+            Throwable thrown = catchThrowable(() -> subscription.next(STALE));
+
+            assertThat(Thread.interrupted()).isTrue();
+            assertThat(thrown).hasMessageContaining("interrupted");
+            kestrel.gateway(31).publish(new byte[1]);
+            assertThat(subscription.next(Run.PATIENCE)).isPresent();
         }
     }
 

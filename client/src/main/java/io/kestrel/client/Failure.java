@@ -17,7 +17,7 @@ public enum Failure {
             "this sequence number is taken, but its message has expired, so the bytes cannot be compared; a new message needs the next free number"),
     MISSING(
             false,
-            "this sequence number is taken, but the leader does not have its message, so the bytes cannot be compared; check `kestrel status`, then retry with the same number"),
+            "this sequence number is taken, but the leader does not have its message, and no peer has supplied it yet, so the bytes cannot be compared; check `kestrel status`, then retry with the same number"),
     SKIPS_AHEAD(false, "this number skips ahead"),
     INTERRUPTED(false, "the cluster accepted a loss while it was on its way; retry with the same number");
 

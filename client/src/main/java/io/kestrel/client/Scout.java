@@ -34,6 +34,7 @@ final class Scout {
     private long spreadNs;
     private long nowNs;
     private long lackingSinceNs = NEVER;
+    private long outOfReachSinceNs = NEVER;
     private long missingSinceNs = NEVER;
     private long placeMissingSinceNs = NEVER;
     private long settledNs = Long.MIN_VALUE;
@@ -61,6 +62,7 @@ final class Scout {
 
     void restart() {
         lackingSinceNs = NEVER;
+        outOfReachSinceNs = NEVER;
         missingSinceNs = NEVER;
         placeMissingSinceNs = NEVER;
         lag.restart();
@@ -139,6 +141,7 @@ final class Scout {
                 !needsFirst || (fitness(sources[0]) == Fitness.LACKING && sources[0].has(Feeds.CURRENT));
         moveTo(firstIsIdeal || !mayLeaveFirst ? sources[0] : best);
         lackingSinceNs = oldestIfGone() >= 0 ? Math.min(lackingSinceNs, nowNs) : NEVER;
+        outOfReachSinceNs = onlyARelayPastItAnswers() ? Math.min(outOfReachSinceNs, nowNs) : NEVER;
         missingSinceNs = nobodyHasIt() ? Math.min(missingSinceNs, nowNs) : NEVER;
     }
 
@@ -158,6 +161,11 @@ final class Scout {
     /** If the position needed has long been gone from every node that got past it: the oldest kept. Otherwise -1. */
     long goneBefore() {
         return lackingSinceNs == NEVER || nowNs - lackingSinceNs < LACKING_IS_FINAL_NS ? -1 : oldestIfGone();
+    }
+
+    /** Whether the position needed has long been too old for the relays that answer, and no node does. */
+    boolean isOutOfReach() {
+        return outOfReachSinceNs != NEVER && nowNs - outOfReachSinceNs >= LACKING_IS_FINAL_NS;
     }
 
     /** If the position needed is gone, and a node says that it has expired: where what has expired ends. Otherwise -1. */
@@ -226,6 +234,19 @@ final class Scout {
             }
         }
         return needed >= 0 && oldest != NEVER && oldest > needed ? oldest : -1;
+    }
+
+    private boolean onlyARelayPastItAnswers() {
+        boolean anyIsPast = false;
+        for (Source source : sources) {
+            if (fitness(source) != Fitness.SILENT) {
+                if (!source.has(Feeds.RELAY) || source.holds(needed)) {
+                    return false;
+                }
+                anyIsPast |= source.has(Feeds.CURRENT) && needed >= 0 && needed < source.oldest;
+            }
+        }
+        return anyIsPast;
     }
 
     private boolean nobodyHasIt() {

@@ -510,6 +510,10 @@ public final class Subscriber implements AutoCloseable {
         if (!cursor.isClosed() && upstream.isCurrent() && !upstream.cameFromArchive(chain.position() - 1)) {
             cursor.noteProgress(handler, upstream.commit(), upstream.endAskedNs());
         }
+        if (!cursor.isClosed() && work == 0 && cursor.isLive() && upstream.isOutOfReach()) {
+            cursor.fallBehind(handler);
+            return 1;
+        }
         if (!isLocated() && upstream.goneBefore() >= 0) {
             // The start of the stream has moved on since it was found.
             located = false;

@@ -74,7 +74,8 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     /**
      * Waits for the next message. Empty if none came in time, or if this was closed.
      *
-     * @throws KestrelException if the next message is no longer kept, or the key has been revoked
+     * @throws KestrelException if the next message is no longer kept, or the key has been revoked; or if the thread is
+     *     interrupted while it waits, which leaves its status set and this subscription usable
      */
     public Optional<Delivery> next(Duration patience) {
         reading.lock();
@@ -236,6 +237,9 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
                 long leftNs = Math.max(0, patienceNs) - (clock.nanoTime() - startNs);
                 if (leftNs <= 0) {
                     return;
+                }
+                if (Thread.currentThread().isInterrupted()) {
+                    throw new KestrelException("The thread was interrupted while it waited for the stream.");
                 }
                 network.await(Math.min(leftNs, subscriber.patienceNs()));
             }

@@ -266,6 +266,11 @@ public final class Upstream implements AutoCloseable {
         return judge().goneBefore();
     }
 
+    /** Whether the position needed has long been too old for the relays that answer, and no node does. */
+    public boolean isOutOfReach() {
+        return judge().isOutOfReach();
+    }
+
     /** If the position needed is gone, and a node has it on record as expired: where what has expired ends. Otherwise -1. */
     public long expiredBefore() {
         return judge().expiredBefore();

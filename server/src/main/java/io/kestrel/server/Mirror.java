@@ -213,7 +213,7 @@ final class Mirror implements Worker {
             forgetStream();
         } else if (link == Chain.Link.BROKEN) {
             upstream.distrust(chain.position(), nowNs);
-        } else if (upstream.goneBefore() >= 0) {
+        } else if (upstream.goneBefore() >= 0 || upstream.isOutOfReach()) {
             locateAgain();
         } else if (upstream.isCurrent()) {
             lease.offer(upstream.commit(), upstream.currentUntilNs(leaseNs), upstream.confirmedNs());

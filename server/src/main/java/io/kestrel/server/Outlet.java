@@ -72,6 +72,7 @@ final class Outlet implements Outflow.Source {
         this.isPeer = session.grant().role() == Grant.Role.NODE;
         this.strides = feed.strides.ticket(session.grant());
         this.takesLink = feed.takesLink(session);
+        outflow.setDatagramBytes(session.datagramBytes());
         this.repairs = new TokenBucket(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
     }
 

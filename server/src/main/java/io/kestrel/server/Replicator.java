@@ -199,6 +199,7 @@ final class Replicator implements Worker, Outflow.Source {
             outflow.restartAt(want.received());
             wire.begin(replicate);
             payloadBytes = wire.roomWithin(wire.agreeOn(want.datagramBytes())) - Wire.TRAILER_BYTES;
+            outflow.setDatagramBytes(payloadBytes);
             burstBytes = Math.clamp(BURST_BYTES / payloadBytes, 1, BURST_DATAGRAMS) * payloadBytes;
         }
         if (want.flow() == flow) {

@@ -39,6 +39,7 @@ public final class Outflow {
     private final long[] repairFrom = new long[MAX_REPAIRS];
     private final long[] repairTo = new long[MAX_REPAIRS];
 
+    private int leastRepairBytes = MIN_REPAIR_BYTES;
     private int repairCount;
     /** How often the gap at {@code acknowledged} has been asked for. */
     private int firstGapAsks;
@@ -63,6 +64,11 @@ public final class Outflow {
         roundStart = position;
         roundEnd = position + windowBytes;
         roundRepairBytes = 0;
+    }
+
+    /** For a receiver that has other senders to go to: with jumbo frames too, a repair stays as long as a full datagram. */
+    public void setDatagramBytes(int bytes) {
+        leastRepairBytes = Math.max(MIN_REPAIR_BYTES, bytes);
     }
 
     public long sent() {
@@ -153,7 +159,7 @@ public final class Outflow {
         // A short queue drops a long burst whole, however often it is sent. So back off, as TCP does after a timeout.
         if (from == acknowledged && ++firstGapAsks > WHOLE_REPAIRS) {
             long bytes = (to - from) >> Math.min(firstGapAsks - WHOLE_REPAIRS, Integer.SIZE);
-            to = Math.min(to, from + Math.max(MIN_REPAIR_BYTES, bytes));
+            to = Math.min(to, from + Math.max(leastRepairBytes, bytes));
         }
         for (int i = 0; i < repairCount; i++) {
             if (from <= repairTo[i] && to >= repairFrom[i]) {

@@ -24,6 +24,19 @@ class OutflowTest {
     }
 
     @Test
+    void noRepairTricklesThroughAPathThatLosesFullJumboDatagrams() {
+        Outflow outflow = new Outflow();
+        outflow.setDatagramBytes(8900);
+        outflow.onStatus(0, 100_000);
+        outflow.advance(64_000, 64_000, (_, bytes) -> bytes);
+
+        for (int ask = 0; ask < 50; ask++) {
+            outflow.onGap(0, 64_000);
+            assertThat(outflow.repair(64_000, (_, bytes) -> bytes)).isGreaterThanOrEqualTo(8900);
+        }
+    }
+
+    @Test
     void theGapThatHoldsTheReceiverUpIsRepairedFirstHoweverManyWait() {
         Outflow outflow = new Outflow();
         outflow.restartAt(0);

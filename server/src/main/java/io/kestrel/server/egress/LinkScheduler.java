@@ -219,11 +219,14 @@ public final class LinkScheduler {
         long peersDelayNs = peerQueueNs == NONE ? 0 : peerQueueNs;
         long readersDelayNs = readers.queueNs();
         long peersQueueNs = toPeers.ownNs(peersDelayNs, nowNs);
+        // No trial can tell jitter from a link that replication fills, but a reader's datagrams would wait in that
+        // queue too.
+        long mostQueueNs = arePublishersHeld ? readers.mostQueueNs(nowNs) : Long.MAX_VALUE;
         long readersQueueNs = toReaders.ownNs(readersDelayNs, nowNs);
         long latestQueueNs = Math.max(
-                toPeers.ownNs(peerQueueNs == NONE ? 0 : latestPeerQueueNs, nowNs),
+                Math.min(mostQueueNs, toPeers.ownNs(peerQueueNs == NONE ? 0 : latestPeerQueueNs, nowNs)),
                 toReaders.ownNs(readers.latestQueueNs(), nowNs));
-        long delayNs = Math.max(peersQueueNs, readersQueueNs);
+        long delayNs = Math.max(Math.min(mostQueueNs, peersQueueNs), readersQueueNs);
         long lossNs = readers.endRound(roundPacedBytes, losses, nowNs);
         long queueNs = Math.max(delayNs, lossNs);
         double offeredBytesPerNs =

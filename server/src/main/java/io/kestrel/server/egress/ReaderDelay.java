@@ -18,6 +18,9 @@ public final class ReaderDelay {
     private static final int LOSS_SPAN_BYTES = 256 << 10;
     private static final long LOSS_AS_QUEUE_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** A reader that gets only its share of the floor still answers within this. */
+    private static final long LONGEST_LASTS_NS = TimeUnit.MILLISECONDS.toNanos(1000);
+
     /** One reader's record. */
     public static final class Path {
         private final BaseDelay roundTrips = new BaseDelay();
@@ -35,6 +38,10 @@ public final class ReaderDelay {
     /** In a crowd the reference has no turn in most rounds, and a cut takes two. So in the round after it has shown a queue, any reader is believed. */
     private boolean isQueued;
 
+    /** The reference's longest whole round trip of late, less what it may have waited. */
+    private long longestNs;
+
+    private long longestUntilNs = Long.MIN_VALUE;
     private boolean hasAnswer;
     private long spanBytes;
     private long lostBytes;
@@ -46,6 +53,11 @@ public final class ReaderDelay {
 
     void onRoundTrip(Path path, long roundTripNs, long heldNs, long nowNs) {
         long queueNs = Math.max(0, path.roundTrips.queueNs(roundTripNs, nowNs) - ACK_DELAY_NS - heldNs);
+        long wholeNs = Math.max(0, roundTripNs - ACK_DELAY_NS - heldNs);
+        if (path == reference && (wholeNs >= longestNs || nowNs + LONGEST_LASTS_NS / 2 >= longestUntilNs)) {
+            longestNs = wholeNs;
+            longestUntilNs = nowNs + LONGEST_LASTS_NS;
+        }
         boolean isLow = queueNs <= jitter.toleratedNs();
         record(path, !isLow, nowNs);
         if (path == reference || isLow || isQueued) {
@@ -76,6 +88,11 @@ public final class ReaderDelay {
     /** The least of the round so far, or 0. */
     long queueNs() {
         return Math.max(0, leastQueueNs);
+    }
+
+    /** A queue on the node's link is no longer than any round trip through it. Unlike {@link #queueNs}, this counts a queue that has always stood. */
+    long mostQueueNs(long nowNs) {
+        return nowNs < longestUntilNs ? longestNs : Long.MAX_VALUE;
     }
 
     /** Of the last span that has ended. */

@@ -24,6 +24,7 @@ public final class Drive {
     long capacityBytes = ROOMY_BYTES;
     double syncFailures;
     double otherFailures;
+    boolean failsReads;
 
     private final List<Watcher> watchers = new ArrayList<>();
     private long bytesPerSecond;
@@ -117,6 +118,11 @@ public final class Drive {
     public void fail(double syncs, double others) {
         syncFailures = syncs;
         otherFailures = others;
+    }
+
+    /** Every read fails, and nothing else does. */
+    public void failReads(boolean fails) {
+        failsReads = fails;
     }
 
     /** Runs the crash just before or just after the effect of a coming call. A null crash disarms. */

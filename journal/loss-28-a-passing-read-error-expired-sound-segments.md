@@ -1,0 +1,13 @@
+# loss-28: under expire_by_size, a passing read error deleted sound segments
+
+**Found by** an independent check of 3303f0c2.
+
+**How it showed.** The node that kept most could read nothing for a second. It then deleted all that only it had, far within its budget, and that was called expired.
+
+**Cause.** One failed read marked a stride as damaged for good, and `expire_by_size` deleted a first segment with such a mark if no peer had it.
+
+**Fix.** Damage no longer deletes anything. Such a segment is [set aside](hang-33-a-damaged-last-copy-held-readers.md), and only if the stride fails a fresh read while a later segment can be read. If it reads well, the mark goes.
+
+**Test.** `MissingOrExpiredTest.readErrorsThatPassCostTheOnlyCopyNothing`.
+
+**Cost.** The file takes room until the budget needs it. While the errors last, a replay of what only that node has is told that it is missing or damaged.
