@@ -28,3 +28,5 @@ publishers can wait in it.
 the readers would shorten that queue, and giving them more would not lengthen it, as the commit window would take the difference from the publishers. But a reader's datagrams would wait in that queue too, so it is
 no longer than a reader's whole round trip. Such a leader now believes no more of its peers' delay than that (`soDoThoseOfALeaderThatHoldsPublishersBack`). With the shortest recent round trip as the bound, readers took 5% from
 publishers on a link that really was full, so it is the longest. The bound says nothing if the readers are further away than the jitter is long.
+
+**Open.** Such distant readers (`soDoThoseFarFromSuchALeader`), and a path that loses two datagrams in five (`orEvenTwoInFive`), for which no fix has been tried.

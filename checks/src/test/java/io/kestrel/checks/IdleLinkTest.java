@@ -94,6 +94,14 @@ class IdleLinkTest implements Subscriber.Handler {
         assertThat(timesBehind).isZero();
     }
 
+    @KnownIssue("hang-4")
+    @Test
+    void soDoThoseFarFromSuchALeader() {
+        delay(audience, rig.hosts.get(leader), () -> 50 * MS);
+
+        soDoThoseOfALeaderThatHoldsPublishersBack();
+    }
+
     @Test
     void soDoTheyWhenTheirOwnNetworkDoes() {
         delay(audience, rig.hosts.get(follower), () -> rig.world.random().nextLong(25 * MS));
@@ -104,10 +112,20 @@ class IdleLinkTest implements Subscriber.Handler {
 
     @Test
     void orWhenItLosesManyDatagramsAtRandom() {
+        requireAllKeepUpThroughLoss(0.15);
+    }
+
+    @KnownIssue("hang-4")
+    @Test
+    void orEvenTwoInFive() {
+        requireAllKeepUpThroughLoss(0.4);
+    }
+
+    private void requireAllKeepUpThroughLoss(double lostShare) {
         Machine host = rig.hosts.get(follower);
         rig.fabric.cut(host, audience);
         rig.tap(datagram -> {
-            if (isOn(host, datagram.from()) && isOn(audience, datagram.to()) && !rig.world.chance(0.15)) {
+            if (isOn(host, datagram.from()) && isOn(audience, datagram.to()) && !rig.world.chance(lostShare)) {
                 rig.fabric.deliver(datagram, 50_000);
             }
         });

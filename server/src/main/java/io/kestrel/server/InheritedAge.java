@@ -13,18 +13,30 @@ final class InheritedAge {
     /** When the last message came from another node; {@link #NOTHING} if this node has led since. */
     private long receivedNs;
 
+    /** The log's end then. What this node appends as a leader that never commits has been committed by nobody. */
+    private long receivedEnd;
+
     /** The log's last timestamp at this process's start, until the monotonic clock can tell the age of its end; then {@link #NOTHING}. */
     private long recoveredStampNs;
 
-    InheritedAge(long lastStampNs, long nowNs) {
+    InheritedAge(long end, long lastStampNs, long nowNs) {
+        this.receivedEnd = end;
         this.receivedNs = nowNs;
         this.recoveredStampNs = lastStampNs > 0 ? lastStampNs : NOTHING;
     }
 
     /** The marker of a leader that then fails makes the messages before it no younger. */
-    void onReceived(boolean hasMessages, long nowNs) {
-        receivedNs = hasMessages ? nowNs : Math.min(receivedNs, nowNs);
-        recoveredStampNs = hasMessages ? NOTHING : recoveredStampNs;
+    void onReceived(long end, boolean hasMessages, long nowNs) {
+        if (hasMessages || receivedNs == NOTHING) {
+            receivedEnd = end;
+            receivedNs = nowNs;
+            recoveredStampNs = NOTHING;
+        }
+    }
+
+    /** The log may have been cut since it was received. */
+    void onElected(long end) {
+        receivedEnd = Math.min(receivedEnd, end);
     }
 
     /** A leader that knows better has told this node the ages. */
@@ -33,15 +45,15 @@ final class InheritedAge {
     }
 
     /**
-     * This node leads, and has just committed the log that it inherited, which ends there. No monotonic clock outlasts a restart, so
+     * This node leads, and has just committed the log that it inherited. No monotonic clock outlasts a restart, so
      * the age of what was found on the disk is taken from the timestamps, of which {@code stampNs} is this leader's latest.
      */
-    void date(CommitTimes times, long inheritedEnd, long stampNs, long nowNs) {
+    void date(CommitTimes times, long stampNs, long nowNs) {
         if (recoveredStampNs != NOTHING) {
-            times.record(inheritedEnd, Math.min(receivedNs, nowNs - (stampNs - recoveredStampNs)));
-        } else if (receivedNs != NOTHING && inheritedEnd > times.end()) {
+            times.record(receivedEnd, Math.min(receivedNs, nowNs - (stampNs - recoveredStampNs)));
+        } else if (receivedNs != NOTHING && receivedEnd > times.end()) {
             // A sample speaks for all before it, so it must not be older than the last commit that is known.
-            times.record(inheritedEnd, times.end() > 0 ? Math.max(receivedNs, times.newestNs()) : receivedNs);
+            times.record(receivedEnd, times.end() > 0 ? Math.max(receivedNs, times.newestNs()) : receivedNs);
         }
         receivedNs = NOTHING;
         recoveredStampNs = NOTHING;

@@ -68,7 +68,6 @@ final class Leader {
     /** Each follower is told the ages of the whole log, until it has answered a heartbeat that left after this time. */
     private final long[] needsAllAgesUntilNs;
 
-    private final long inheritedEnd;
     private final CommitAges commitAges;
     private final Retention retention;
 
@@ -99,7 +98,7 @@ final class Leader {
         this.reportTimesNs = new long[node.cluster().size()];
         this.needsAllAgesUntilNs = new long[node.cluster().size()];
         Arrays.fill(needsAllAgesUntilNs, nowNs);
-        this.inheritedEnd = replica.end();
+        replica.inheritedAge.onElected(replica.end());
         this.commitAges = new CommitAges(replica.terms.commitTimes());
         this.retention = parts.retention();
         this.custody = parts.custody();
@@ -306,7 +305,7 @@ final class Leader {
             return 0;
         }
         if (previous < 0) {
-            replica.inheritedAge.date(replica.terms.commitTimes(), inheritedEnd, replica.chain.timeNs(), nowNs);
+            replica.inheritedAge.date(replica.terms.commitTimes(), replica.chain.timeNs(), nowNs);
             Arrays.fill(needsAllAgesUntilNs, nowNs);
         }
         reign.onCommitted(commit);

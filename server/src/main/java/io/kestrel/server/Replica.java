@@ -62,7 +62,7 @@ final class Replica {
         this.terms = storage.terms;
         this.chain = storage.chain;
         this.ledger = storage.ledger;
-        this.inheritedAge = new InheritedAge(chain.timeNs(), clock.nanoTime());
+        this.inheritedAge = new InheritedAge(chain.position(), chain.timeNs(), clock.nanoTime());
         this.clock = clock;
         this.storage = storage;
         this.writer = writer;
@@ -267,7 +267,7 @@ final class Replica {
             ledger.apply(chain.batch());
         }
         if (end() > before) {
-            inheritedAge.onReceived(chain.messages() > messagesBefore, clock.nanoTime());
+            inheritedAge.onReceived(end(), chain.messages() > messagesBefore, clock.nanoTime());
             onAppended();
         }
         return link;
