@@ -248,7 +248,7 @@ public final class Retention {
         boolean isBeyondRepair = segments.damaged().hasAnyIn(0, custody.peersOldest());
         boolean isSpoilt = isBeyondRepair && segments.damaged().hasAnyIn(0, next);
         boolean makesRoom = policy.expireBySize()
-                ? filesEnd - segments.oldest() > sizeLimitBytes() || isSpoilt
+                ? filesEnd - segments.oldest() > sizeLimitBytes()
                 : next <= Math.min(dueEnd, custody.heldEnd());
         boolean expires = next <= mayGoEnd
                 && (next <= custody.sealedEnd() || isBeyondRepair)
@@ -263,7 +263,12 @@ public final class Retention {
             recycledNs.add(nowNs);
             agedEnd = makesRoom ? agedEnd : next;
             agedBeforeNs = makesRoom ? agedBeforeNs : keepsFromNs();
+        } else if (isSpoilt
+                && next <= mayGoEnd
+                && (policy.expireBySize() || next <= segments.expiry().end())) {
+            setSpoiltStartAside(next, settled, resets);
         }
+        segments.setLastCopyEnd(custody.heldEnd() < 0 ? custody.peersOldest() : -1);
         while (recycledNs.size() > MAX_HEAD_START_SEGMENTS
                 || (!recycledNs.isEmpty() && nowNs - recycledNs.getFirst() > HEAD_START_NS)) {
             recycledNs.remove();
@@ -282,6 +287,32 @@ public final class Retention {
                 && (wantedBytes + segments.aside().bytesBefore(NEVER) > sizeLimitBytes()
                         || wantedBytes > capacityBytes);
         return releaseSetAside(isOverBudget, settled, resets) || expires;
+    }
+
+    /**
+     * The peers have let this node's first segment go, and its own copy is damaged. As long as it claimed that segment, the stream
+     * would start there, where nobody can read it. Their word is no proof, so the file is kept.
+     */
+    private void setSpoiltStartAside(long next, long settled, int resets) {
+        long segment = next - geometry.segmentBytes();
+        Long damaged = segments.damaged().ceiling(segment);
+        if (damaged == null || damaged >= next) {
+            return;
+        }
+        // A read error may have passed, or may be the whole disk's, and then says nothing of this segment.
+        boolean isIntact = isReadable(damaged) && reader.verifies(damaged, stride, stride.capacity());
+        if (isIntact && reader.read(damaged, stride) > 0) {
+            segments.damaged().remove(damaged);
+        } else if (isReadable(settled - bytes(1))) {
+            LOG.warn("Setting the segment at position {} aside: it is damaged, and no peer has it", segment);
+            segments.expiry().extendTo(next);
+            segments.expiry().record();
+            segments.setFirstAside(segment, resets);
+        }
+    }
+
+    private boolean isReadable(long position) {
+        return segments.read(position, stride, stride.capacity());
     }
 
     /** Whether the node would keep the segment that ends at its log's start, were it there. */

@@ -5,6 +5,7 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.Expiry;
+import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
@@ -127,6 +128,13 @@ class MissingOrExpiredTest {
                 .orElseThrow();
         follower.kill();
         acknowledged = cluster.writer(2).publish(300).acknowledged;
+        // Otherwise expiry may overtake the reader, which is then rightly told so. Two of the 12 files are at or past
+        // the end.
+        cluster.await(
+                "the others have let it go",
+                () -> cluster.sites.stream()
+                        .filter(Site::runs)
+                        .allMatch(site -> site.state().oldest() > site.state().durable() - 11L * SEGMENT));
 
         assertThat(read(From.START, feeds(0, 1, 2)).error).isNull();
     }
@@ -292,6 +300,54 @@ class MissingOrExpiredTest {
     }
 
     @Test
+    void startThatOnlyADamagedCopyOutlastsHasExpired() {
+        Site keeper = publishWithOneNodeThatKeepsAll();
+
+        keeper.drive.folder().flipBit(Segments.name(0), 100, 3);
+
+        assertThat(read(From.START, feeds(0, 1, 2)).delivered).isEqualTo(acknowledged.tailMap((long) SEGMENT));
+        requireStartHasExpired(SEGMENT);
+        assertThat(keeper.drive.folder().names()).anyMatch(name -> name.endsWith(".aside"));
+    }
+
+    @Test
+    void replayThatComesToDamageInTheOnlyCopyIsToldSo() {
+        Site keeper = publishWithOneNodeThatKeepsAll();
+        long hole = 5L * SEGMENT;
+
+        keeper.drive.folder().flipBit(Segments.name(hole), 100, 3);
+
+        Reader reader = read(From.START, feeds(0, 1, 2));
+        assertThat(reader.error).contains("missing or damaged");
+        assertThat(reader.delivered).isEqualTo(acknowledged.headMap(hole));
+        assertThat(read(From.position(acknowledged.higherKey(hole)), feeds(2)).error)
+                .contains("missing or damaged");
+        long after = acknowledged.higherKey(hole + SEGMENT + SEGMENT / 2);
+        assertThat(read(numberAt(after), feeds(0, 1, 2)).delivered).isEqualTo(acknowledged.tailMap(after));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readErrorsThatPassCostTheOnlyCopyNothing(boolean expiresBySize) {
+        Site keeper = publishWithOneNodeThatKeepsAll();
+        restart(keeper, 1000L * SEGMENT, expiresBySize);
+        keeper.drive.failReads(true);
+        assertThat(read(From.START, feeds(2)).delivered).isEmpty();
+
+        keeper.drive.failReads(false);
+        cluster.world.runFor(3 * SECOND);
+
+        assertThat(read(From.START, feeds(0, 1, 2)).delivered).isEqualTo(acknowledged);
+    }
+
+    private Site publishWithOneNodeThatKeepsAll() {
+        cluster = new Disaster(1, 3, false);
+        cluster.sites.subList(0, 2).forEach(site -> restart(site, 12L * SEGMENT, true));
+        publish();
+        return cluster.sites.getLast();
+    }
+
+    @Test
     void folderWithoutARecordOfExpiryIsTakenToHaveExpiredWhatItLacks() {
         publishWithBudgets(12, 12, 12);
         for (Site site : cluster.sites) {
@@ -377,6 +433,21 @@ class MissingOrExpiredTest {
             long seq = acknowledged.headMap(position).size();
             assertThat(cluster.writer(1).retry(seq, "other bytes").failures).containsExactly(Failure.CONFLICT);
         }
+    }
+
+    @Test
+    void retryThatSlowPeersHaveNotSuppliedInTimeIsComparedWhenItIsSentAgain() {
+        leadWithTheSmallestArchive();
+        cluster.sites.subList(1, 3).forEach(site -> site.drive.slowReadsBy(700 * MS));
+        long seq = acknowledged.headMap(acknowledged.lastKey() / 3).size();
+        Disaster.Writer writer = cluster.writer(1);
+
+        for (int i = 0; i < 10 && !writer.failures.contains(Failure.CONFLICT); i++) {
+            writer.retry(seq, "other bytes");
+            cluster.world.runFor(3 * SECOND);
+        }
+
+        assertThat(writer.failures).endsWith(Failure.CONFLICT);
     }
 
     @Test
