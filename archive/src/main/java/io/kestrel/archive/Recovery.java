@@ -72,23 +72,25 @@ public final class Recovery {
      * and the {@link CommitRecord} are made only of what is synced, and no truncation goes below a commit position. So
      * each of these shows damage: a record beyond the log's end, a seal of the segment that breaks off, and a later segment
      * that states a commit beyond the break. One that is stated in the same segment may be newer than the record. It may
-     * have been part of the write that was torn, but it is true all the same.
+     * have been part of the write that was torn, but it is true all the same. Seals and later segments show nothing
+     * against a log that is being {@linkplain Segments#givenUpBefore copied again}.
      */
     public Cut findCut(long history) {
         long from = Math.max(end, segments.oldest());
         long broken = geometry.segmentStart(from);
         CommitRecord record = segments.commitRecord();
         long statedCommit = record.position(history) > end ? record.position(history) : 0;
+        boolean isFirstCopy = broken >= segments.givenUpBefore();
         boolean isDamage = statedCommit > 0
                 || record.epoch(history) > lastEpoch
-                || segments.catalog(memory).get(broken) != null;
+                || (isFirstCopy && segments.catalog(memory).get(broken) != null);
         boolean hasRemains = false;
         Long segment = segments.atOrBefore(Long.MAX_VALUE);
         while (segment != null && segment >= broken) {
             long stated = statedCommit(segment, Math.max(from, segment), segment == broken);
             Long earlier = segments.atOrBefore(segment - 1);
             statedCommit = stated > end ? Math.max(statedCommit, stated) : statedCommit;
-            isDamage |= stated > end && segment > broken && earlier != null;
+            isDamage |= isFirstCopy && stated > end && segment > broken && earlier != null;
             hasRemains |= stated > 0;
             segment = earlier;
         }

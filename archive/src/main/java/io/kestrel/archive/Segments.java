@@ -28,6 +28,7 @@ public final class Segments implements Shelf {
     /** While a file of this name exists, the files before the log's start have not expired, but are being set aside. */
     private static final String SETTING_ASIDE = "setting-aside";
 
+    private static final String GIVEN_UP = "given-up";
     private static final String EARLIER = "earlier.partial";
     private static final int NAME_DIGITS = 16;
     private static final int MAX_DAMAGED = 1024;
@@ -39,6 +40,7 @@ public final class Segments implements Shelf {
     private final Expiry expiry;
     private final CommitRecord commitRecord;
     private final SetAside aside;
+    private final Bookmark givenUp;
     private final NavigableSet<Long> files = new TreeSet<>();
     private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
     /** Those of the damaged strides that would pass their checksums. */
@@ -61,6 +63,7 @@ public final class Segments implements Shelf {
         this.expiry = new Expiry(disk, memory);
         this.commitRecord = new CommitRecord(disk, memory);
         this.aside = new SetAside(disk, geometry);
+        this.givenUp = bookmark(GIVEN_UP, 1, memory);
         List<String> names = disk.list();
         for (String name : names) {
             aside.onListed(name);
@@ -294,6 +297,7 @@ public final class Segments implements Shelf {
         while (!files.isEmpty() && files.first() < oldest) {
             disk.delete(name(files.pollFirst()));
         }
+        noteGivenUp(segment, files.isEmpty() ? oldest : Math.max(oldest, files.last()));
         // The start moves before the older files do, so that a crash leaves no log with holes in it. That takes a note.
         boolean hasRoomForNote = disk.freeBytes() >= 2L * disk.blockBytes();
         setAside(files.tailSet(hasRoomForNote ? segment : 0, true));
@@ -308,6 +312,28 @@ public final class Segments implements Shelf {
         }
         damaged.clear();
         forged.clear();
+    }
+
+    /**
+     * The log has started again before this segment, on purpose. Seals and later files from before that time may lie ahead of
+     * the log, so a log that breaks off before this segment is not shown by them to be damaged.
+     */
+    synchronized long givenUpBefore() {
+        return givenUp.get(0);
+    }
+
+    /** For a new history, in which the seals from that segment on have been erased. */
+    public synchronized void forgetGivenUpFrom(long segment) {
+        if (givenUpBefore() > segment) {
+            givenUp.save(segment);
+        }
+    }
+
+    /** Before the log's start moves. If the note cannot be written, a later start only suspects more than it should. */
+    private void noteGivenUp(long newStart, long reached) {
+        if (reached > Math.max(newStart, givenUpBefore())) {
+            givenUp.save(reached);
+        }
     }
 
     private void finishSettingAside() {
@@ -443,6 +469,7 @@ public final class Segments implements Shelf {
 
     /** The oldest file may have been lost with the record, so all is claimed until the peers show what has expired. */
     synchronized void recordStart() {
+        noteGivenUp(0, startWasRecorded ? oldest : 0);
         startFile.write(0);
         startWasRecorded = true;
         oldest = 0;

@@ -220,6 +220,29 @@ class RecoveryTest {
         }
     }
 
+    /** The first write of the fresh copy is torn, and a marker in it lands. The next process prepares a file for position 0. */
+    @Test
+    void tornStartOfAFreshCopyIsNoDamageAtTheSecondStartEither() throws IOException {
+        try (Archive archive = new Archive(folder)) {
+            archive.commitUntil(4L * SEGMENT + 5000);
+            archive.appendMarker();
+        }
+        byte[] torn = Files.readAllBytes(file(4L * SEGMENT));
+        Arrays.fill(torn, 512, 1024, (byte) 0);
+        try (Archive archive = new Archive(folder)) {
+            archive.segments.reset(4L * SEGMENT);
+        }
+        Files.write(file(4L * SEGMENT), torn);
+
+        for (int start = 0; start < 2; start++) {
+            try (Archive archive = new Archive(folder)) {
+                assertThat(archive.end()).isZero();
+                assertThat(archive.cut.isDamage()).isFalse();
+                archive.segments.openOrCreate(0).close();
+            }
+        }
+    }
+
     @Test
     void oldMessageInARecycledFileThatLooksLikeALaterBatchIsNoEvidence() throws IOException {
         try (Archive archive = new Archive(folder)) {

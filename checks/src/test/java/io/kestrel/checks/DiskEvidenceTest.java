@@ -114,6 +114,35 @@ class DiskEvidenceTest extends LossScenario {
         cluster.awaitHealthy();
     }
 
+    /** Node 2 has seals of the log that it set aside, and restarts twice before it has copied anything. */
+    @Test
+    void nodeThatSetItsLogAsideStillHelpsToElectBesideAWipedOne() {
+        cluster = new Disaster(1, 3, false, SECOND);
+        writer = cluster.writer(1).publish(200);
+        cluster.world.runFor(SECOND / 10);
+        site(2).kill();
+        writer.publish(200);
+        cluster.world.runFor(5 * SECOND);
+        writer.publish(200);
+        cluster.await("the start has expired", () -> site(0).state().oldest() > 6L * SEGMENT_BYTES);
+        site(2).drive.delayWritesBy(SECOND / 50);
+        site(2).start();
+        cluster.await("the log is set aside", () -> site(2).drive.folder().names().stream()
+                .anyMatch(name -> name.endsWith(".aside")));
+        cluster.sites.forEach(site -> site.host.losePower());
+        site(2).drive.delayWritesBy(0);
+        site(1).wipe();
+
+        site(2).start();
+        site(2).start();
+
+        assertThat(site(2).state().durable()).isZero();
+        assertThat(site(2).state().disk()).isEqualTo(DiskState.INTACT);
+        site(0).start();
+        site(1).start();
+        cluster.awaitHealthy();
+    }
+
     /** As by {@code cp}, which keeps the inode, so the writer sees nothing. */
     @Test
     void olderCopyThatIsWrittenOverTheNewestSegmentOfEveryRunningNodeIsFoundOut() {

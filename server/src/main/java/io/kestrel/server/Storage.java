@@ -167,6 +167,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     void eraseSealsFrom(long position) {
         sealsErasedFrom = node.geometry().segmentStart(position);
         segments.catalog(node.host().memory()).eraseFrom(sealsErasedFrom);
+        segments.forgetGivenUpFrom(sealsErasedFrom);
     }
 
     /** For any thread: where the seals were last erased. */
