@@ -18,7 +18,9 @@ to look like a batch kept a sound cluster from electing anybody; and a file that
 and a folder of an earlier release has none. So both count. A fifth showed that the search cannot be confined to batches that no publisher can forge: one
 bad header then hides a sound marker that is newer than the record. So a file that was never full is searched by position, as before. What is found withholds the node's vote, but marks nothing, as a torn write can leave it.
 
-**Still open.** A forged batch that a torn write leaves in such a file blocks elections until the file is cut. It can be byte for byte a true batch beyond a lost block, and believing neither would lose messages.
+**Forged batches.** A forged batch that a torn write left in such a file blocked elections, as it could be byte for byte a true batch beyond a lost block. Now a marker bears a 32-bit code of its epoch and commit position,
+under the nodes' key, in a field that was zero (`MarkerMac`). One that is found by position counts only with the right code. A publisher can copy a true marker, but that states what is true. If the log's last marker has no code, as
+an earlier release led, all are believed as before. So an old folder loses no evidence, unless an old leader took over from a new one within the very bytes that are lost. It costs one AES block for each marker.
 
 **What no record can show.** Node C is behind, A's disk is lost, and B has rebooted. In one world the power failed while B wrote a batch, which nobody acknowledged. In the other B synced it, A acknowledged it,
 and B's disk then lost that one write. Whatever B writes with the batch can land in the first world too, and whatever it writes afterwards comes after the acknowledgment, unless every message waits for a second sync.
@@ -29,7 +31,7 @@ tears a sector is found out within the same bound.
 **Nearby.** A start that could not read the boot's ID deleted the witness, and one that could not examine the shared folder took the witness for absent. The first now keeps it as evidence, and the second stops.
 `cp` over the newest segment keeps the inode, so the writer sees nothing; the record shows it at the next start, and the scrub before that.
 
-**Test.** The first eight of `DiskEvidenceTest`, `RecoveryTest`, `WitnessTest` and `HostMemoryTest`. In the model: `cuts`, and `unmarked-cut` without the rule.
+**Test.** The first ten of `DiskEvidenceTest`, `RecoveryTest`, `WitnessTest` and `HostMemoryTest`. In the model: `cuts`, and `unmarked-cut` without the rule.
 
 **Cost.** One more thread and file, and up to 100 small synced writes a second while the stream moves, but at most a quarter of a slow disk's time. A start without a witness reads the rest of its last segment. Damage in the last segment now marks the disk, as damage in earlier ones did:
 if a majority has some at a total power loss, an operator must accept the loss. `Announcement` has three more fields.

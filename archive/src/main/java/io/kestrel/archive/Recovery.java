@@ -5,6 +5,7 @@ import io.kestrel.log.Chain;
 import io.kestrel.log.Checkpoint;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.MarkerMac;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import java.io.UncheckedIOException;
@@ -43,17 +44,21 @@ public final class Recovery {
     private final Segments segments;
     private final Geometry geometry;
     private final long clusterId;
+    private final MarkerMac markerMac;
     private final Memory memory;
     private final UnsafeBuffer strides;
 
     private long end;
     private int lastEpoch;
     private int lastCrc;
+    /** Whether the log's last marker bears a code. Those of an earlier release's leader do not. */
+    private boolean markersHaveMacs;
 
-    public Recovery(Segments segments, Memory memory, long clusterId) {
+    public Recovery(Segments segments, Memory memory, long clusterId, MarkerMac markerMac) {
         this.segments = segments;
         this.geometry = segments.geometry();
         this.clusterId = clusterId;
+        this.markerMac = markerMac;
         this.memory = memory;
         this.strides = memory.allocate(Math.min(geometry.segmentBytes(), STRIDES_PER_READ * geometry.strideBytes()));
     }
@@ -123,6 +128,7 @@ public final class Recovery {
         terms.restartAt(segment);
         chain.startAt(segment);
         lastEpoch = 0;
+        markersHaveMacs = false;
         listener.onStart(segment);
         while (first >= 0 && load(segment, terms, chain, listener)) {
             segment += geometry.segmentBytes();
@@ -146,6 +152,7 @@ public final class Recovery {
                     lastEpoch = chain.batch().epoch();
                     lastCrc = chain.batch().crc();
                     listener.onBatch(chain.batch());
+                    noteMarkers(chain.batch().wrap(strides, offset));
                     offset = (int) (chain.position() - start);
                 }
                 terms.reserve(chain.position());
@@ -155,6 +162,12 @@ public final class Recovery {
                 }
             }
             return true;
+        }
+    }
+
+    private void noteMarkers(Batch batch) {
+        while (batch.nextFrame()) {
+            markersHaveMacs = batch.type() == Frame.MARKER ? markerMac.verifies(batch) : markersHaveMacs;
         }
     }
 
@@ -207,10 +220,11 @@ public final class Recovery {
     }
 
     /**
-     * Negative if there is no sound batch. A message may be made to look like one, so a header counts only at the stride's
-     * start, or if it holds its predecessor's checksum, which no publisher can foresee. With {@code mayScan}, one that
-     * follows a lost header is found by the position that it names. That could be a message, but a blocked election is
-     * better than a loss. Batches of an earlier epoch than the log's last are the remains of a tail that was given up.
+     * Negative if there is no sound batch. A message may be made to look like one, so a header is beyond doubt only at the
+     * stride's start, or if an unbroken line of headers leads to it. With {@code mayScan}, one that follows a lost header is
+     * found by the position that it names, and from there on only a marker with the right code is believed. In a log
+     * without codes all are, as a blocked election is better than a loss. Batches of an earlier epoch than the log's
+     * last are the remains of a tail that was given up.
      */
     private long statedInStride(long from, int bytes, boolean mayScan) {
         long stride = geometry.strideStart(from);
@@ -218,20 +232,22 @@ public final class Recovery {
         Batch batch = new Batch();
         long commit = -1;
         int previousCrc = lastCrc;
+        boolean needsMac = false;
         for (long at = from; at + Batch.HEADER_BYTES <= stride + bytes; ) {
             int offset = (int) (at - stride);
             batch.wrap(strides, offset);
             boolean isNamed = batch.position() == at
                     && batch.length() >= Batch.HEADER_BYTES
                     && batch.length() % Frame.ALIGNMENT == 0;
-            boolean isLinked = isNamed && (at == stride || batch.previousCrc() == previousCrc);
+            boolean isLinked = !needsMac && isNamed && (at == stride || batch.previousCrc() == previousCrc);
             if (!isLinked && !mayScan) {
                 break;
             }
+            needsMac |= !isLinked && markersHaveMacs;
             probe.startAt(at);
             boolean isSound = isNamed && probe.extend(strides, offset, bytes - offset) == Chain.Link.JOINED;
             if (isSound && batch.epoch() >= lastEpoch) {
-                commit = Math.max(commit, Math.min(statedBy(batch), at));
+                commit = Math.max(commit, Math.min(statedBy(batch, needsMac), at));
             }
             boolean steps = isSound || (isLinked && batch.end() <= stride + bytes);
             previousCrc = steps ? batch.crc() : previousCrc;
@@ -240,9 +256,12 @@ public final class Recovery {
         return commit;
     }
 
-    private static long statedBy(Batch batch) {
+    private long statedBy(Batch batch, boolean needsMac) {
         long commit = 0;
         while (batch.nextFrame()) {
+            if (needsMac && !(batch.type() == Frame.MARKER && markerMac.verifies(batch))) {
+                continue;
+            }
             commit = switch (batch.type()) {
                 case Frame.MARKER -> Math.max(commit, batch.seq());
                 case Frame.CHECKPOINT -> Math.max(commit, Checkpoint.commit(batch.buffer(), batch.payloadOffset()));

@@ -10,6 +10,7 @@ import io.kestrel.log.Checkpoint;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.MarkerMac;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.log.os.HostMemory;
@@ -28,6 +29,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
     static final Geometry FINE = new Geometry(64 * GEOMETRY.strideBytes(), GEOMETRY.strideBytes());
 
     static final int PAYLOAD_BYTES = 3000;
+    static final MarkerMac MAC = (epoch, commit) -> (31 * epoch + Long.hashCode(commit)) | 1;
 
     final Counters counters = new Counters();
     final Memory memory;
@@ -45,6 +47,8 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
     long recoveredFrom;
     long timeNs;
     int epoch = 1;
+    /** False to write as an earlier release did. */
+    boolean markersHaveMacs = true;
 
     private final long clusterId;
     private long commit;
@@ -67,7 +71,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
         this.disk = new FolderDisk(folder);
         this.segments = new Segments(disk, memory, geometry, counters);
         try {
-            Recovery recovery = new Recovery(segments, memory, clusterId);
+            Recovery recovery = new Recovery(segments, memory, clusterId, MAC);
             recovery.run(terms, chain, this);
             this.cut = recovery.findCut(0);
             recovery.finish(cut);
@@ -105,7 +109,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
     /** Adds a marker that states what is committed. */
     void appendMarker() {
         Appender appender = new Appender(geometry, terms, chain, this, () -> timeNs, epoch);
-        appender.claim(Frame.MARKER, 0, commit, 0);
+        appender.claim(Frame.MARKER, markersHaveMacs ? MAC.of(epoch, commit) : 0, commit, 0);
         appender.flush();
         writer.extendTo(end(), terms.commit());
         sync();

@@ -171,6 +171,29 @@ class RecoveryTest {
         }
     }
 
+    /** A marker without a code, in a log whose markers have them, is a message that was made to look like one. */
+    @ParameterizedTest
+    @CsvSource({"true,true,true", "false,false,true", "false,true,true", "true,false,false"})
+    void markerBeyondALostHeaderNeedsACodeIfTheLogsLastHasOne(boolean lastHasOne, boolean hasOne, boolean counts)
+            throws IOException {
+        long commit;
+        long damaged;
+        try (Archive archive = new Archive(folder)) {
+            archive.markersHaveMacs = lastHasOne;
+            archive.appendMarker();
+            damaged = archive.append();
+            archive.commitUntil(10_000);
+            commit = archive.end();
+            archive.markersHaveMacs = hasOne;
+            archive.appendMarker();
+        }
+        Archive.flipBit(file(0), damaged + 9);
+
+        try (Archive archive = new Archive(folder)) {
+            assertThat(archive.cut.statedCommit()).isEqualTo(counts ? commit : 0);
+        }
+    }
+
     @Test
     void whatAnEarlierEpochLeftBeyondALogThatHasGoneOnIsNoEvidence() throws IOException {
         commitAndLose(12288, 20480, Archive::appendMarker);

@@ -97,7 +97,6 @@ class DiskEvidenceTest extends LossScenario {
 
     /** The block is what a torn write into a new file leaves of a message whose bytes were made to look like a batch. No message lies at a stride's start. */
     @Test
-    @KnownIssue("loss-3")
     void falseBatchBeyondTheLogsEndBlocksNoElection() {
         beginNearTheStartOfASegment();
         cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
@@ -114,6 +113,25 @@ class DiskEvidenceTest extends LossScenario {
         cluster.awaitHealthy();
     }
 
+    /** The record of the commit is gone, so only the leader's marker shows what the damage hides. */
+    @Test
+    void trueMarkerBeyondALostHeaderWithholdsTheVote() {
+        beginNearTheStartOfASegment();
+        site(2).kill();
+        long first = writer.publish(1).acknowledged.lastKey();
+        cluster.world.runFor(SECOND / 10);
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        site(0).wipe();
+        site(1).drive.folder().lose(CommitRecord.FILE);
+        int header = (int) (first % SEGMENT_BYTES) - Batch.HEADER_BYTES;
+        site(1).drive.folder().overwrite(segmentOf(first), header, new byte[Batch.HEADER_BYTES]);
+
+        cluster.sites.forEach(Site::start);
+
+        cluster.requireNoLeaderForAWhile();
+        assertThat(count(site(1), Counter.CUT_OFF_BYTES)).isPositive();
+    }
+
     /** Node 2 has seals of the log that it set aside, and restarts twice before it has copied anything. */
     @Test
     void nodeThatSetItsLogAsideStillHelpsToElectBesideAWipedOne() {
@@ -127,8 +145,9 @@ class DiskEvidenceTest extends LossScenario {
         cluster.await("the start has expired", () -> site(0).state().oldest() > 6L * SEGMENT_BYTES);
         site(2).drive.delayWritesBy(SECOND / 50);
         site(2).start();
-        cluster.await("the log is set aside", () -> site(2).drive.folder().names().stream()
-                .anyMatch(name -> name.endsWith(".aside")));
+        cluster.await(
+                "the log is set aside",
+                () -> site(2).drive.folder().names().stream().anyMatch(name -> name.endsWith(".aside")));
         cluster.sites.forEach(site -> site.host.losePower());
         site(2).drive.delayWritesBy(0);
         site(1).wipe();

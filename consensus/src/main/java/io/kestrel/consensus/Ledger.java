@@ -5,6 +5,7 @@ import io.kestrel.log.Batch;
 import io.kestrel.log.Checkpoint;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.MarkerMac;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -212,9 +213,9 @@ public final class Ledger implements Appender.Checkpoints {
     }
 
     /** The epoch is noted first: if the marker spills into a new segment, that segment's checkpoint must know of it. */
-    public void appendMarker(Appender appender, int epoch) {
+    public void appendMarker(Appender appender, int epoch, MarkerMac mac) {
         onBatch(epoch, appender.position());
-        appender.claim(Frame.MARKER, 0, commit, 0);
+        appender.claim(Frame.MARKER, mac.of(epoch, commit), commit, 0);
         appender.flush();
     }
 

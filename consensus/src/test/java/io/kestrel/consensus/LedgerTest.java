@@ -78,7 +78,7 @@ class LedgerTest {
         chain.startAt(tooLateForAMarker);
         leader.onBatch(1, 0);
 
-        leader.appendMarker(new Appender(GEOMETRY, terms, chain, leader, () -> 0, 2), 2);
+        leader.appendMarker(new Appender(GEOMETRY, terms, chain, leader, () -> 0, 2), 2, (_, _) -> 0);
 
         Ledger restored = new Ledger(42, GEOMETRY);
         restored.apply(new Batch().wrap(terms.ring().buffer(), GEOMETRY.segmentBytes()));
@@ -91,7 +91,7 @@ class LedgerTest {
         Ledger leader = new Ledger(42, GEOMETRY);
         Chain chain = new Chain(GEOMETRY);
         Appender appender = new Appender(GEOMETRY, terms, chain, leader, () -> 0, 1);
-        leader.appendMarker(appender, 1);
+        leader.appendMarker(appender, 1, (_, _) -> 0);
         Client client = leader.appendFence(appender, 1, 1, 0, 0);
         long position = 0;
         while (position < GEOMETRY.segmentBytes()) {
@@ -155,7 +155,7 @@ class LedgerTest {
         leader.apply(chain.batch());
         leader.appendFence(appender, 2, -1, 0, 5);
         while (appender.position() < GEOMETRY.segmentBytes()) {
-            leader.appendMarker(appender, 1);
+            leader.appendMarker(appender, 1, (_, _) -> 0);
         }
         leader.appendRevocation(appender, 78);
         appender.flush();
@@ -242,7 +242,7 @@ class LedgerTest {
             Chain chain = new Chain(GEOMETRY);
             for (int epoch = 1; chain.position() < 5L * GEOMETRY.segmentBytes(); epoch += 1 + random.nextInt(2)) {
                 Appender appender = new Appender(GEOMETRY, terms, chain, leader, () -> 0, epoch);
-                leader.appendMarker(appender, epoch);
+                leader.appendMarker(appender, epoch, (_, _) -> 0);
                 // Few enough epochs for a checkpoint of this size to hold them all.
                 for (int i = 0; i < 130; i++) {
                     append(appender, random);
@@ -290,7 +290,7 @@ class LedgerTest {
                 appender.flush();
                 if (freesIds && appender.position() < 3L * GEOMETRY.segmentBytes()) {
                     leader.onCommit(appender.position());
-                    leader.appendMarker(appender, leader.epochs().last());
+                    leader.appendMarker(appender, leader.epochs().last(), (_, _) -> 0);
                 }
             } else if (freesIds) {
                 appendToFree(appender, random, id);

@@ -14,6 +14,7 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
+import io.kestrel.log.MarkerMac;
 import io.kestrel.log.TermBuffers;
 import org.agrona.concurrent.NanoClock;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ final class Replica {
     final TermBuffers terms;
     final Chain chain;
     final Ledger ledger;
+    final MarkerMac markerMac;
 
     private final NanoClock clock;
     private final Storage storage;
@@ -61,6 +63,7 @@ final class Replica {
         this.terms = storage.terms;
         this.chain = storage.chain;
         this.ledger = storage.ledger;
+        this.markerMac = storage.markerMac;
         this.clock = clock;
         this.storage = storage;
         this.writer = writer;

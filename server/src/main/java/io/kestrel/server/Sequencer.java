@@ -125,7 +125,7 @@ final class Sequencer {
         if (appender.position() >= bufferLimit()) {
             return false;
         }
-        ledger.appendMarker(appender, epoch);
+        ledger.appendMarker(appender, epoch, replica.markerMac);
         statedCommit = replica.commit();
         unstatedEnd = unstatedEnd == 0 ? replica.end() : unstatedEnd;
         restateDueNs = Long.MAX_VALUE;

@@ -25,6 +25,7 @@ import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
+import io.kestrel.log.MarkerMac;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.storage.DiskScheduler;
@@ -52,6 +53,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     final DiskScheduler scheduler;
     final Chain chain;
     final Ledger ledger;
+    final MarkerMac markerMac;
     /** Null without a cold tier. */
     final HistoryStore store;
 
@@ -85,6 +87,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         this.witness = new Witness(memory, node.cluster().id(), node.id());
         this.chain = new Chain(node.geometry());
         this.ledger = new Ledger(node.cluster().id(), node.geometry());
+        this.markerMac = new AesMarkerMac(node);
         this.guard = coldStore == null ? null : new GuardedStore(node, coldStore, disk, segments, this::history);
         this.store = coldStore == null ? null : new HistoryStore(guard, node.geometry(), memory, this::history);
         this.stream = new SharedStream(memory, node.settings(), node.cluster().feedAddress(node.id()));
@@ -270,7 +273,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     private Recovery recover() {
         try {
             Recovery recovery =
-                    new Recovery(segments, node.host().memory(), node.cluster().id());
+                    new Recovery(segments, node.host().memory(), node.cluster().id(), markerMac);
             recovery.run(terms, chain, this);
             return recovery;
         } catch (Recovery.ForeignData e) {

@@ -44,7 +44,7 @@ class ReplicaTest {
         leaders.onRevocation(KEY, 0);
         Chain chain = new Chain(geometry);
         chain.startAt(START);
-        leaders.appendMarker(new Appender(geometry, node.replica.terms, chain, leaders, () -> 1, 1), 1);
+        leaders.appendMarker(new Appender(geometry, node.replica.terms, chain, leaders, () -> 1, 1), 1, (_, _) -> 0);
         return chain.position();
     }
 }

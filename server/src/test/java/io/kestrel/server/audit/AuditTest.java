@@ -67,7 +67,7 @@ class AuditTest {
         chain.startAt(0);
         Appender appender = new Appender(GEOMETRY, terms, chain, ledger, () -> timeNs, 1);
         while (chain.position() < end) {
-            ledger.appendMarker(appender, 1);
+            ledger.appendMarker(appender, 1, (_, _) -> 0);
         }
         return new InMemory(name, start, chain.position(), terms);
     }
