@@ -276,6 +276,23 @@ class DiskEvidenceTest extends LossScenario {
         requireEverythingAcknowledged();
     }
 
+    /** Node 1 alone has what node 0 has lost, and is down. */
+    @Test
+    @KnownIssue("loss-22")
+    void oldCopyThatIsVouchedForOnARebootedHostMakesNoMajority() {
+        begin(1, false);
+        site(2).kill();
+        Folder old = site(0).backUp();
+        writer.publish(10);
+        site(1).kill();
+        site(0).comeBackWith(old);
+
+        site(0).start(cluster.cluster, StartMode.TRUST_DISK);
+        site(2).start();
+
+        cluster.requireNoLeaderForAWhile();
+    }
+
     @Test
     void hostWhoseFolderWasCopiedAndVouchedForNoLongerCounts() {
         begin(1, false);

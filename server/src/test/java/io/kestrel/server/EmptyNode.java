@@ -9,9 +9,11 @@ import io.kestrel.log.Memory;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Impairment;
+import io.kestrel.transport.Key;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 
 /** The storage of node 0 of three, over an empty folder, with no threads and no network. */
 final class EmptyNode implements AutoCloseable {
@@ -30,7 +32,7 @@ final class EmptyNode implements AutoCloseable {
         Host host = new Host(() -> 0, () -> 0, null, memory, null);
         Cluster cluster = new Cluster(1, List.of(1L << 16, 2L << 16, 3L << 16), List.of(), settings());
         Counters counters = new Counters();
-        this.context = new Context(host, cluster, null, 0, counters);
+        this.context = new Context(host, cluster, Key.found(1, new SplittableRandom(1)), 0, counters);
         this.disk = new FolderDisk(folder.resolve("data"));
         this.storage = new Storage(context, disk, null, StartMode.NORMAL);
         DiskWriter writer = new DiskWriter(
