@@ -43,6 +43,7 @@ public final class DiskWriter implements AutoCloseable {
     private final Segments segments;
     private final Geometry geometry;
     private final Ring ring;
+    private final TailCopy tail;
     private final NanoClock clock;
     private final Counters counters;
     private final Listener listener;
@@ -62,11 +63,15 @@ public final class DiskWriter implements AutoCloseable {
     private Disk.File file;
     private long fileSegment = NOTHING;
     private long written = NOTHING;
+    /** Where the log ended when its last block was last given to {@link #tail}. */
+    private long copied = NOTHING;
+
     private long startedNs;
 
     public DiskWriter(
             Segments segments,
             Ring ring,
+            TailCopy tail,
             long end,
             Memory memory,
             NanoClock clock,
@@ -76,6 +81,7 @@ public final class DiskWriter implements AutoCloseable {
         this.segments = segments;
         this.geometry = segments.geometry();
         this.ring = ring;
+        this.tail = tail;
         this.clock = clock;
         this.counters = counters;
         this.listener = listener;
@@ -132,6 +138,9 @@ public final class DiskWriter implements AutoCloseable {
             sync();
             return 1;
         }
+        if (tail.isBusy()) {
+            return 0;
+        }
         Runnable order = orders.poll();
         if (order != null) {
             order.run();
@@ -152,8 +161,18 @@ public final class DiskWriter implements AutoCloseable {
         if (!open(geometry.segmentStart(from))) {
             return 0;
         }
-        write(from, to);
+        if (copied != from && from % blockBytes != 0) {
+            // After a start or a truncation.
+            copyTail(from);
+        } else {
+            write(from, to);
+        }
         return 1;
+    }
+
+    private void copyTail(long end) {
+        copied = end;
+        tail.begin(ring, end);
     }
 
     /** For the writer's thread: it has work, and should look again soon, as nobody tells it of new space. */
@@ -185,7 +204,7 @@ public final class DiskWriter implements AutoCloseable {
         return file != null;
     }
 
-    /** The first block is written again with the same bytes in front, which is safe if sectors are atomic. */
+    /** The first block is written again with the same bytes in front, and the {@link TailCopy} has those in case it is torn. */
     private void write(long from, long available) {
         long segment = geometry.segmentStart(from);
         startedNs = clock.nanoTime();
@@ -197,10 +216,12 @@ public final class DiskWriter implements AutoCloseable {
         if (backlogEnd >= to) {
             // A node that is behind must outrun its peers, even on a disk that they keep busy. Whole strides need no
             // copy.
+            copyTail(backlogEnd);
             file.write(start - segment, ring.buffer(), ring.offset(start), (int) (backlogEnd - start));
             written = backlogEnd;
             return;
         }
+        copyTail(to);
         int bytes = (int) (to - start);
         int padded = BitUtil.align(bytes, blockBytes);
         ring.get(start, staging, 0, bytes);

@@ -63,13 +63,83 @@ public final class Recovery {
         this.strides = memory.allocate(Math.min(geometry.segmentBytes(), STRIDES_PER_READ * geometry.strideBytes()));
     }
 
-    /** Leaves the chain at the end of the log, all of which is durable. It changes no file; {@link #finish} must follow. */
+    /** Leaves the chain at the end of the log, all of which is durable. It changes no file, but to mend a torn
+     * block; {@link #finish} must follow. */
     public void run(TermBuffers terms, Chain chain, Listener listener) {
+        findEnd(terms, chain, listener);
+        if (mendLastBlock()) {
+            findEnd(terms, chain, listener);
+        }
+    }
+
+    private void findEnd(TermBuffers terms, Chain chain, Listener listener) {
         long newest = newestIntact(Long.MAX_VALUE);
         while (!attempt(newest, terms, chain, listener)) {
             newest = newestIntact(chain.position() - 1);
         }
         end = chain.position();
+    }
+
+    /** Puts back what the {@link TailCopy} has beyond the break, if that joins the log. Of its two slots, the later log counts. */
+    private boolean mendLastBlock() {
+        long from = Math.max(end, segments.oldest());
+        UnsafeBuffer block = memory.allocate(segments.disk().blockBytes());
+        int best = -1;
+        int bestEpoch = 0;
+        long bestEnd = 0;
+        for (int slot = 0; slot < TailCopy.SLOTS; slot++) {
+            long copyEnd = TailCopy.read(segments.disk(), slot, block);
+            int epoch = overlay(block, from, copyEnd);
+            if (epoch > 0 && (epoch != bestEpoch ? epoch > bestEpoch : copyEnd > bestEnd)) {
+                best = slot;
+                bestEpoch = epoch;
+                bestEnd = copyEnd;
+            }
+        }
+        if (best < 0 || overlay(block, from, TailCopy.read(segments.disk(), best, block)) != bestEpoch) {
+            return false;
+        }
+        LOG.info(
+                "The log's last block is torn or damaged; positions {} to {} are put back from its copy",
+                from,
+                bestEnd);
+        long segment = geometry.segmentStart(from);
+        long start = bestEnd & -block.capacity();
+        try (Disk.File file = segments.disk().open(Segments.name(segment))) {
+            file.write(start - segment, strides, (int) (start - geometry.strideStart(from)), block.capacity());
+            file.sync();
+        }
+        return true;
+    }
+
+    /**
+     * Reads the stride in which the log breaks off, and lays the copy over what follows the break. Returns the last epoch if
+     * the log then reaches the copy's end, and otherwise 0. A file that has been cut short is left so.
+     */
+    private int overlay(UnsafeBuffer block, long from, long copyEnd) {
+        long stride = geometry.strideStart(from);
+        if (copyEnd <= from || copyEnd >= geometry.strideEnd(from)) {
+            return 0;
+        }
+        long start = copyEnd & -block.capacity();
+        long segment = geometry.segmentStart(from);
+        try (Disk.File file = segments.disk().open(Segments.name(segment))) {
+            if (file == null
+                    || read(file, stride - segment, geometry.strideBytes()) < start + block.capacity() - stride) {
+                return 0;
+            }
+        }
+        long first = Math.max(start, from);
+        strides.putBytes((int) (first - stride), block, (int) (first - start), (int) (copyEnd - first));
+        Chain probe = new Chain(geometry);
+        probe.startAt(from);
+        for (long at = from; at < copyEnd; at = probe.position()) {
+            if (probe.extend(strides, (int) (at - stride), copyEnd - at) != Chain.Link.JOINED
+                    || (at == end && lastEpoch != 0 && probe.batch().previousCrc() != lastCrc)) {
+                return 0;
+            }
+        }
+        return probe.batch().epoch();
     }
 
     /**

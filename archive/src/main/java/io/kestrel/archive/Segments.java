@@ -131,6 +131,10 @@ public final class Segments implements Shelf {
         return new Bookmark(new Slots(disk, memory, name, count), name, count);
     }
 
+    public TailCopy tailCopy(Memory memory, Runnable wake, Runnable onDone) {
+        return new TailCopy(disk, memory, wake, onDone);
+    }
+
     public Expiry expiry() {
         return expiry;
     }
@@ -292,6 +296,7 @@ public final class Segments implements Shelf {
 
     /** Sets the log aside, so that it can be copied afresh from that segment on. */
     public synchronized void reset(long segment) {
+        disk.delete(TailCopy.FILE);
         commitRecord.clear();
         resets++;
         while (!files.isEmpty() && files.first() < oldest) {

@@ -51,6 +51,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
     boolean markersHaveMacs = true;
 
     private final long clusterId;
+    private final TailCopy tail;
     private long commit;
 
     Archive(Path folder) {
@@ -79,8 +80,9 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
             disk.close();
             throw e;
         }
+        this.tail = segments.tailCopy(memory, this::copyTail, () -> {});
         this.writer = new DiskWriter(
-                segments, terms.ring(), end(), memory, () -> 0, counters, DiskWriter.Listener.NONE, () -> {});
+                segments, terms.ring(), tail, end(), memory, () -> 0, counters, DiskWriter.Listener.NONE, () -> {});
         this.reader = new StreamReader(terms, segments, geometry);
     }
 
@@ -113,6 +115,12 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
         appender.flush();
         writer.extendTo(end(), terms.commit());
         sync();
+    }
+
+    private void copyTail() {
+        while (tail.isBusy()) {
+            tail.doWork();
+        }
     }
 
     void recordCommit() {
@@ -164,6 +172,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
     @Override
     public void close() {
         writer.close();
+        tail.close();
         segments.commitRecord().close();
         disk.close();
     }

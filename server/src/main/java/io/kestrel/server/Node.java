@@ -9,6 +9,7 @@ import io.kestrel.archive.Retention;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Spares;
 import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.TailCopy;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
@@ -216,9 +217,13 @@ public final class Node implements AutoCloseable {
         Arrays.stream(feeds).forEach(feed -> resources.add(feed::close));
 
         Network writerNetwork = resources.network();
+        Network tailNetwork = resources.network();
+        TailCopy tail = segments.tailCopy(host.memory(), tailNetwork::wake, writerNetwork::wake);
+        resources.add(tail::close);
         DiskWriter writer = new DiskWriter(
                 segments,
                 terms.ring(),
+                tail,
                 storage.chain.position(),
                 host.memory(),
                 host.clock(),
@@ -250,6 +255,7 @@ public final class Node implements AutoCloseable {
                 vitals);
         core = new Core(node, coreNetwork, peers, parts, storage, archives, mode);
         workers.addAll(List.of(new Scribe(writer, storage.witness, writerNetwork), core));
+        workers.add(new TailCopier(tail, tailNetwork));
         workers.add(new CommitRecorder(host.clock(), resources.network(), storage, writer));
         Collections.addAll(workers, feeds);
     }

@@ -38,6 +38,7 @@ final class EmptyNode implements AutoCloseable {
         DiskWriter writer = new DiskWriter(
                 storage.segments,
                 storage.terms.ring(),
+                storage.segments.tailCopy(memory, () -> {}, () -> {}),
                 0,
                 memory,
                 host.clock(),

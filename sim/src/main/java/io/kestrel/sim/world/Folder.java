@@ -76,6 +76,12 @@ public final class Folder {
         live.values().forEach(file -> file.loseUnsynced(world));
     }
 
+    /** As on a device that does not write a sector whole or not at all. */
+    public void losePowerAndGarbleSectors() {
+        live.values().forEach(file -> file.garbleUnsynced(world));
+        losePower();
+    }
+
     public int length(String name) {
         return live.get(name).live.length;
     }

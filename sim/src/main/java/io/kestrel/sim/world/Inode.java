@@ -70,6 +70,15 @@ final class Inode {
         live = synced.clone();
     }
 
+    /** Every sector that is being written is left with neither its old bytes nor its new. */
+    void garbleUnsynced(World world) {
+        for (Write write : unsynced) {
+            world.random().nextBytes(write.bytes);
+        }
+        owedToCopies.clear();
+        sync();
+    }
+
     /** In every version of the byte, so that the file reads the same whichever lands. */
     void flipBit(int offset, int bit) {
         flipBit(live, offset, bit);
