@@ -7,8 +7,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * One node's data folder. Every call may block, may come from any thread, and fails with {@link
  * java.io.UncheckedIOException}. A call that fails never answers as if a file were absent.
  *
- * <p>What is assumed: a 512-byte sector is written whole or not at all. Until a file's {@code sync} returns, any subset
- * of the sectors written to it may be lost; until {@link #syncFolder} returns, any creation, rename or deletion may be.
+ * <p>What is assumed: until a file's {@code sync} returns, any of the blocks written to it may be lost or left as
+ * garbage, but no others; until {@link #syncFolder} returns, any creation, rename or deletion may be.
  */
 public interface Disk {
     /** Offsets and lengths of reads and writes are multiples of this, and so are their places in the buffer. */

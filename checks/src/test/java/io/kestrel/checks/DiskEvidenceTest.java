@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.archive.CommitRecord;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.TailCopy;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.Batch;
@@ -113,7 +114,7 @@ class DiskEvidenceTest extends LossScenario {
         cluster.awaitHealthy();
     }
 
-    /** The record of the commit is gone, so only the leader's marker shows what the damage hides. */
+    /** The record of the commit and the copy of the last block are gone, so only the leader's marker shows what the damage hides. */
     @Test
     void trueMarkerBeyondALostHeaderWithholdsTheVote() {
         beginNearTheStartOfASegment();
@@ -123,6 +124,7 @@ class DiskEvidenceTest extends LossScenario {
         cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
         site(0).wipe();
         site(1).drive.folder().lose(CommitRecord.FILE);
+        site(1).drive.folder().lose(TailCopy.FILE);
         int header = (int) (first % SEGMENT_BYTES) - Batch.HEADER_BYTES;
         site(1).drive.folder().overwrite(segmentOf(first), header, new byte[Batch.HEADER_BYTES]);
 

@@ -127,8 +127,19 @@ class MissingOrExpiredTest {
                 .orElseThrow();
         follower.kill();
         acknowledged = cluster.writer(2).publish(300).acknowledged;
+        Reader during = cluster.new Reader(cluster.outside, From.START, feeds(0, 1, 2));
+        cluster.await(
+                "the others have let it go",
+                () -> cluster.sites.stream()
+                        .filter(Site::runs)
+                        .allMatch(site -> site.state().oldest() > acknowledged.lastKey() - 12L * SEGMENT));
 
         assertThat(read(From.START, feeds(0, 1, 2)).error).isNull();
+        // Expiry may overtake a reader that began meanwhile, which is then told so.
+        if (during.awaitOrError(acknowledged.lastKey()).error != null) {
+            assertThat(during.error).contains("expired").doesNotContain("missing");
+            assertThat(during.delivered).isNotEmpty();
+        }
     }
 
     @Test

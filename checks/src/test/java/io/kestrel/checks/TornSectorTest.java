@@ -21,7 +21,10 @@ class TornSectorTest extends LossScenario {
         begin(seed, false);
         for (int round = 0; round < 10; round++) {
             writer.publish(1 + cluster.world.random().nextInt(20));
-            for (int left = cluster.world.random().nextInt(1, 10); left > 0; left--) {
+            // Slow writes make it likely that all are in the middle of one.
+            long delayNs = round % 2 * SECOND / 1000;
+            cluster.sites.forEach(site -> site.drive.delayWritesBy(delayNs));
+            for (int left = cluster.world.random().nextInt(10, 100); left > 0; left--) {
                 writer.send(1, cluster.world.random().nextInt(200));
                 cluster.world.runFor(cluster.world.random().nextLong(SECOND / 5000));
             }

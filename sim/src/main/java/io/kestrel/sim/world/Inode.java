@@ -77,6 +77,7 @@ final class Inode {
         }
         owedToCopies.clear();
         sync();
+        live = synced.clone();
     }
 
     /** In every version of the byte, so that the file reads the same whichever lands. */

@@ -1,0 +1,20 @@
+# loss-27: a sector that every disk tore at a power loss took acknowledged messages with it
+
+**Found by** reading. The documents assumed that a sector is written whole or not at all, and admitted the loss on a device that does not. It was then shown in the simulator, not on real processes.
+
+**How it showed.** All nodes lost power while they wrote, and their devices left garbage in those sectors. Acknowledged messages were gone, silently if their commit was not yet recorded.
+
+**Cause.** The log ends in the middle of a block, so each write covers the last one's final block again, with acknowledged bytes in front. All nodes do that to the same block at the same time.
+
+**Fix.** A doublewrite buffer, `TailCopy`. Beside each write of the log, another thread writes the block in which it ends to the file `tail`, and the log's next write waits for that. A start puts the block back if the copy's batches
+join the log where it breaks off. That also mends rot in the last block.
+
+**What else was weighed.** Padding every write to a block would make a lone message take 4 KiB. No single write can hold the copy, as the next one would cover it. A copy by the writer's own thread doubled the time of a small
+write and sync in a C probe, from 88 to 175 µs.
+
+**What is left.** A node that cannot write the file warns and goes on without it, and one that has no room for it does so silently. The files of seals are also written a block at a time, and have no such copy.
+
+**Test.** `TornSectorTest`, which fails in all of its ten seeds without the copy, and passed 200 with it.
+
+**Cost.** One more thread and file, and twice as many syncs. With three nodes on one disk at 100,000 messages a second, the p50 of an acknowledgment rose from 330 and 318 µs to 425 and 412, in two pairs of short runs, and by 13 to 50% in three pairs
+on a crowded host. The cost at peak is not known: the host was too busy for either version to keep up.
