@@ -12,4 +12,4 @@ after a pause of over a second is dropped, and asked for again.
 **What is left.** The stamps trail by the age of the last one at the election, which on a quiet stream may be long. A slow clock with a right one looks the same as a right one with a fast one, and the log
 rules out only what is before its last stamp.
 
-**Test.** `WrongClockTest`. **Cost.** None.
+**Test.** `WrongClockTest`; its test of a quiet spell is expected to fail. **Cost.** None.

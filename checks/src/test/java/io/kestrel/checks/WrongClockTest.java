@@ -48,6 +48,18 @@ class WrongClockTest {
     }
 
     @Test
+    @KnownIssue("wrong-29")
+    void slowClockAfterAQuietSpellDoesNotMakeTheStampsTrail() {
+        sender.publish(1);
+        rig.world.runFor(20 * SECOND);
+        rig.hosts.get((first + 1) % Rig.NODES).jumpWallClock(-HOUR_NS);
+
+        rig.programs[first].kill();
+
+        assertThat(errorOfNextStampNs()).isBetween(-3 * SECOND, 0L);
+    }
+
+    @Test
     void fastClockDoesNotCarryTheStampsAheadFromOneElectionToTheNext() {
         int fast = (first + 1) % Rig.NODES;
         int right = (first + 2) % Rig.NODES;
