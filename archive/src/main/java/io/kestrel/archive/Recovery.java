@@ -5,6 +5,7 @@ import io.kestrel.log.Chain;
 import io.kestrel.log.Checkpoint;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.MarkerMac;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import java.io.UncheckedIOException;
@@ -43,23 +44,35 @@ public final class Recovery {
     private final Segments segments;
     private final Geometry geometry;
     private final long clusterId;
+    private final MarkerMac markerMac;
     private final Memory memory;
     private final UnsafeBuffer strides;
 
     private long end;
     private int lastEpoch;
     private int lastCrc;
+    /** Whether the log's last marker bears a code. Those of an earlier release's leader do not. */
+    private boolean markersHaveMacs;
 
-    public Recovery(Segments segments, Memory memory, long clusterId) {
+    public Recovery(Segments segments, Memory memory, long clusterId, MarkerMac markerMac) {
         this.segments = segments;
         this.geometry = segments.geometry();
         this.clusterId = clusterId;
+        this.markerMac = markerMac;
         this.memory = memory;
         this.strides = memory.allocate(Math.min(geometry.segmentBytes(), STRIDES_PER_READ * geometry.strideBytes()));
     }
 
-    /** Leaves the chain at the end of the log, all of which is durable. It changes no file; {@link #finish} must follow. */
+    /** Leaves the chain at the end of the log, all of which is durable. It changes no file, but to mend a torn
+     * block; {@link #finish} must follow. */
     public void run(TermBuffers terms, Chain chain, Listener listener) {
+        findEnd(terms, chain, listener);
+        if (mendLastBlock()) {
+            findEnd(terms, chain, listener);
+        }
+    }
+
+    private void findEnd(TermBuffers terms, Chain chain, Listener listener) {
         long newest = newestIntact(Long.MAX_VALUE);
         while (!attempt(newest, terms, chain, listener)) {
             newest = newestIntact(chain.position() - 1);
@@ -67,28 +80,92 @@ public final class Recovery {
         end = chain.position();
     }
 
+    /** Puts back what the {@link TailCopy} has beyond the break, if that joins the log. Of its two slots, the later log counts. */
+    private boolean mendLastBlock() {
+        long from = Math.max(end, segments.oldest());
+        UnsafeBuffer block = memory.allocate(segments.disk().blockBytes());
+        int best = -1;
+        int bestEpoch = 0;
+        long bestEnd = 0;
+        for (int slot = 0; slot < TailCopy.SLOTS; slot++) {
+            long copyEnd = TailCopy.read(segments.disk(), slot, block);
+            int epoch = overlay(block, from, copyEnd);
+            if (epoch > 0 && (epoch != bestEpoch ? epoch > bestEpoch : copyEnd > bestEnd)) {
+                best = slot;
+                bestEpoch = epoch;
+                bestEnd = copyEnd;
+            }
+        }
+        if (best < 0 || overlay(block, from, TailCopy.read(segments.disk(), best, block)) != bestEpoch) {
+            return false;
+        }
+        LOG.info(
+                "The log's last block is torn or damaged; positions {} to {} are put back from its copy",
+                from,
+                bestEnd);
+        long segment = geometry.segmentStart(from);
+        long start = bestEnd & -block.capacity();
+        try (Disk.File file = segments.disk().open(Segments.name(segment))) {
+            file.write(start - segment, strides, (int) (start - geometry.strideStart(from)), block.capacity());
+            file.sync();
+        }
+        return true;
+    }
+
+    /**
+     * Reads the stride in which the log breaks off, and lays the copy over what follows the break. Returns the last epoch if
+     * the log then reaches the copy's end, and otherwise 0. A file that has been cut short is left so.
+     */
+    private int overlay(UnsafeBuffer block, long from, long copyEnd) {
+        long stride = geometry.strideStart(from);
+        if (copyEnd <= from || copyEnd >= geometry.strideEnd(from)) {
+            return 0;
+        }
+        long start = copyEnd & -block.capacity();
+        long segment = geometry.segmentStart(from);
+        try (Disk.File file = segments.disk().open(Segments.name(segment))) {
+            if (file == null
+                    || read(file, stride - segment, geometry.strideBytes()) < start + block.capacity() - stride) {
+                return 0;
+            }
+        }
+        long first = Math.max(start, from);
+        strides.putBytes((int) (first - stride), block, (int) (first - start), (int) (copyEnd - first));
+        Chain probe = new Chain(geometry);
+        probe.startAt(from);
+        for (long at = from; at < copyEnd; at = probe.position()) {
+            if (probe.extend(strides, (int) (at - stride), copyEnd - at) != Chain.Link.JOINED
+                    || (at == end && lastEpoch != 0 && probe.batch().previousCrc() != lastCrc)) {
+                return 0;
+            }
+        }
+        return probe.batch().epoch();
+    }
+
     /**
      * Holds the log against what the disk says of it elsewhere. The writer syncs a segment before it starts the next, a seal
      * and the {@link CommitRecord} are made only of what is synced, and no truncation goes below a commit position. So
      * each of these shows damage: a record beyond the log's end, a seal of the segment that breaks off, and a later segment
      * that states a commit beyond the break. One that is stated in the same segment may be newer than the record. It may
-     * have been part of the write that was torn, but it is true all the same.
+     * have been part of the write that was torn, but it is true all the same. Seals and later segments show nothing
+     * against a log that is being {@linkplain Segments#givenUpBefore copied again}.
      */
     public Cut findCut(long history) {
         long from = Math.max(end, segments.oldest());
         long broken = geometry.segmentStart(from);
         CommitRecord record = segments.commitRecord();
         long statedCommit = record.position(history) > end ? record.position(history) : 0;
+        boolean isFirstCopy = broken >= segments.givenUpBefore();
         boolean isDamage = statedCommit > 0
                 || record.epoch(history) > lastEpoch
-                || segments.catalog(memory).get(broken) != null;
+                || (isFirstCopy && segments.catalog(memory).get(broken) != null);
         boolean hasRemains = false;
         Long segment = segments.atOrBefore(Long.MAX_VALUE);
         while (segment != null && segment >= broken) {
             long stated = statedCommit(segment, Math.max(from, segment), segment == broken);
             Long earlier = segments.atOrBefore(segment - 1);
             statedCommit = stated > end ? Math.max(statedCommit, stated) : statedCommit;
-            isDamage |= stated > end && segment > broken && earlier != null;
+            isDamage |= isFirstCopy && stated > end && segment > broken && earlier != null;
             hasRemains |= stated > 0;
             segment = earlier;
         }
@@ -121,6 +198,7 @@ public final class Recovery {
         terms.restartAt(segment);
         chain.startAt(segment);
         lastEpoch = 0;
+        markersHaveMacs = false;
         listener.onStart(segment);
         while (first >= 0 && load(segment, terms, chain, listener)) {
             segment += geometry.segmentBytes();
@@ -144,6 +222,7 @@ public final class Recovery {
                     lastEpoch = chain.batch().epoch();
                     lastCrc = chain.batch().crc();
                     listener.onBatch(chain.batch());
+                    noteMarkers(chain.batch().wrap(strides, offset));
                     offset = (int) (chain.position() - start);
                 }
                 terms.reserve(chain.position());
@@ -153,6 +232,12 @@ public final class Recovery {
                 }
             }
             return true;
+        }
+    }
+
+    private void noteMarkers(Batch batch) {
+        while (batch.nextFrame()) {
+            markersHaveMacs = batch.type() == Frame.MARKER ? markerMac.verifies(batch) : markersHaveMacs;
         }
     }
 
@@ -205,10 +290,11 @@ public final class Recovery {
     }
 
     /**
-     * Negative if there is no sound batch. A message may be made to look like one, so a header counts only at the stride's
-     * start, or if it holds its predecessor's checksum, which no publisher can foresee. With {@code mayScan}, one that
-     * follows a lost header is found by the position that it names. That could be a message, but a blocked election is
-     * better than a loss. Batches of an earlier epoch than the log's last are the remains of a tail that was given up.
+     * Negative if there is no sound batch. A message may be made to look like one, so a header is beyond doubt only at the
+     * stride's start, or if an unbroken line of headers leads to it. With {@code mayScan}, one that follows a lost header is
+     * found by the position that it names, and from there on only a marker with the right code is believed. In a log
+     * without codes all are, as a blocked election is better than a loss. Batches of an earlier epoch than the log's
+     * last are the remains of a tail that was given up.
      */
     private long statedInStride(long from, int bytes, boolean mayScan) {
         long stride = geometry.strideStart(from);
@@ -216,20 +302,22 @@ public final class Recovery {
         Batch batch = new Batch();
         long commit = -1;
         int previousCrc = lastCrc;
+        boolean needsMac = false;
         for (long at = from; at + Batch.HEADER_BYTES <= stride + bytes; ) {
             int offset = (int) (at - stride);
             batch.wrap(strides, offset);
             boolean isNamed = batch.position() == at
                     && batch.length() >= Batch.HEADER_BYTES
                     && batch.length() % Frame.ALIGNMENT == 0;
-            boolean isLinked = isNamed && (at == stride || batch.previousCrc() == previousCrc);
+            boolean isLinked = !needsMac && isNamed && (at == stride || batch.previousCrc() == previousCrc);
             if (!isLinked && !mayScan) {
                 break;
             }
+            needsMac |= !isLinked && markersHaveMacs;
             probe.startAt(at);
             boolean isSound = isNamed && probe.extend(strides, offset, bytes - offset) == Chain.Link.JOINED;
             if (isSound && batch.epoch() >= lastEpoch) {
-                commit = Math.max(commit, Math.min(statedBy(batch), at));
+                commit = Math.max(commit, Math.min(statedBy(batch, needsMac), at));
             }
             boolean steps = isSound || (isLinked && batch.end() <= stride + bytes);
             previousCrc = steps ? batch.crc() : previousCrc;
@@ -238,9 +326,12 @@ public final class Recovery {
         return commit;
     }
 
-    private static long statedBy(Batch batch) {
+    private long statedBy(Batch batch, boolean needsMac) {
         long commit = 0;
         while (batch.nextFrame()) {
+            if (needsMac && !(batch.type() == Frame.MARKER && markerMac.verifies(batch))) {
+                continue;
+            }
             commit = switch (batch.type()) {
                 case Frame.MARKER -> Math.max(commit, batch.seq());
                 case Frame.CHECKPOINT -> Math.max(commit, Checkpoint.commit(batch.buffer(), batch.payloadOffset()));

@@ -171,6 +171,29 @@ class RecoveryTest {
         }
     }
 
+    /** A marker without a code, in a log whose markers have them, is a message that was made to look like one. */
+    @ParameterizedTest
+    @CsvSource({"true,true,true", "false,false,true", "false,true,true", "true,false,false"})
+    void markerBeyondALostHeaderNeedsACodeIfTheLogsLastHasOne(boolean lastHasOne, boolean hasOne, boolean counts)
+            throws IOException {
+        long commit;
+        long damaged;
+        try (Archive archive = new Archive(folder)) {
+            archive.markersHaveMacs = lastHasOne;
+            archive.appendMarker();
+            damaged = archive.append();
+            archive.commitUntil(10_000);
+            commit = archive.end();
+            archive.markersHaveMacs = hasOne;
+            archive.appendMarker();
+        }
+        Archive.flipBit(file(0), damaged + 9);
+
+        try (Archive archive = new Archive(folder)) {
+            assertThat(archive.cut.statedCommit()).isEqualTo(counts ? commit : 0);
+        }
+    }
+
     @Test
     void whatAnEarlierEpochLeftBeyondALogThatHasGoneOnIsNoEvidence() throws IOException {
         commitAndLose(12288, 20480, Archive::appendMarker);
@@ -217,6 +240,29 @@ class RecoveryTest {
 
         try (Archive archive = new Archive(folder)) {
             assertThat(archive.cut).isEqualTo(Cut.NONE);
+        }
+    }
+
+    /** The first write of the fresh copy is torn, and a marker in it lands. The next process prepares a file for position 0. */
+    @Test
+    void tornStartOfAFreshCopyIsNoDamageAtTheSecondStartEither() throws IOException {
+        try (Archive archive = new Archive(folder)) {
+            archive.commitUntil(4L * SEGMENT + 5000);
+            archive.appendMarker();
+        }
+        byte[] torn = Files.readAllBytes(file(4L * SEGMENT));
+        Arrays.fill(torn, 512, 1024, (byte) 0);
+        try (Archive archive = new Archive(folder)) {
+            archive.segments.reset(4L * SEGMENT);
+        }
+        Files.write(file(4L * SEGMENT), torn);
+
+        for (int start = 0; start < 2; start++) {
+            try (Archive archive = new Archive(folder)) {
+                assertThat(archive.end()).isZero();
+                assertThat(archive.cut.isDamage()).isFalse();
+                archive.segments.openOrCreate(0).close();
+            }
         }
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.archive.CommitRecord;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.TailCopy;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.Batch;
@@ -97,7 +98,6 @@ class DiskEvidenceTest extends LossScenario {
 
     /** The block is what a torn write into a new file leaves of a message whose bytes were made to look like a batch. No message lies at a stride's start. */
     @Test
-    @KnownIssue("loss-3")
     void falseBatchBeyondTheLogsEndBlocksNoElection() {
         beginNearTheStartOfASegment();
         cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
@@ -111,6 +111,56 @@ class DiskEvidenceTest extends LossScenario {
 
         cluster.sites.forEach(site -> site.start());
 
+        cluster.awaitHealthy();
+    }
+
+    /** The record of the commit and the copy of the last block are gone, so only the leader's marker shows what the damage hides. */
+    @Test
+    void trueMarkerBeyondALostHeaderWithholdsTheVote() {
+        beginNearTheStartOfASegment();
+        site(2).kill();
+        long first = writer.publish(1).acknowledged.lastKey();
+        cluster.world.runFor(SECOND / 10);
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        site(0).wipe();
+        site(1).drive.folder().lose(CommitRecord.FILE);
+        site(1).drive.folder().lose(TailCopy.FILE);
+        int header = (int) (first % SEGMENT_BYTES) - Batch.HEADER_BYTES;
+        site(1).drive.folder().overwrite(segmentOf(first), header, new byte[Batch.HEADER_BYTES]);
+
+        cluster.sites.forEach(Site::start);
+
+        cluster.requireNoLeaderForAWhile();
+        assertThat(count(site(1), Counter.CUT_OFF_BYTES)).isPositive();
+    }
+
+    /** Node 2 has seals of the log that it set aside, and restarts twice before it has copied anything. */
+    @Test
+    void nodeThatSetItsLogAsideStillHelpsToElectBesideAWipedOne() {
+        cluster = new Disaster(1, 3, false, SECOND);
+        writer = cluster.writer(1).publish(200);
+        cluster.world.runFor(SECOND / 10);
+        site(2).kill();
+        writer.publish(200);
+        cluster.world.runFor(5 * SECOND);
+        writer.publish(200);
+        cluster.await("the start has expired", () -> site(0).state().oldest() > 6L * SEGMENT_BYTES);
+        site(2).drive.delayWritesBy(SECOND / 50);
+        site(2).start();
+        cluster.await(
+                "the log is set aside",
+                () -> site(2).drive.folder().names().stream().anyMatch(name -> name.endsWith(".aside")));
+        cluster.sites.forEach(site -> site.host.losePower());
+        site(2).drive.delayWritesBy(0);
+        site(1).wipe();
+
+        site(2).start();
+        site(2).start();
+
+        assertThat(site(2).state().durable()).isZero();
+        assertThat(site(2).state().disk()).isEqualTo(DiskState.INTACT);
+        site(0).start();
+        site(1).start();
         cluster.awaitHealthy();
     }
 
@@ -226,6 +276,23 @@ class DiskEvidenceTest extends LossScenario {
         cluster.sites.forEach(Site::start);
 
         requireEverythingAcknowledged();
+    }
+
+    /** Node 1 alone has what node 0 has lost, and is down. */
+    @Test
+    @KnownIssue("loss-22")
+    void oldCopyThatIsVouchedForOnARebootedHostMakesNoMajority() {
+        begin(1, false);
+        site(2).kill();
+        Folder old = site(0).backUp();
+        writer.publish(10);
+        site(1).kill();
+        site(0).comeBackWith(old);
+
+        site(0).start(cluster.cluster, StartMode.TRUST_DISK);
+        site(2).start();
+
+        cluster.requireNoLeaderForAWhile();
     }
 
     @Test

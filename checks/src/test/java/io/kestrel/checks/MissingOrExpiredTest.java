@@ -128,6 +128,7 @@ class MissingOrExpiredTest {
                 .orElseThrow();
         follower.kill();
         acknowledged = cluster.writer(2).publish(300).acknowledged;
+        Reader during = cluster.new Reader(cluster.outside, From.START, feeds(0, 1, 2));
         // Otherwise expiry may overtake the reader, which is then rightly told so. Two of the 12 files are at or past
         // the end.
         cluster.await(
@@ -137,6 +138,11 @@ class MissingOrExpiredTest {
                         .allMatch(site -> site.state().oldest() > site.state().durable() - 11L * SEGMENT));
 
         assertThat(read(From.START, feeds(0, 1, 2)).error).isNull();
+        // Expiry may overtake a reader that began meanwhile, which is then told so.
+        if (during.awaitOrError(acknowledged.lastKey()).error != null) {
+            assertThat(during.error).contains("expired").doesNotContain("missing");
+            assertThat(during.delivered).isNotEmpty();
+        }
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
+import io.kestrel.log.MarkerMac;
 import io.kestrel.log.TermBuffers;
 import org.agrona.concurrent.NanoClock;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ final class Replica {
     final Chain chain;
     final Ledger ledger;
     final InheritedAge inheritedAge;
+    final MarkerMac markerMac;
 
     private final NanoClock clock;
     private final Storage storage;
@@ -63,6 +65,7 @@ final class Replica {
         this.chain = storage.chain;
         this.ledger = storage.ledger;
         this.inheritedAge = new InheritedAge(chain.position(), chain.timeNs(), clock.nanoTime());
+        this.markerMac = storage.markerMac;
         this.clock = clock;
         this.storage = storage;
         this.writer = writer;

@@ -26,6 +26,7 @@ import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
+import io.kestrel.log.MarkerMac;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.storage.DiskScheduler;
@@ -54,6 +55,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     final DiskScheduler scheduler;
     final Chain chain;
     final Ledger ledger;
+    final MarkerMac markerMac;
     /** Null without a cold tier. */
     final HistoryStore store;
 
@@ -87,6 +89,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         this.witness = new Witness(memory, node.cluster().id(), node.id());
         this.chain = new Chain(node.geometry());
         this.ledger = new Ledger(node.cluster().id(), node.geometry());
+        this.markerMac = new AesMarkerMac(node);
         this.guard = coldStore == null ? null : new GuardedStore(node, coldStore, disk, segments, this::history);
         this.store = coldStore == null ? null : new HistoryStore(guard, node.geometry(), memory, this::history);
         this.stream = new SharedStream(memory, node.settings(), node.cluster().feedAddress(node.id()));
@@ -169,6 +172,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     void eraseSealsFrom(long position) {
         sealsErasedFrom = node.geometry().segmentStart(position);
         segments.catalog(node.host().memory()).eraseFrom(sealsErasedFrom);
+        segments.forgetGivenUpFrom(sealsErasedFrom);
     }
 
     /** For any thread: where the seals were last erased. */
@@ -291,7 +295,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     private Recovery recover() {
         try {
             Recovery recovery =
-                    new Recovery(segments, node.host().memory(), node.cluster().id());
+                    new Recovery(segments, node.host().memory(), node.cluster().id(), markerMac);
             recovery.run(terms, chain, this);
             return recovery;
         } catch (Recovery.ForeignData e) {
