@@ -106,8 +106,30 @@ class FencingTest {
         second.mend();
         rig.world.runFor(3 * SECOND);
 
+        assertThat(failed.mayFence()).isFalse();
         assertThat(first.publish(live, "one")).isInstanceOf(Outcome.Sequenced.class);
         assertThat(second.publish(failed, "two")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void openingThatTimesOutWithItsFenceInTheLogKnowsThatItMayHaveFenced(boolean leaderChanges) {
+        Caller live = first.awaitOpen(first.client.gateway(1));
+        int leader = rig.leader();
+        rig.drives.forEach(drive -> drive.slowBy(5 * MS));
+        Caller failed = second.client.gateway(1);
+        rig.await("its fence is in", () -> rig.nodes[leader].counters().get(Counter.FENCES) == 2);
+        IntStream.range(0, Rig.NODES).forEach(second::deafenTo);
+        rig.world.runFor(2 * SECOND);
+        if (leaderChanges) {
+            rig.programs[leader].kill();
+            IntStream.range(0, Rig.NODES).forEach(second::hear);
+            rig.world.runFor(2 * SECOND);
+        }
+
+        assertThat(failed.hasOpened()).isFalse();
+        assertThat(failed.mayFence()).isTrue();
+        assertThat(first.publish(live, "one")).isEqualTo(new Outcome.Unknown(1, Failure.FENCED.reason()));
     }
 
     @Test

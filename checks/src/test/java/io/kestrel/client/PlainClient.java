@@ -34,6 +34,10 @@ public final class PlainClient {
             return dispatch.hasOpened();
         }
 
+        public boolean mayFence() {
+            return dispatch.mayFence();
+        }
+
         public long lastSequenced() {
             return dispatch.lastSequenced();
         }

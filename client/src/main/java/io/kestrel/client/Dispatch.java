@@ -50,6 +50,10 @@ final class Dispatch implements Publisher.Listener {
         return hasOpened;
     }
 
+    boolean mayFence() {
+        return opening.mayFence();
+    }
+
     long lastSequenced() {
         return lastSequenced;
     }

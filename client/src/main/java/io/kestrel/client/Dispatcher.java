@@ -119,6 +119,9 @@ final class Dispatcher implements Worker {
             Rejection claimed = timedOut ? rejection : null;
             String reason = timedOut ? Objects.requireNonNullElse(cause, obstacle) : obstacle;
             String message = "Cannot publish as client " + dispatch.client + ": " + reason + ".";
+            if (dispatch.mayFence()) {
+                throw new UnsettledOpeningException(message + " Whoever had the client ID may have been fenced.");
+            }
             throw claimed == null ? new KestrelException(message) : new TurnedAwayException(message, claimed);
         }
     }

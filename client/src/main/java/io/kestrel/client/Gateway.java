@@ -39,7 +39,8 @@ public final class Gateway {
      * The highest number known to be in the stream, an earlier process's included; 0 for a new client. A restarted
      * gateway resumes after it. The first call waits for the cluster.
      *
-     * @throws KestrelException if the cluster does not confirm this gateway within the timeout
+     * @throws KestrelException if the cluster does not confirm this gateway within the timeout. It has then displaced nobody, unless
+     *     that is an {@link UnsettledOpeningException}.
      */
     public long lastSequenced() {
         dispatcher.awaitOpen(dispatch);

@@ -1,7 +1,9 @@
 package io.kestrel.client;
 
 import io.kestrel.log.Ring;
+import io.kestrel.transport.Answer;
 import io.kestrel.transport.Open;
+import io.kestrel.transport.Request;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -30,6 +32,10 @@ final class Opening {
     String obstacle;
 
     private long askedNs;
+    /** A fence that another leader appended for it may be in the stream. */
+    private boolean mayHaveWon;
+    /** Set before a request with a ticket leaves. A ticket is void by the deadline, so whoever finds it false then may rely on it. */
+    private volatile boolean mayFence;
 
     Opening(long beganNs, long firstSeq, int resumeCode) {
         this.beganNs = beganNs;
@@ -54,7 +60,27 @@ final class Opening {
         return resumeCode != ANEW && generation == 0;
     }
 
+    /** For any thread: whether a request of its has taken the ID from another, or may yet, for all that it knows. */
+    boolean mayFence() {
+        return mayFence;
+    }
+
+    /**
+     * A request can win only the generation in its ticket, so one that was resent may have won if that has moved on. If a newer
+     * publisher has the ID, it no longer matters.
+     */
+    void onAnswer(Answer kind, long ticket, long value, boolean wasResent) {
+        mayHaveWon |= kind == Answer.RACED
+                && wasResent
+                && ticket != Open.NO_TICKET
+                && Open.generation(value) != Open.generation(ticket);
+        mayFence = kind == Answer.OPENED || (mayHaveWon && kind != Answer.FENCED);
+    }
+
     void putTerms(Ring ring, long request, boolean usesReserve, long nowNs) {
+        if (Request.seq(ring, request) != Open.NO_TICKET) {
+            mayFence = true;
+        }
         int options = (resumes() ? Open.RESUMES : 0) | (usesReserve ? Open.USES_RESERVE : 0);
         long ticketNs = TICKET_NS + (isAsking ? 2 * (nowNs - askedNs) : 0);
         Open.putTerms(

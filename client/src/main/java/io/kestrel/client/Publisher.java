@@ -8,7 +8,10 @@ import org.agrona.DirectBuffer;
  *
  * <pre>{@code
  * Publisher orders = connection.publisher(12, listener);
- * while (orders.offer(buffer, 0, length) != Publisher.Offer.ACCEPTED) {
+ * for (Publisher.Offer offer; (offer = orders.offer(buffer, 0, length)) != Publisher.Offer.ACCEPTED; ) {
+ *     if (offer == Publisher.Offer.ENDED) {
+ *         throw new IllegalStateException("This publisher is " + orders.state()); // fenced, for one
+ *     }
  *     connection.poll(); // opening, or back-pressured
  * }
  * }</pre>

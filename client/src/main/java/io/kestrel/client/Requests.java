@@ -327,13 +327,16 @@ final class Requests {
 
     private void settleOpen(long at, Answer kind, long value) {
         Publisher publisher = publishers.get(outbox.owner(at));
-        int generation = Open.generation(Request.seq(ring, at)) + 1;
+        long ticket = Request.seq(ring, at);
+        int generation = Open.generation(ticket) + 1;
+        boolean wasResent = !outbox.firstWasSentOnce();
         boolean onlyAsked = Open.has(ring, at, Open.ONLY_ASKS);
         outbox.removeFirst();
         if (onlyAsked) {
             publisher.onAsked(kind == Answer.FENCED);
             return;
         }
+        publisher.opening.onAnswer(kind, ticket, value, wasResent);
         if (kind == Answer.RACED && !publisher.twin && mayStillHold(publisher, value)) {
             // Its fence has survived, or there has been another since.
             publisher.onNotOpened(Publisher.State.FENCED, null);

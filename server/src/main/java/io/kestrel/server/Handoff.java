@@ -15,12 +15,14 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The pipe between one lane and the sequencer. The lane writes {@link Envelope}s. The sequencer writes replies, each an
- * {@link Answer} with its <i>hold</i>: the position that must be committed before it may leave.
+ * {@link Answer} with its <i>hold</i>: the position that must be committed before it may leave. A denial has the time of its
+ * ruling as well.
  */
 final class Handoff {
     private static final int ANSWER = 16;
     private static final int HOLD = ANSWER + Answer.BYTES;
-    static final int REPLY_BYTES = HOLD + Long.BYTES;
+    private static final int RULED_NS = HOLD + Long.BYTES;
+    static final int REPLY_BYTES = RULED_NS + Long.BYTES;
 
     /** In the slot's place in a reply that is {@link Answer#TAKEN_OVER}. */
     static final int EVERY_SLOT = -1;
@@ -80,8 +82,20 @@ final class Handoff {
         return reply + ANSWER;
     }
 
-    static long hold(Ring ring, long reply) {
-        return ring.getLong(reply + HOLD);
+    /**
+     * A denial also waits until a majority has followed this leader since the ruling, as a read does with Raft's read index.
+     * The commit of anything that was appended later shows that too, so no acknowledgment waits behind a denial.
+     */
+    static boolean mayLeave(Ring ring, long reply, long commit, long confirmedNs) {
+        long hold = ring.getLong(reply + HOLD);
+        return hold < commit
+                || (hold == commit
+                        && (!Answer.kind(ring, answer(reply)).isDenial()
+                                || ring.getLong(reply + RULED_NS) < confirmedNs));
+    }
+
+    static void putRuledNs(Ring ring, long reply, long nowNs) {
+        ring.putLong(reply + RULED_NS, nowNs);
     }
 
     static void putHold(Ring ring, long reply, long hold) {

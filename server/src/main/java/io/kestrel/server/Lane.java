@@ -224,7 +224,7 @@ final class Lane implements Worker, AutoCloseable {
         for (int left = pipe.readable(); left > 0; left -= Handoff.REPLY_BYTES, released++) {
             long reply = pipe.consumed();
             if (reign != null && Envelope.epoch(replies, reply) == reign.epoch) {
-                if (Handoff.hold(replies, reply) > commit) {
+                if (!Handoff.mayLeave(replies, reply, commit, reign.confirmedNs())) {
                     break;
                 }
                 int slot = Envelope.slot(replies, reply);

@@ -242,6 +242,7 @@ final class Leader {
                 replicator.network().wake();
             }
         }
+        confirmDenials(nowNs);
         handover.poll(nowNs);
         if (nowNs >= heartbeatDueNs) {
             beat(nowNs);
@@ -252,6 +253,17 @@ final class Leader {
 
     long dueNs() {
         return heartbeatDueNs;
+    }
+
+    /** A denial waits for a majority's answers to a heartbeat that is later than its ruling. */
+    private void confirmDenials(long nowNs) {
+        long deniedNs = sequencer.unconfirmedDenialNs();
+        if (deniedNs != Long.MIN_VALUE) {
+            sequencer.onConfirmed(confirmedNs(nowNs));
+            if (heartbeatNs <= deniedNs) {
+                seekConfirmation();
+            }
+        }
     }
 
     /** Any subscriber can ask for these markers, so they are rare, and take little of the room that is kept for the node's own. */

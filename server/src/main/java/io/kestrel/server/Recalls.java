@@ -15,7 +15,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Has retries that are too old for memory looked up by the {@link ArchiveReader}, or else by {@link PeerRecalls}, and remembers the latest answers. It belongs
- * to the core's thread and is asked over and over, so it allocates only to start a search.
+ * to the core's thread and is asked over and over, so it allocates only to start a search. Turns go to sessions and not to client IDs, as
+ * each twin of an ID lags by a distance of its own.
  */
 final class Recalls {
     private static final int MAX_KEPT = 256;
@@ -29,9 +30,11 @@ final class Recalls {
     private static final long ASK_AGAIN_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** @param coldThrough once it has gone to the cold tier, the client's last number that is only there */
-    private record Search(int client, AtomicLong coldThrough, ReadRequest<Recall> lookup, int forgotten) {}
+    private record Search(
+            int session, int client, long seq, AtomicLong coldThrough, ReadRequest<Recall> lookup, int forgotten) {}
 
-    private record PeerSearch(int client, long seq, long askedNs, CompletableFuture<Recall> result, int forgotten) {}
+    private record PeerSearch(
+            int session, int client, long seq, long askedNs, CompletableFuture<Recall> result, int forgotten) {}
 
     private final ArchiveReader archive;
     private final PeerRecalls peers;
@@ -76,27 +79,27 @@ final class Recalls {
      * Null if the answer is not at hand; the caller asks again later. A client that retries one number after another, as a
      * twin that lags does, has its next run read ahead, up to its {@code lastSeq}.
      */
-    Recall find(long keyId, int client, long seq, long lastSeq, long nowNs) {
+    Recall find(long keyId, int session, int client, long seq, long lastSeq, long nowNs) {
         keepFinished(nowNs);
         Recall recall = keptFor(client, seq, nowNs);
         if (recall == null) {
-            want(keyId, client, seq, nowNs);
+            want(keyId, session, client, seq, nowNs);
             return null;
         }
         recall.unclaimedUntilNs = Long.MIN_VALUE;
         if (!recall.isFollowed && recall.hasRunUpTo(seq)) {
             recall.isFollowed = true;
             if (recall.nextSeq() <= lastSeq && keptFor(client, recall.nextSeq(), nowNs) == null) {
-                want(keyId, client, recall.nextSeq(), nowNs);
+                want(keyId, session, client, recall.nextSeq(), nowNs);
             }
         }
         return recall;
     }
 
     /** For a number that the recall lacks, though it is past {@code expiredEnd}: whether it is too soon to call it missing. */
-    boolean awaitsPeers(Recall recall, long keyId, int client, long seq, long expiredEnd, long nowNs) {
+    boolean awaitsPeers(Recall recall, long keyId, int session, int client, long seq, long expiredEnd, long nowNs) {
         if (recall.staleNs == Long.MAX_VALUE && nowNs >= peersFailedUntilNs) {
-            wantFromPeers(keyId, client, seq, nowNs);
+            wantFromPeers(keyId, session, client, seq, nowNs);
             return atPeers == null || nowNs - atPeers.askedNs < SLOW_PEERS_NS;
         }
         // One wait for all, as each holds up a whole connection.
@@ -123,30 +126,35 @@ final class Recalls {
         return null;
     }
 
-    private void want(long keyId, int client, long seq, long nowNs) {
-        waiting.onAsked(keyId, client, seq, !isPending(client, seq), nowNs);
+    private void want(long keyId, int session, int client, long seq, long nowNs) {
+        waiting.onAsked(keyId, session, client, seq, !isPending(session, client, seq), nowNs);
         while (!waiting.isEmpty() && pendingOnDisk() < MAX_PENDING && hasRoomForAnother(nowNs)) {
             int next = waiting.next(nowNs);
             if (next == Waiters.NOBODY) {
                 return;
             }
             counters.increment(Counter.ARCHIVE_LOOKUPS);
+            int nextClient = waiting.client();
             long nextSeq = waiting.seq();
-            Recall.Last before = lastBefore(next, nextSeq);
+            Recall.Last before = lastBefore(nextClient, nextSeq);
             AtomicLong coldThrough = new AtomicLong();
             ReadRequest<Recall> lookup = archive.lookUp(
-                    context -> search(context, next, nextSeq, before, coldThrough), Recall.NOTHING, null);
-            pending.add(new Search(next, coldThrough, lookup, forgotten));
+                    context -> search(context, nextClient, nextSeq, before, coldThrough), Recall.NOTHING, null);
+            pending.add(new Search(next, nextClient, nextSeq, coldThrough, lookup, forgotten));
         }
     }
 
-    private void wantFromPeers(long keyId, int client, long seq, long nowNs) {
-        waitingForPeers.onAsked(keyId, client, seq, atPeers == null || atPeers.client != client, nowNs);
+    private void wantFromPeers(long keyId, int session, int client, long seq, long nowNs) {
+        boolean isUnderWay =
+                atPeers != null && atPeers.client == client && (atPeers.session == session || atPeers.seq == seq);
+        waitingForPeers.onAsked(keyId, session, client, seq, !isUnderWay, nowNs);
         int next = atPeers == null ? waitingForPeers.next(nowNs) : Waiters.NOBODY;
         if (next != Waiters.NOBODY) {
+            int nextClient = waitingForPeers.client();
             long nextSeq = waitingForPeers.seq();
-            CompletableFuture<Recall> result = peers.search(next, nextSeq, lastBefore(next, nextSeq), archive.oldest());
-            atPeers = new PeerSearch(next, nextSeq, nowNs, result, forgotten);
+            CompletableFuture<Recall> result =
+                    peers.search(nextClient, nextSeq, lastBefore(nextClient, nextSeq), archive.oldest());
+            atPeers = new PeerSearch(next, nextClient, nextSeq, nowNs, result, forgotten);
         }
     }
 
@@ -197,7 +205,7 @@ final class Recalls {
                 Search done = pending.remove(i);
                 Recall found = done.lookup.result();
                 if (found.keptBytes() > 0 && !found.readOn()) {
-                    found.unclaimedUntilNs = waiting.goneNs(done.client);
+                    found.unclaimedUntilNs = waiting.goneNs(done.session);
                 }
                 keep(found, done.forgotten);
             } else {
@@ -224,10 +232,11 @@ final class Recalls {
     }
 
     /** A search that waits for the cold tier, as it may for good, does not stand in for one of the disk. */
-    private boolean isPending(int client, long seq) {
+    private boolean isPending(int session, int client, long seq) {
         for (int i = 0; i < pending.size(); i++) {
             Search search = pending.get(i);
             if (search.client == client
+                    && (search.session == session || search.seq == seq)
                     && search.forgotten == forgotten
                     && (!search.lookup.isCold() || seq <= search.coldThrough.get())) {
                 return true;

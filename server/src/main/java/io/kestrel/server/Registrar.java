@@ -23,7 +23,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Rules on one request at a time, and appends what it accepts. It answers from the log as it stands, uncommitted tail
- * included, so no answer may leave until that tail is committed.
+ * included, so no answer may leave until that tail is committed, and no denial until this node is known to have led then.
  */
 final class Registrar {
     private static final int MAX_TURNED_AWAY = 4096;
@@ -129,7 +129,7 @@ final class Registrar {
     }
 
     /** Rules on the request at that place, and sets {@link #value}. */
-    Answer answer(Ring in, long at, int payloadBytes, long keyId) {
+    Answer answer(Ring in, long at, int payloadBytes, long keyId, int session) {
         int type = Request.type(in, at);
         int id = Request.client(in, at);
         long seq = Request.seq(in, at);
@@ -146,7 +146,7 @@ final class Registrar {
         }
         if (seq != client.lastSeq() + 1) {
             value = client.lastSeq();
-            return seq > client.lastSeq() ? Answer.GAP : retry(client, id, seq, keyId, in, at);
+            return seq > client.lastSeq() ? Answer.GAP : retry(client, id, seq, keyId, session, in, at);
         }
         // The copy before a repeat was turned down, and its client may have promised to resend that one.
         if (appender.position() >= roomEnd || Request.isRepeat(in, at)) {
@@ -163,18 +163,18 @@ final class Registrar {
         return Answer.SEQUENCED;
     }
 
-    private Answer retry(Client client, int id, long seq, long keyId, Ring in, long at) {
+    private Answer retry(Client client, int id, long seq, long keyId, int session, Ring in, long at) {
         DirectBuffer first = terms;
         value = client.positionOf(seq);
         int offset = buffers.ring().offset(value);
         long twin = client.twinOf(seq);
         if (value < buffers.floor()) {
-            Recall recall = recalls.find(keyId, id, seq, client.lastSeq(), nowNs);
+            Recall recall = recalls.find(keyId, session, id, seq, client.lastSeq(), nowNs);
             long expiredEnd = recall != null && recall.lacks(seq) ? recalls.expiredEnd() : 0;
             boolean isMissing = recall != null && recall.lacks(seq) && recall.oldest() > expiredEnd;
             if (recall == null
                     || expiredEnd < 0
-                    || (isMissing && recalls.awaitsPeers(recall, keyId, id, seq, expiredEnd, nowNs))) {
+                    || (isMissing && recalls.awaitsPeers(recall, keyId, session, id, seq, expiredEnd, nowNs))) {
                 value = client.lastSeq();
                 return Answer.AGAIN;
             }

@@ -12,6 +12,8 @@ final class Reign {
     // Each on a cache line of its own: the end moves far more often than the lanes need to hear of.
     private static final int END = 16;
     private static final int COMMIT = 32;
+    /** Beside the commit position, as the lanes read both. */
+    private static final int CONFIRMED_NS = 33;
 
     final int epoch;
     final History history;
@@ -26,6 +28,7 @@ final class Reign {
         this.epoch = epoch;
         positions.set(END, end);
         positions.set(COMMIT, -1);
+        positions.set(CONFIRMED_NS, Long.MIN_VALUE);
     }
 
     long end() {
@@ -35,6 +38,15 @@ final class Reign {
     /** Negative until this epoch's marker is committed. */
     long commit() {
         return positions.get(COMMIT);
+    }
+
+    /** A majority still followed at or after this time. It is kept up only while a denial waits for that. */
+    long confirmedNs() {
+        return positions.get(CONFIRMED_NS);
+    }
+
+    void onConfirmed(long confirmedNs) {
+        positions.setRelease(CONFIRMED_NS, confirmedNs);
     }
 
     void onAppended(long end) {

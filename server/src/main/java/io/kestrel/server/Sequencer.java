@@ -87,6 +87,8 @@ final class Sequencer {
     private Bottleneck heldBy = Bottleneck.NONE;
     private long heldUntilNs = Long.MIN_VALUE;
     private int firstLane;
+    private long batchNs;
+    private long deniedNs = Long.MIN_VALUE;
 
     @SuppressWarnings("UnusedVariable")
     private int prefetched;
@@ -160,6 +162,7 @@ final class Sequencer {
         if (replica.commit() >= restateAt && !appendMarker()) {
             return 0;
         }
+        batchNs = nowNs;
         long before = replica.end();
         long limit = Math.min(bufferLimit(), replica.commit() + maxUncommittedBytes);
         long roomLimit = registrar.beginBatch(nowNs);
@@ -221,6 +224,21 @@ final class Sequencer {
         for (int lane = 0; lane < handoffs.length; lane++) {
             if (holds[lane] > previousCommit) {
                 handoffs[lane].laneNetwork.wake();
+            }
+        }
+    }
+
+    /** When the last denial was ruled, or {@link Long#MIN_VALUE} if a majority has followed since. */
+    long unconfirmedDenialNs() {
+        return deniedNs < reign.confirmedNs() ? Long.MIN_VALUE : deniedNs;
+    }
+
+    /** Wakes the lanes, which may hold denials. */
+    void onConfirmed(long confirmedNs) {
+        if (confirmedNs > reign.confirmedNs()) {
+            reign.onConfirmed(confirmedNs);
+            for (Handoff handoff : handoffs) {
+                handoff.laneNetwork.wake();
             }
         }
     }
@@ -357,7 +375,7 @@ final class Sequencer {
         if (repliesEnd > replyLimits[lane]) {
             return false;
         }
-        if (answerRequests(pipe, in, envelope) == Answer.AGAIN) {
+        if (answerRequests(lane, in, envelope) == Answer.AGAIN) {
             voided[lane].put(Envelope.slot(in, envelope), Envelope.ticket(in, envelope));
         }
         holds[lane] = appender.position();
@@ -369,7 +387,8 @@ final class Sequencer {
      * Adjacent frames share one reply, and so do equal refusals. Returns the last answer. It stops at {@link Answer#AGAIN}, because whatever it
      * sequenced after that would come back as a duplicate, which under load might need the archive in its turn.
      */
-    private Answer answerRequests(Pipe pipe, Ring in, long envelope) {
+    private Answer answerRequests(int lane, Ring in, long envelope) {
+        int session = Envelope.slot(in, envelope) * handoffs.length + lane;
         long end = envelope + Envelope.bytes(in, envelope);
         Answer run = null;
         long runValue = 0;
@@ -378,10 +397,10 @@ final class Sequencer {
         long at = envelope + Envelope.HEADER_BYTES;
         while (at < end && run != Answer.AGAIN && !(run == Answer.DONE && isRevoked(in, envelope))) {
             int payloadBytes = Request.payloadBytes(in, at);
-            Answer answer = registrar.answer(in, at, payloadBytes, Envelope.keyId(in, envelope));
+            Answer answer = registrar.answer(in, at, payloadBytes, Envelope.keyId(in, envelope), session);
             long value = registrar.value();
             if (answer != run || value != runEnd || !mayShareReply(answer)) {
-                reply(pipe, in, envelope, run, count, runValue);
+                reply(lane, in, envelope, run, count, runValue);
                 run = answer;
                 runValue = value;
                 count = 0;
@@ -390,7 +409,7 @@ final class Sequencer {
             runEnd = answer.isPositioned() ? value + Frame.bytes(payloadBytes) : value;
             at += Request.bytes(payloadBytes);
         }
-        reply(pipe, in, envelope, run, count, runValue);
+        reply(lane, in, envelope, run, count, runValue);
         return run;
     }
 
@@ -402,8 +421,9 @@ final class Sequencer {
         return ledger.isRevoked(Envelope.keyId(in, envelope));
     }
 
-    private void reply(Pipe pipe, Ring in, long envelope, Answer answer, int count, long answerValue) {
+    private void reply(int lane, Ring in, long envelope, Answer answer, int count, long answerValue) {
         if (count > 0) {
+            Pipe pipe = handoffs[lane].sequencer;
             long at = pipe.written();
             Envelope.putAddress(pipe.out(), at, Envelope.slot(in, envelope), Envelope.ticket(in, envelope), epoch);
             answer.put(
@@ -412,6 +432,10 @@ final class Sequencer {
                     count,
                     answer.isPositioned() ? history.positionOf(answerValue) : answerValue);
             Handoff.putHold(pipe.out(), at, appender.position());
+            if (answer.isDenial()) {
+                Handoff.putRuledNs(pipe.out(), at, batchNs);
+                deniedNs = batchNs;
+            }
             pipe.write(Handoff.REPLY_BYTES);
         }
     }

@@ -4,6 +4,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.TurnedAwayException;
+import io.kestrel.client.UnsettledOpeningException;
 import io.kestrel.client.Via;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Key;
@@ -201,6 +202,10 @@ public final class SoupServer implements AutoCloseable {
                 new Conversation(link, service)
                         .run()
                         .ifPresent(error -> LOG.info("Ended the session of {} at {}: {}", login.user(), link, error));
+            } catch (UnsettledOpeningException e) {
+                // Login Rejected would say that nobody has been fenced.
+                link.send(Link.DEBUG, "unknown " + login.next() + ": " + e.getMessage());
+                link.finishSending();
             } catch (KestrelException e) {
                 boolean revoked = e instanceof TurnedAwayException away && away.rejection() == Rejection.REVOKED;
                 reject(link, revoked ? NOT_AUTHORIZED : SESSION_NOT_AVAILABLE, e.getMessage());

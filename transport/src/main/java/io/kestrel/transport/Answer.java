@@ -71,6 +71,11 @@ public enum Answer {
         return this == SEQUENCED || this == DUPLICATE || this == OWN_COPY;
     }
 
+    /** Whether it rests on what the log lacks, which only a leader that has not been replaced can know. */
+    public boolean isDenial() {
+        return this == GAP || this == FULL || this == FENCED || this == TABLE_FULL;
+    }
+
     public void put(Ring ring, long at, int count, long value) {
         ring.putInt(at, ordinal());
         ring.putInt(at + 4, count);
