@@ -59,6 +59,7 @@ public final class PlainClient {
         }
     }
 
+    private final Host host;
     private final Dispatcher dispatcher;
 
     public PlainClient(Program program, Cluster cluster, Key key, long timeoutNs) {
@@ -66,23 +67,28 @@ public final class PlainClient {
     }
 
     public PlainClient(Program program, Host host, Cluster cluster, Key key, Kestrel.Options options) {
+        this.host = host;
         dispatcher = new Dispatcher(host, cluster, key, options, new HashSet<>());
         program.run(dispatcher);
     }
 
     public Caller gateway(int client) {
-        return new Caller(dispatcher.open(client, false, 0, Opening.ANEW));
+        return open(client, false, 0, Opening.ANEW);
     }
 
     public Caller gateway(int client, long firstSeq) {
-        return new Caller(dispatcher.open(client, false, firstSeq, Opening.ANEW));
+        return open(client, false, firstSeq, Opening.ANEW);
     }
 
     public Caller resume(Caller earlier) {
-        return new Caller(dispatcher.open(earlier.dispatch.client, false, 0, earlier.dispatch.resumeCode()));
+        return open(earlier.dispatch.client, false, 0, earlier.dispatch.resumeCode());
     }
 
     public Caller twin(int client) {
-        return new Caller(dispatcher.open(client, true, 0, Opening.ANEW));
+        return open(client, true, 0, Opening.ANEW);
+    }
+
+    private Caller open(int client, boolean twin, long firstSeq, int resumeCode) {
+        return new Caller(dispatcher.open(client, twin, new Opening(host.clock().nanoTime(), firstSeq, resumeCode)));
     }
 }

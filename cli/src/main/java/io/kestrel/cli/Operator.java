@@ -12,7 +12,6 @@ import io.kestrel.transport.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -69,21 +68,6 @@ final class Operator {
                     return answers;
                 }
             }
-        }
-    }
-
-    /** As {@link Survey#stampedEnd}. It asks until a leader has answered or the time is up. */
-    OptionalLong stampedEnd(long timeNs, Duration limit) {
-        try (Network network = host.networks().get();
-                Survey survey = new Survey(host, network, cluster, key)) {
-            survey.askWhereTimeEnds(timeNs);
-            survey.poll();
-            for (Deadline deadline = new Deadline(limit);
-                    survey.confirmedLeader().isEmpty() && !deadline.hasPassed();
-                    survey.poll()) {
-                network.await(Survey.PATIENCE_NS);
-            }
-            return survey.stampedEnd();
         }
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscriber;
+import io.kestrel.client.Survey;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.Hosts;
@@ -111,7 +112,12 @@ final class SubCommand implements Runnable {
         Host host = Hosts.of(options.cluster(), sources.feeds());
         Stdout out = new Stdout();
         StreamPrinter printer = new StreamPrinter(out, output.json, clients, to);
+        boolean endsAtTime = to != null && to.kind() == From.Kind.TIME;
+        // The survey's answers lie unread between looks, so on the subscriber's network they would keep it from
+        // sleeping.
         try (ProgressLine progress = new ProgressLine(true);
+                Network aside = endsAtTime ? host.networks().get() : null;
+                Survey survey = endsAtTime ? new Survey(host, aside, options.cluster(), options.key()) : null;
                 Network network = host.networks().get();
                 Subscriber subscriber =
                         new Subscriber(host, network, options.cluster(), options.key(), from, sources)) {
@@ -119,7 +125,7 @@ final class SubCommand implements Runnable {
                 Duration patience = Objects.requireNonNullElse(timeout, LEADER_PATIENCE);
                 printer.stopBefore(options.operator().requireLeader(patience).commit());
             }
-            follow(host, network, subscriber, printer, out, progress);
+            follow(host, network, subscriber, survey, printer, out, progress);
         } finally {
             out.flush();
         }
@@ -140,6 +146,7 @@ final class SubCommand implements Runnable {
             Host host,
             Network network,
             Subscriber subscriber,
+            Survey survey,
             StreamPrinter printer,
             Stdout out,
             ProgressLine progress) {
@@ -161,7 +168,7 @@ final class SubCommand implements Runnable {
                     stalled = new Deadline(patience);
                 } else {
                     requireHope(subscriber, stalled.hasPassed());
-                    settleEndTime(host, printer);
+                    settleEndTime(host, survey, printer);
                 }
                 lookAround = new Deadline(LOOK_AROUND);
             }
@@ -188,11 +195,15 @@ final class SubCommand implements Runnable {
         }
     }
 
-    /** A quiet stream has no later message to show that a time has passed, so the leader is asked. This host's clock only says how often. */
-    private void settleEndTime(Host host, StreamPrinter printer) {
-        boolean endsAtTime = to != null && to.kind() == From.Kind.TIME;
-        if (endsAtTime && (host.wallClock().nanoTime() > to.value() || nextEarlyAsk.hasPassed())) {
-            options.operator().stampedEnd(to.value(), LOOK_AROUND).ifPresent(printer::stopBefore);
+    /**
+     * A quiet stream has no later message to show that a time has passed, so the leader is asked. This host's clock only says how often.
+     * The survey is null unless the end is a time, and is kept, as an answer may take any time.
+     */
+    private void settleEndTime(Host host, Survey survey, StreamPrinter printer) {
+        if (survey != null && (host.wallClock().nanoTime() > to.value() || nextEarlyAsk.hasPassed())) {
+            survey.askWhereTimeEnds(to.value());
+            survey.poll();
+            survey.stampedEnd().ifPresent(printer::stopBefore);
             nextEarlyAsk = new Deadline(EARLY_ASK_GAP);
         }
     }

@@ -336,6 +336,31 @@ class SoupBinTcpIT {
         }
     }
 
+    /** The relay accepts connections in order, so it has the held one before the live one. */
+    @Test
+    void aLoginThatWasHeldUpOnItsWayFencesNoLaterSession() throws IOException {
+        addUser("held", "--role=publish", "--client=77");
+        String name;
+        try (SoupClient first = logIn("held", "77", 0)) {
+            name = first.session;
+        }
+        for (String session : List.of(name, "77")) {
+            try (Socket held = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {
+                // This login takes longer than a round trip, within which the order would be open.
+                logIn("held", session, 0).close();
+                try (SoupClient live = logIn("held", session, 0)) {
+                    held.getOutputStream().write(loginRequest("held", session));
+                    DataInputStream in = new DataInputStream(held.getInputStream());
+                    assertThat(nextPacket(in)).endsWith("log in at once.");
+                    assertThat(nextPacket(in)).isEqualTo("JS");
+
+                    publish(live, live.first, live.first);
+                    assertThat(live.await(1).received).hasSize(1);
+                }
+            }
+        }
+    }
+
     /** The leader goes on for four election timeouts, so it appends the fence, which is committed when its followers wake. */
     @Test
     void aLoginWhoseFenceMayYetBeCommittedIsNotRejected() throws IOException, InterruptedException {

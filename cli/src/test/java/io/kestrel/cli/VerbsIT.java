@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -89,6 +90,28 @@ class VerbsIT {
         assertThat(Entry.all(byPosition.succeeds())).isEqualTo(all.subList(1, 3));
         assertThat(Entry.all(byTime.succeeds())).isEqualTo(all.subList(1, 3));
         assertThat(Entry.all(pastTheLast.succeeds())).isEqualTo(all.subList(3, 4));
+    }
+
+    @Test
+    void subStopsAtATimeOnAQuietStreamThoughTheLeaderIsFarAway() throws IOException {
+        cluster.pub("last\n", "--client=404").succeeds();
+        Entry last = cluster.replay("--client=404").getFirst();
+        Path far = cluster.file.resolveSibling("far.toml");
+        Files.writeString(far, Files.readString(cluster.file) + "\ndelay = \"250ms\"\n");
+
+        try (Run sub = new Run(
+                cluster.folder,
+                Run.launcher(
+                        "sub",
+                        "--json",
+                        "--cluster",
+                        far,
+                        "--from",
+                        last.position(),
+                        "--to",
+                        time(last).plusNanos(1)))) {
+            assertThat(Entry.all(sub.succeeds())).containsExactly(last);
+        }
     }
 
     @Test

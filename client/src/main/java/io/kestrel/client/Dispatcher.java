@@ -97,9 +97,9 @@ final class Dispatcher implements Worker {
         this.movedNs = clock.nanoTime();
     }
 
-    /** Any thread. The client ID is left alone if {@code firstSeq} would skip ahead. */
-    Dispatch open(int client, boolean twin, long firstSeq, int resumeCode) {
-        Dispatch dispatch = new Dispatch(client, twin, new Opening(clock.nanoTime(), firstSeq, resumeCode), overdue);
+    /** Any thread. */
+    Dispatch open(int client, boolean twin, Opening terms) {
+        Dispatch dispatch = new Dispatch(client, twin, terms, overdue);
         var _ = wishOpen(dispatch);
         return dispatch;
     }

@@ -55,6 +55,7 @@ public final class Kestrel implements AutoCloseable {
 
     private final Set<Thread> owners = ConcurrentHashMap.newKeySet();
     private long ownRelay;
+    private long beganNs = Long.MAX_VALUE;
     private boolean closed;
 
     private Kestrel(Cluster cluster, Key key, Options options) {
@@ -126,6 +127,14 @@ public final class Kestrel implements AutoCloseable {
     }
 
     /**
+     * For a relay, which opens a gateway for a request that may be old: later gateways count as having begun to open at that
+     * {@link System#nanoTime}, and so fence no publisher that began since.
+     */
+    public synchronized void dateGatewaysFrom(long timeNs) {
+        beganNs = timeNs;
+    }
+
+    /**
      * Waits until the starting place has been found.
      *
      * @throws KestrelException if it is not in the stream, or nothing answers within the timeout
@@ -190,7 +199,8 @@ public final class Kestrel implements AutoCloseable {
         requireOpen();
         Requests.requireMayPublish(key.grant(), client);
         Dispatcher dispatcher = byTwinship.computeIfAbsent(twin, _ -> start()).dispatcher;
-        return new Gateway(dispatcher, dispatcher.open(client, twin, firstSeq, resumeCode));
+        Opening opening = new Opening(Math.min(beganNs, host.clock().nanoTime()), firstSeq, resumeCode);
+        return new Gateway(dispatcher, dispatcher.open(client, twin, opening));
     }
 
     private Running start() {

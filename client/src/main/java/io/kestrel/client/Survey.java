@@ -73,7 +73,7 @@ public final class Survey implements AutoCloseable {
         return work;
     }
 
-    /** Before the first poll: also asks for the {@link #stampedEnd} of that time, in nanoseconds since 1970. */
+    /** From the next poll on, also asks for the {@link #stampedEnd} of that time, in nanoseconds since 1970. */
     public void askWhereTimeEnds(long timeNs) {
         stampNs = timeNs;
     }

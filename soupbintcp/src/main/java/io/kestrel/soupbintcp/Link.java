@@ -39,10 +39,16 @@ final class Link implements AutoCloseable {
      */
     private static final int KERNEL_BUFFER_BYTES = 64 << 10;
 
-    private static final int HEARTBEAT_BYTES = 3;
+    /** After a loss TCP resends one segment alone, so a close that was sent long ago comes a round trip after the login. */
+    private static final long ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final int HEADER_BYTES = 3;
     private static final long HEARTBEAT_NS = TimeUnit.SECONDS.toNanos(1);
 
     record Packet(int type, byte[] payload) {}
+
+    /** By {@link System#nanoTime}. */
+    final long acceptedNs = System.nanoTime();
 
     private final Socket socket;
     private DataInputStream in;
@@ -81,18 +87,29 @@ final class Link implements AutoCloseable {
         return packet;
     }
 
-    /** Whether the client has logged out or closed the connection, having sent only heartbeats. Only once it is admitted. */
+    /** Whether the last packet came well after the connection was made. */
+    boolean isLate() {
+        return heardNs - acceptedNs > ROUND_TRIP_NS;
+    }
+
+    /**
+     * Whether the client has logged out or closed the connection, having sent no message. It waits for a round trip. Only once it is
+     * admitted.
+     */
     boolean isAbandoned() throws IOException {
         in.mark(BUFFER_BYTES);
-        socket.setSoTimeout(1);
+        long deadlineNs = System.nanoTime() + ROUND_TRIP_NS;
         try {
-            for (int bytes = 0; bytes + HEARTBEAT_BYTES < BUFFER_BYTES; bytes += HEARTBEAT_BYTES) {
-                int type = in.readUnsignedShort() == 1 ? in.readUnsignedByte() : UNSEQUENCED_DATA;
-                if (type != CLIENT_HEARTBEAT) {
+            for (int bytes = HEADER_BYTES; ; ) {
+                socket.setSoTimeout((int) Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime())));
+                int payloadBytes = in.readUnsignedShort() - 1;
+                int type = in.readUnsignedByte();
+                bytes += payloadBytes + HEADER_BYTES;
+                if ((type != CLIENT_HEARTBEAT && type != DEBUG) || payloadBytes < 0 || bytes > BUFFER_BYTES) {
                     return type == LOGOUT_REQUEST;
                 }
+                in.readFully(new byte[payloadBytes]);
             }
-            return false;
         } catch (SocketTimeoutException e) {
             return false;
         } catch (EOFException e) {

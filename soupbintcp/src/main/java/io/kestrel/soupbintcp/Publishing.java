@@ -23,11 +23,12 @@ final class Publishing implements Service {
     /** The receiving thread's. */
     private long expected;
 
-    Publishing(Kestrel kestrel, PublisherName name, long requested) {
+    /** @param isLate the login came well after its connection, from which it is dated */
+    Publishing(Kestrel kestrel, PublisherName name, long requested, boolean isLate) {
         this.gateway = name.resumes()
                 ? kestrel.resume(name.client(), requested, name.resumeCode())
                 : kestrel.gateway(name.client(), requested);
-        long unused = awaitOpen(gateway, requested) + 1;
+        long unused = awaitOpen(gateway, requested, isLate) + 1;
         this.first = requested == 0 ? unused : requested;
         this.expected = first;
         this.answers = new Answers(first);
@@ -81,12 +82,17 @@ final class Publishing implements Service {
         }
     }
 
-    /** Returns the client's last number. A login that comes too late must not be tried again, so it is told so in the same word. */
-    private static long awaitOpen(Gateway gateway, long requested) {
+    /** Returns the client's last number. A login that has been overtaken must not be tried again, so it is told so in the same word, unless it may be newer than its date. */
+    private static long awaitOpen(Gateway gateway, long requested, boolean isLate) {
         try {
             return gateway.lastSequenced();
         } catch (KestrelException e) {
             boolean isFenced = String.valueOf(e.getMessage()).contains(Failure.FENCED.reason());
+            if (isFenced && isLate) {
+                throw new KestrelException(
+                        "This login came too long after its connection to be ordered against another publisher's; connect again, and log in at once.",
+                        e);
+            }
             throw isFenced ? new KestrelException("fenced " + requested + ": " + e.getMessage(), e) : e;
         }
     }

@@ -190,15 +190,15 @@ public final class SoupServer implements AutoCloseable {
                     NOT_AUTHORIZED,
                     "This key may not " + (reads ? "subscribe." : "publish as client " + name.client() + "."));
         } else if (!reads && link.isAbandoned()) {
-            // It may have waited here while the relay was paused, and would fence the session that its client opened
-            // elsewhere.
+            // It may have waited in the network, or here while the relay was paused, and would fence a live publisher.
             reject(link, SESSION_NOT_AVAILABLE, "The connection was closed before its login could be carried out.");
         } else {
             try (Kestrel kestrel = Kestrel.connect(cluster, key, OPTIONS)) {
                 cluster.relays().forEach(kestrel::trustOwnRelay);
+                kestrel.dateGatewaysFrom(link.acceptedNs);
                 Service service = reads
                         ? new Reading(kestrel, streamName, login.next())
-                        : new Publishing(kestrel, name, login.next());
+                        : new Publishing(kestrel, name, login.next(), link.isLate());
                 new Conversation(link, service)
                         .run()
                         .ifPresent(error -> LOG.info("Ended the session of {} at {}: {}", login.user(), link, error));

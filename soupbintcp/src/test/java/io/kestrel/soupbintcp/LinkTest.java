@@ -56,6 +56,33 @@ class LinkTest {
     }
 
     @Test
+    void soHasOneThatClosesAfterADebugPacket() throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
+                Link link = new Link(listener.accept())) {
+            link.admit();
+            client.getOutputStream().write(new byte[] {0, 3, Link.DEBUG, 'h', 'i'});
+            client.shutdownOutput();
+
+            assertThat(link.isAbandoned()).isTrue();
+        }
+    }
+
+    @Test
+    void closeIsAwaitedForARoundTrip() throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket _ = new Socket(listener.getInetAddress(), listener.getLocalPort());
+                Link link = new Link(listener.accept())) {
+            link.admit();
+            long startNs = System.nanoTime();
+
+            assertThat(link.isAbandoned()).isFalse();
+
+            assertThat(System.nanoTime() - startNs).isGreaterThan(TimeUnit.MILLISECONDS.toNanos(90));
+        }
+    }
+
+    @Test
     @Timeout(60)
     void kernelHidesLittleOfWhatAClientHasNotTaken() throws IOException, InterruptedException {
         try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
