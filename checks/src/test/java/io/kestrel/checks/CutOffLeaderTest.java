@@ -9,6 +9,8 @@ import io.kestrel.client.NodeState;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +54,21 @@ class CutOffLeaderTest {
         askOldLeader(2, () -> replaced);
 
         assertThat(withOldLeader.awaitLast(replaced)).isEqualTo(new Outcome.Unknown(2, Failure.FENCED.reason()));
+    }
+
+    @Test
+    void openingThatFindsTheMajorityJustGoneFencesNobodyWhenItReturns() {
+        Caller live = withMajority.awaitOpen(withMajority.client.gateway(1));
+        rig.world.runFor(100 * MS);
+        List<Program> followers = List.of(rig.programs[(old + 1) % Rig.NODES], rig.programs[(old + 2) % Rig.NODES]);
+        followers.forEach(Program::pause);
+
+        Caller standby = withOldLeader.client.gateway(1);
+        rig.world.runFor(7 * SECOND);
+        followers.forEach(Program::resume);
+
+        assertThat(standby.mayFence()).isFalse();
+        assertThat(withMajority.publish(live, "one")).isInstanceOf(Outcome.Sequenced.class);
     }
 
     @Test

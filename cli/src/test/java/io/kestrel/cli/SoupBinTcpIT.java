@@ -361,39 +361,6 @@ class SoupBinTcpIT {
         }
     }
 
-    /** The leader goes on for four election timeouts, so it appends the fence, which is committed when its followers wake. */
-    @Test
-    void aLoginWhoseFenceMayYetBeCommittedIsNotRejected() throws IOException, InterruptedException {
-        try (ProcessCluster patient = ProcessCluster.started(3, "election_timeout=1s")) {
-            Path key = Files.createDirectory(patient.folder.resolve("users")).resolve("spare.key");
-            patient.run("key", "add", "--role=publish", "--client=1", "--out", key)
-                    .succeeds();
-            PASSWORDS.put(
-                    "spare",
-                    patient.run("key", "password", key).succeeds().stdout().strip());
-            int first = ProcessCluster.freePorts(2);
-            patient.run("relay", "--json", "--listen=127.0.0.1:" + first, "--soup=127.0.0.1:" + (first + 1))
-                    .awaitJson(1);
-            new SoupClient(first + 1, "spare", PASSWORDS.get("spare"), "1", 0).close();
-            int leader = patient.leader();
-            for (int id : List.of((leader + 1) % 3, (leader + 2) % 3)) {
-                patient.node(id).signal("STOP");
-            }
-
-            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), first + 1)) {
-                socket.getOutputStream().write(loginRequest("spare", "1"));
-                DataInputStream in = new DataInputStream(socket.getInputStream());
-                assertThat(nextPacket(in)).startsWith("+unknown 1: ").endsWith("may have been fenced.");
-                assertThat(in.readAllBytes()).isEmpty();
-            }
-
-            // By now the leader has given up, so no fence is asked for.
-            try (SoupClient late = new SoupClient(first + 1, "spare", PASSWORDS.get("spare"), "1", 0)) {
-                assertThat(late.rejection).isEqualTo('S');
-            }
-        }
-    }
-
     @Test
     void aUserWhoseKeyFileIsDamagedIsRejectedAndNotJustDropped() throws IOException {
         Files.writeString(users.resolve("torn.key"), "role = ");

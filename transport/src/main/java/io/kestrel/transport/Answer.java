@@ -71,9 +71,9 @@ public enum Answer {
         return this == SEQUENCED || this == DUPLICATE || this == OWN_COPY;
     }
 
-    /** Whether it rests on what the log lacks, which only a leader that has not been replaced can know. */
+    /** Whether it rests on what the log lacks, which only a leader that has not been replaced can know. So does a ticket. */
     public boolean isDenial() {
-        return this == GAP || this == FULL || this == FENCED || this == TABLE_FULL;
+        return this == GAP || this == FULL || this == FENCED || this == TABLE_FULL || this == RACED;
     }
 
     public void put(Ring ring, long at, int count, long value) {
