@@ -10,9 +10,13 @@
 the operator confirms it, or a whole retention has passed. By then all that was dated before the step is too old in any case, so the wait needs no operator and loses nothing. An hour's wait, as for a shortened `retention`,
 was rejected: a setting is changed by somebody who is watching, and a clock is not.
 
+An independent check showed the fix on real processes, and found four ways round it: a confirmation that no step had needed stayed for the next one; a step that was not quite undone let a second one pass, or was forgotten at a restart;
+and setting slow clocks right expired what had been written meanwhile, as dates had stood still. Three had one cause: only steps ahead were followed up. Now every step either way moves the doubt by its size, each step ahead
+starts the wait again, and the wait is timed by the clock that is believed. A confirmation is deleted within a second.
+
 **Still open.** A node believes the clock that it starts with. If a majority is stopped, and started with clocks a year ahead, its disks and clocks are just those of a cluster that was down for a year, which must expire
 what it has. The monotonic clock does not outlast a reboot, and the store's clock cannot be had from a folder. Not counting the time for which a node was down would keep every archive beyond its retention after any outage.
 
 **Tests.** `ClockGraceTest`, of which `stepWhileTheNodesAreStoppedExpiresNothing` is expected to fail. The simulator's scenarios that use a step to let days pass now confirm it, as an operator would.
 
-**Cost.** A file, `clock`, once there has been a step. If a majority starts with slow clocks which are then set right, messages are kept that much longer, for one retention at most, unless the operator confirms the step.
+**Cost.** A file, `clock`, once there has been a step. If a majority's slow clocks are set right, messages are kept that much longer, for one retention at most, unless the operator confirms the step.

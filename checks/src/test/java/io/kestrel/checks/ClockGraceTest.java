@@ -50,13 +50,61 @@ class ClockGraceTest {
     @Test
     void messagesExpireOnTimeAfterAStepAndSoDoThoseThatItDated() {
         stepAllClocks(YEAR_NS);
-        long stepped = cluster.writer(2).publish(3000).acknowledged.firstKey();
-        String later = Index.name((stepped / Disaster.SEGMENT_BYTES + 1) * Disaster.SEGMENT_BYTES);
+        String later = publishAndNameASegment();
 
         assertThat(keepsTheFirstSegmentFor(15)).isTrue();
         assertThat(cluster.bucket.objects()).containsKey(later);
         assertThat(keepsTheFirstSegmentFor(65)).isFalse();
         assertThat(cluster.bucket.objects()).doesNotContainKey(later);
+    }
+
+    @Test
+    void confirmationThatNobodyNeededConfirmsNoLaterStep() {
+        touch(ClockGrace.CONFIRMATION);
+        cluster.world.runFor(3 * SECOND);
+
+        stepAllClocks(YEAR_NS);
+
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+    }
+
+    @Test
+    void stepThatIsPartlyUndoneIsStillDoubtedAfterARestart() {
+        stepAllClocks(YEAR_NS);
+        cluster.world.runFor(2 * SECOND);
+        cluster.sites.forEach(Site::kill);
+        stepAllClocks(-3600 * SECOND);
+
+        cluster.sites.forEach(Site::start);
+
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+    }
+
+    @Test
+    void secondStepIsDoubtedThoughTheFirstWasNotQuiteUndone() {
+        stepAllClocks(YEAR_NS);
+        cluster.world.runFor(2 * SECOND);
+        stepAllClocks(3 * SECOND - YEAR_NS);
+        cluster.world.runFor(70 * SECOND);
+        String young = publishAndNameASegment();
+
+        stepAllClocks(YEAR_NS - 3 * SECOND);
+
+        cluster.world.runFor(15 * SECOND);
+        assertThat(cluster.bucket.objects()).containsKey(young);
+    }
+
+    /** Dates stand still while the clocks are slow, so what was written meanwhile looks old once they are right. */
+    @Test
+    void settingSlowClocksRightExpiresNothingYoung() {
+        stepAllClocks(-YEAR_NS);
+        cluster.world.runFor(70 * SECOND);
+        String young = publishAndNameASegment();
+
+        stepAllClocks(YEAR_NS);
+
+        cluster.world.runFor(15 * SECOND);
+        assertThat(cluster.bucket.objects()).containsKey(young);
     }
 
     /** The nodes see just what they would after a year's outage. */
@@ -69,6 +117,11 @@ class ClockGraceTest {
         cluster.sites.forEach(Site::start);
 
         assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+    }
+
+    private String publishAndNameASegment() {
+        long first = cluster.writer(2).publish(3000).acknowledged.firstKey();
+        return Index.name((first / Disaster.SEGMENT_BYTES + 1) * Disaster.SEGMENT_BYTES);
     }
 
     private void stepAllClocks(long byNs) {

@@ -11,10 +11,11 @@ import org.slf4j.LoggerFactory;
 /**
  * One bad time server can step every node's clock ahead at once, so expiry does not follow such a step: it goes on by the
  * monotonic clock. That ends when the clock is set back, when the operator confirms it, or after a whole retention, by when
- * all that was dated before the step is too old in any case. It belongs to the housekeeping thread.
+ * all that was dated before the step is too old in any case. A step back is followed, so the step that undoes it is doubted like
+ * any other: dates stood still meanwhile. It belongs to the housekeeping thread.
  */
 public final class ClockGrace {
-    /** The operator puts a file of this name in the data folder. It counts once. */
+    /** The operator puts a file of this name in the data folder. It is deleted within a second, needed or not. */
     public static final String CONFIRMATION = "clock.confirmed";
 
     private static final Logger LOG = LoggerFactory.getLogger(ClockGrace.class);
@@ -24,21 +25,25 @@ public final class ClockGrace {
 
     private static final long LOOK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The words of the record: how far the clock has stepped ahead, and what it showed then. */
+    /** The words of the record: {@link #stepNs} and {@link #sinceNs}. */
     private static final int STEP = 0;
 
-    private static final int STEPPED_TO = 1;
+    private static final int SINCE = 1;
 
     private final Context node;
     private final PeerArchives peers;
     private final Disk disk;
     private final Bookmark record;
 
-    /** The wall clock that is believed, less the monotonic one. */
+    /** The wall clock less the monotonic one, as of the last step either way. */
     private long offsetNs;
 
+    /** How far the wall clock is ahead of the time that is believed. */
     private long stepNs;
-    private long steppedToNs;
+
+    /** The time that was believed at the last step ahead. */
+    private long sinceNs;
+
     private long nextLookNs;
 
     public ClockGrace(Context node, PeerArchives peers, Segments segments, Disk disk) {
@@ -46,52 +51,55 @@ public final class ClockGrace {
         this.peers = peers;
         this.disk = disk;
         this.record = segments.bookmark("clock", 2, node.host().memory());
-        boolean isInDoubt = !takeConfirmation() && wallNs() >= record.get(STEPPED_TO);
-        // In this order, a pause between the two readings cannot look like a step later.
         this.nextLookNs = node.nowNs();
-        this.offsetNs = wallNs() - nextLookNs;
-        if (isInDoubt && record.get(STEP) > 0) {
-            offsetNs -= record.get(STEP);
-            doubt(record.get(STEP), record.get(STEPPED_TO));
-        }
+        long wallNs = wallNs();
+        this.offsetNs = wallNs - nextLookNs;
+        this.sinceNs = record.get(SINCE);
+        // The clock may have been set back meanwhile, but no less time can have passed than none.
+        doubt(Math.min(record.get(STEP), wallNs - sinceNs));
         review();
     }
 
     public void review() {
-        long wallNs = wallNs();
+        // The monotonic clock is read between two readings of the wall clock, so that a pause cannot pass for a step.
+        long beforeNs = wallNs();
         long nowNs = node.nowNs();
-        long aheadNs = wallNs - nowNs - offsetNs;
-        if (aheadNs > stepNs + TOLERANCE_NS) {
-            doubt(aheadNs, wallNs);
+        long aheadNs = beforeNs - nowNs - offsetNs;
+        long backNs = nowNs + offsetNs - wallNs();
+        if (aheadNs > TOLERANCE_NS) {
+            sinceNs = nowNs + offsetNs - stepNs;
+            offsetNs += aheadNs;
+            doubt(stepNs + aheadNs);
             nextLookNs = nowNs;
+        } else if (backNs > TOLERANCE_NS) {
+            offsetNs -= backNs;
+            doubt(stepNs - backNs);
         }
-        if (stepNs > 0 && nowNs >= nextLookNs) {
+        if (nowNs >= nextLookNs) {
             nextLookNs = nowNs + LOOK_INTERVAL_NS;
-            if (takeConfirmation() || wallNs - steppedToNs >= node.settings().retentionNs()) {
-                offsetNs += Math.max(0, aheadNs);
-                aheadNs = 0;
-            }
-            // A pause between the readings looks like a clock that was set back.
-            if (aheadNs <= TOLERANCE_NS && wallNs() - nowNs - offsetNs <= TOLERANCE_NS) {
-                LOG.info("Expiry goes by the wall clock again");
-                stepNs = 0;
-                steppedToNs = 0;
+            long doubtedForNs = nowNs + offsetNs - stepNs - sinceNs;
+            if (takeConfirmation() || doubtedForNs >= node.settings().retentionNs()) {
+                doubt(0);
             }
         }
-        peers.setLatestClockOffset(offsetNs + TOLERANCE_NS);
+        peers.setLatestClockOffset(offsetNs - stepNs + TOLERANCE_NS);
         if (stepNs != record.get(STEP)) {
-            record.save(stepNs, steppedToNs);
+            record.save(stepNs, sinceNs);
         }
     }
 
-    private void doubt(long byNs, long toNs) {
-        stepNs = byNs;
-        steppedToNs = toNs;
-        LOG.warn(
-                "The wall clock has stepped {} s ahead; in case that is a mistake, this node keeps messages that much longer."
-                        + " If the clock is right, touch {} in the data folder",
-                TimeUnit.NANOSECONDS.toSeconds(byNs),
-                CONFIRMATION);
+    private void doubt(long byNs) {
+        if (byNs > TOLERANCE_NS) {
+            stepNs = byNs;
+            LOG.warn(
+                    "The wall clock has stepped {} s ahead; in case that is a mistake, this node keeps messages that much longer."
+                            + " If the clock is right, touch {} in the data folder",
+                    TimeUnit.NANOSECONDS.toSeconds(byNs),
+                    CONFIRMATION);
+        } else if (stepNs > 0) {
+            stepNs = 0;
+            LOG.info("Expiry goes by the wall clock again");
+        }
     }
 
     private boolean takeConfirmation() {
