@@ -15,3 +15,6 @@ Any other damaged stride that no answering peer has is called *missing*, as a ho
 **Cost.** The sound strides of a segment that is set aside are not served.
 
 An independent check of 3303f0c2 found the second form with real processes, and with seed 914009316.
+
+**Damage in every copy** still held readers, as a further check showed: each node took its peers' claims for copies. Without a cold tier, a stride is now missing too once every peer that answers has said that it cannot
+read it. A peer that is merely slow says no such thing (`soIsOneThatComesToDamageInEveryCopy`, `damageIsNotMissingWhileSlowPeersHaveASoundCopy`).

@@ -266,7 +266,7 @@ public final class Retention {
         } else if (isSpoilt
                 && next <= mayGoEnd
                 && (policy.expireBySize() || next <= segments.expiry().end())) {
-            setSpoiltStartAside(next, settled, resets);
+            setSpoiltStartAside(next, resets);
         }
         segments.setLastCopyEnd(custody.heldEnd() < 0 ? custody.peersOldest() : -1);
         while (recycledNs.size() > MAX_HEAD_START_SEGMENTS
@@ -293,26 +293,24 @@ public final class Retention {
      * The peers have let this node's first segment go, and its own copy is damaged. As long as it claimed that segment, the stream
      * would start there, where nobody can read it. Their word is no proof, so the file is kept.
      */
-    private void setSpoiltStartAside(long next, long settled, int resets) {
+    private void setSpoiltStartAside(long next, int resets) {
         long segment = next - geometry.segmentBytes();
         Long damaged = segments.damaged().ceiling(segment);
         if (damaged == null || damaged >= next) {
             return;
         }
-        // A read error may have passed, or may be the whole disk's, and then says nothing of this segment.
-        boolean isIntact = isReadable(damaged) && reader.verifies(damaged, stride, stride.capacity());
-        if (isIntact && reader.read(damaged, stride) > 0) {
-            segments.damaged().remove(damaged);
-        } else if (isReadable(settled - bytes(1))) {
+        // A read error may pass, however often it comes. Only bytes that have been read can be known to be wrong.
+        if (!segments.read(damaged, stride, stride.capacity())) {
+            return;
+        }
+        if (!reader.verifies(damaged, stride, stride.capacity())) {
             LOG.warn("Setting the segment at position {} aside: it is damaged, and no peer has it", segment);
             segments.expiry().extendTo(next);
             segments.expiry().record();
             segments.setFirstAside(segment, resets);
+        } else if (reader.read(damaged, stride) > 0) {
+            segments.damaged().remove(damaged);
         }
-    }
-
-    private boolean isReadable(long position) {
-        return segments.read(position, stride, stride.capacity());
     }
 
     /** Whether the node would keep the segment that ends at its log's start, were it there. */

@@ -42,6 +42,8 @@ public final class Segments implements Shelf {
     private final Bookmark givenUp;
     private final NavigableSet<Long> files = new TreeSet<>();
     private final StrideSet damaged;
+    /** Those of the damaged strides that no peer could read either. */
+    private final StrideSet damagedEverywhere;
     /** Those of the damaged strides that would pass their checksums. */
     private final NavigableSet<Long> forged = new ConcurrentSkipListSet<>();
 
@@ -58,6 +60,7 @@ public final class Segments implements Shelf {
         this.disk = disk;
         this.geometry = geometry;
         this.counters = counters;
+        this.damagedEverywhere = new StrideSet(geometry.strideBytes());
         this.damaged = new StrideSet(geometry.strideBytes());
         this.startFile = startFile(disk, memory);
         disk.syncFolder();
@@ -182,6 +185,7 @@ public final class Segments implements Shelf {
     @Override
     public void onDamage(long stride) {
         if (damaged.add(stride)) {
+            damagedEverywhere.remove(stride);
             lastDamaged = stride;
             counters.increment(Counter.DAMAGED_STRIDES);
             if (!damaged.contains(stride - geometry.strideBytes())) {
@@ -197,7 +201,13 @@ public final class Segments implements Shelf {
 
     @Override
     public boolean isMissing(long stride) {
-        return stride < lastCopyEnd && damaged.contains(stride);
+        return damaged.contains(stride) && (stride < lastCopyEnd || damagedEverywhere.contains(stride));
+    }
+
+    /** Every peer that answers and claims that damaged stride has said that it cannot read it. */
+    public void onDamageEverywhere(long stride) {
+        damagedEverywhere.removeBefore(oldest);
+        damagedEverywhere.add(stride);
     }
 
     /** The segment is not the one that was sealed, so none of it is read until it has been replaced. */

@@ -18,10 +18,12 @@ import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.FoundDecoder;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -332,18 +334,122 @@ class MissingOrExpiredTest {
         assertThat(read(numberAt(after), feeds(0, 1, 2)).delivered).isEqualTo(acknowledged.tailMap(after));
     }
 
+    @Test
+    void soIsOneThatComesToDamageInEveryCopy() {
+        cluster = new Disaster(1, 3, false);
+        publish();
+        long hole = 5L * SEGMENT;
+
+        cluster.sites.forEach(site -> site.drive.folder().flipBit(Segments.name(hole), 100, 3));
+
+        Reader reader = read(From.START, feeds(0, 1, 2));
+        assertThat(reader.error).contains("missing or damaged");
+        assertThat(reader.delivered).isEqualTo(acknowledged.headMap(hole));
+    }
+
+    @Test
+    void damageIsNotMissingWhileSlowPeersHaveASoundCopy() {
+        cluster = new Disaster(1, 3, false);
+        publish();
+        cluster.sites.subList(1, 3).forEach(site -> site.hold("disk-reader", 10 * SECOND));
+
+        cluster.sites.getFirst().drive.folder().flipBit(Segments.name(5L * SEGMENT), 100, 3);
+
+        assertThat(read(From.START, feeds(0)).delivered).isEqualTo(acknowledged);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void readErrorsThatPassCostTheOnlyCopyNothing(boolean expiresBySize) {
         Site keeper = publishWithOneNodeThatKeepsAll();
         restart(keeper, 1000L * SEGMENT, expiresBySize);
-        keeper.drive.failReads(true);
+        keeper.drive.failReads(1);
         assertThat(read(From.START, feeds(2)).delivered).isEmpty();
 
-        keeper.drive.failReads(false);
+        keeper.drive.failReads(0);
         cluster.world.runFor(3 * SECOND);
 
         assertThat(read(From.START, feeds(0, 1, 2)).delivered).isEqualTo(acknowledged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoReadErrorsThatComeAndGo(boolean expiresBySize) {
+        Site keeper = publishWithOneNodeThatKeepsAll();
+        restart(keeper, 1000L * SEGMENT, expiresBySize);
+        keeper.drive.failReads(0.5);
+        for (int i = 0; i < 10; i++) {
+            Reader reader = cluster.new Reader(cluster.outside, From.START, feeds(2));
+            cluster.world.runFor(SECOND);
+            reader.program.kill();
+        }
+
+        keeper.drive.failReads(0);
+        cluster.world.runFor(3 * SECOND);
+
+        assertThat(read(From.START, feeds(0, 1, 2)).delivered).isEqualTo(acknowledged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {150, 600, 1200})
+    void whatOnlyANodeThatIsSlowToAnswerKeepsIsNotMissing(int delayMs) {
+        Site keeper = publishWithOneNodeThatKeepsAll();
+        cluster.fabric.cut(keeper.host, cluster.outside);
+        cluster.fabric.tap(datagram -> {
+            if (Address.ip(datagram.from()) == Address.ip(keeper.host.address(0))
+                    && Address.ip(datagram.to()) == Address.ip(cluster.outside.address(0))) {
+                cluster.fabric.deliver(datagram, delayMs * MS);
+            }
+        });
+
+        requireFirstMessageComes(_ -> cluster.world.runFor(100 * MS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {150, 700})
+    void norIsWhatANodeKeepsThatRunsOnlyNowAndThen(int pauseMs) {
+        Site keeper = publishWithOneNodeThatKeepsAll();
+
+        requireFirstMessageComes(_ -> {
+            keeper.hold("", pauseMs * MS);
+            cluster.world.runFor((pauseMs + 60) * MS);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {150, 700, 2500})
+    void norWhatANodeKeepsWhoseDiskIsSlow(int readMs) {
+        publishWithOneNodeThatKeepsAll().drive.slowReadsBy(readMs * MS);
+
+        requireFirstMessageComes(_ -> cluster.world.runFor(100 * MS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5, 15, 25, 40})
+    void readersOwnPauseDoesNotCountAsANodesSilence(int runsForMs) {
+        Site keeper = publishWithOneNodeThatKeepsAll();
+
+        requireFirstMessageComes(reader -> {
+            keeper.hold("", reader.delivered.isEmpty() && cluster.world.chance(0.5) ? 50 * MS : 0);
+            cluster.world.runFor(runsForMs * MS);
+            reader.program.pause();
+            cluster.world.runFor(4 * SECOND);
+            reader.program.resume();
+            cluster.world.runFor(cluster.world.chance(0.5) ? 0 : SECOND);
+        });
+    }
+
+    private void requireFirstMessageComes(Consumer<Reader> step) {
+        for (From from : starts()) {
+            Reader reader = cluster.new Reader(cluster.outside, from, feeds(0, 1, 2));
+            long deadlineNs = cluster.world.nowNs() + 120 * SECOND;
+            while (reader.error == null && reader.delivered.isEmpty() && cluster.world.nowNs() < deadlineNs) {
+                step.accept(reader);
+            }
+            assertThat(reader.error).as("from %s", from).isNull();
+            assertThat(reader.delivered).as("from %s", from).containsKey(acknowledged.firstKey());
+            reader.program.kill();
+        }
     }
 
     private Site publishWithOneNodeThatKeepsAll() {

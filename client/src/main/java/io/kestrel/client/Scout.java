@@ -5,6 +5,7 @@ import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Rejection;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,9 @@ final class Scout {
     static final long GAP_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long LACKING_IS_FINAL_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long MISSING_IS_FINAL_NS = TimeUnit.SECONDS.toNanos(3);
+    /** While a source is being greeted, which takes three round trips. */
+    private static final long MISSING_DESPITE_A_GREETING_NS = 4 * MISSING_IS_FINAL_NS;
+
     private static final long SETTLING_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long FORGIVEN_NS = TimeUnit.SECONDS.toNanos(10);
     private static final long NEVER = Long.MAX_VALUE;
@@ -35,6 +39,10 @@ final class Scout {
     private long nowNs;
     private long lackingSinceNs = NEVER;
     private long outOfReachSinceNs = NEVER;
+    private long choseNs;
+    /** A clock that stands still while the reader pauses, as no source is then asked anything. The next two times are by it. */
+    private long attentiveNs;
+
     private long missingSinceNs = NEVER;
     private long placeMissingSinceNs = NEVER;
     private long settledNs = Long.MIN_VALUE;
@@ -96,19 +104,15 @@ final class Scout {
         declining.hasDeclined = true;
         declining.missesPlace = isMissing;
         boolean anyIsLeft = false;
-        boolean anyMayKnow = false;
         for (Source source : sources) {
-            Fitness fitness = fitness(source);
-            anyIsLeft |= fitness.compareTo(Fitness.LACKING) > 0;
-            boolean isNode = fitness != Fitness.SILENT && !source.has(Feeds.RELAY);
-            anyMayKnow |=
-                    isNode && !source.missesPlace && (needed < 0 ? source.has(Feeds.CURRENT) : source.holds(needed));
+            anyIsLeft |= fitness(source).compareTo(Fitness.LACKING) > 0;
         }
         for (Source source : sources) {
             source.hasDeclined &= anyIsLeft || source.isShunned(nowNs);
         }
-        placeMissingSinceNs = anyMayKnow ? NEVER : Math.min(placeMissingSinceNs, isMissing ? nowNs : NEVER);
-        return isMissing && placeMissingSinceNs != NEVER && nowNs - placeMissingSinceNs >= MISSING_IS_FINAL_NS;
+        placeMissingSinceNs =
+                anyMayKnowPlace() ? NEVER : Math.min(placeMissingSinceNs, isMissing ? attentiveNs : NEVER);
+        return isMissing && isFinal(placeMissingSinceNs);
     }
 
     Source find(long session) {
@@ -142,7 +146,10 @@ final class Scout {
         moveTo(firstIsIdeal || !mayLeaveFirst ? sources[0] : best);
         lackingSinceNs = oldestIfGone() >= 0 ? Math.min(lackingSinceNs, nowNs) : NEVER;
         outOfReachSinceNs = onlyARelayPastItAnswers() ? Math.min(outOfReachSinceNs, nowNs) : NEVER;
-        missingSinceNs = nobodyHasIt() ? Math.min(missingSinceNs, nowNs) : NEVER;
+        attentiveNs += Math.clamp(nowNs - choseNs, 0, SILENCE_NS);
+        choseNs = nowNs;
+        missingSinceNs = nobodyHasIt() ? Math.min(missingSinceNs, attentiveNs) : NEVER;
+        placeMissingSinceNs = anyMayKnowPlace() ? NEVER : placeMissingSinceNs;
     }
 
     /** How often to ask a source that is not the active one, or a negative if not at all. */
@@ -176,7 +183,14 @@ final class Scout {
 
     /** Whether the position needed has not expired, but has long been neither in the cold tier nor on a node that answers. */
     boolean isMissing() {
-        return missingSinceNs != NEVER && nowNs - missingSinceNs >= MISSING_IS_FINAL_NS && nobodyHasIt();
+        return isFinal(missingSinceNs) && nobodyHasIt();
+    }
+
+    boolean isUnreadable() {
+        List<Source> claiming = Arrays.stream(sources)
+                .filter(source -> fitness(source) != Fitness.SILENT && source.holds(needed))
+                .toList();
+        return !claiming.isEmpty() && claiming.stream().allMatch(source -> source.stuckAt == needed);
     }
 
     Optional<Rejection> rejection() {
@@ -247,6 +261,27 @@ final class Scout {
             }
         }
         return anyIsPast;
+    }
+
+    private boolean isFinal(long sinceNs) {
+        if (sinceNs == NEVER) {
+            return false;
+        }
+        boolean anyGreets = false;
+        for (Source source : sources) {
+            anyGreets |= source.isGreeting();
+        }
+        return attentiveNs - sinceNs >= (anyGreets ? MISSING_DESPITE_A_GREETING_NS : MISSING_IS_FINAL_NS);
+    }
+
+    private boolean anyMayKnowPlace() {
+        for (Source source : sources) {
+            boolean isNode = fitness(source) != Fitness.SILENT && !source.has(Feeds.RELAY);
+            if (isNode && !source.missesPlace && (needed < 0 ? source.has(Feeds.CURRENT) : source.holds(needed))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean nobodyHasIt() {

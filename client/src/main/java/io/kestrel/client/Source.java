@@ -204,6 +204,11 @@ final class Source {
         return serial != 0;
     }
 
+    /** Whether it has begun to answer, and has yet to say what it has. */
+    boolean isGreeting() {
+        return handshake.isChallenged() || (session != null && !hasOffered());
+    }
+
     boolean comesThrough(int relay) {
         for (int hop = 0; hop < relays.length; hop++) {
             if (relays[hop] == relay) {

@@ -281,6 +281,11 @@ public final class Upstream implements AutoCloseable {
         return judge().isMissing();
     }
 
+    /** Whether some sources answer and claim the position needed, and each of them has said that it cannot read it. */
+    public boolean isUnreadable() {
+        return judge().isUnreadable();
+    }
+
     /** What a source has claimed to be wrong with this reader, if any has: a hint for an error message. */
     public Optional<Rejection> rejection() {
         return scout.rejection();

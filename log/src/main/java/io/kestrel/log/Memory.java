@@ -10,6 +10,11 @@ public interface Memory {
     /** A zeroed, touched region. It takes over the name; whoever has mapped an earlier region keeps that one. */
     Region create(String name, int bytes);
 
+    /** As {@link #create}, but until the region is closed, readers can open it even if something else frees its name. */
+    default Region publish(String name, int bytes) {
+        return create(name, bytes);
+    }
+
     /** Maps the region of that name, or returns null if there is none that this process may map. */
     Region open(String name, boolean writable);
 

@@ -22,7 +22,7 @@ final class SharedStream implements AutoCloseable {
             }
         }
         memory.remove(name);
-        this.region = memory.create(name, TermBuffers.regionBytes(settings.segmentBytes(), settings.terms()));
+        this.region = memory.publish(name, TermBuffers.regionBytes(settings.segmentBytes(), settings.terms()));
         this.terms = TermBuffers.create(region.buffer(), settings.segmentBytes());
     }
 
@@ -34,7 +34,7 @@ final class SharedStream implements AutoCloseable {
     @Override
     public void close() {
         TermBuffers.giveUp(region);
-        memory.remove(name);
         region.close();
+        memory.remove(name);
     }
 }

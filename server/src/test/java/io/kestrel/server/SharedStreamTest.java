@@ -10,8 +10,12 @@ import io.kestrel.log.os.HostMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.agrona.IoUtil;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,5 +43,33 @@ class SharedStreamTest {
         } finally {
             IoUtil.delete(folder.toFile(), false);
         }
+    }
+
+    @Test
+    void newReaderMapsTheStreamAfterEachSweepOfTheFolder(@TempDir Path parent) {
+        Path folder = parent.resolve("shared");
+        Memory readers = new HostMemory(folder);
+        try (SharedStream stream = new SharedStream(new HostMemory(folder), SETTINGS, FEED)) {
+            for (int sweep = 1; sweep <= 2; sweep++) {
+                IoUtil.delete(folder.toFile(), false);
+
+                try (Memory.Region mapped = awaitStream(readers)) {
+                    stream.terms.publish(sweep);
+                    assertThat(TermBuffers.attach(mapped.buffer()).commit()).isEqualTo(sweep);
+                }
+                assertThat(readers.open(Cluster.streamName(FEED), true)).isNull();
+            }
+        }
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    private static Memory.Region awaitStream(Memory memory) {
+        long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+        Memory.Region region;
+        while ((region = memory.open(Cluster.streamName(FEED), false)) == null) {
+            assertThat(System.nanoTime()).as("the stream can be opened in time").isLessThan(deadlineNs);
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+        return region;
     }
 }

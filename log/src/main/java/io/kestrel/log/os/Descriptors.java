@@ -14,6 +14,7 @@ public final class Descriptors {
     public static final int O_DIRECT = LibcFunction.AARCH64 ? 0x10000 : 0x4000;
 
     public static final int ENOENT = 2;
+    public static final int ENXIO = 6;
     public static final int EAGAIN = 11;
     public static final int EACCES = 13;
     public static final int EINVAL = 22;

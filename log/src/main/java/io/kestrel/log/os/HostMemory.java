@@ -65,11 +65,25 @@ public final class HostMemory implements Memory {
     }
 
     @Override
+    public Region publish(String name, int bytes) {
+        Region region = create(name, bytes);
+        int file = Descriptors.open(path(name), Descriptors.O_RDONLY);
+        if (file < 0) {
+            region.close();
+            throw LibcFunction.failure("open " + path(name), -file);
+        }
+        return new PublishedRegion(region, file, () -> listen(name), () -> isGone(name));
+    }
+
+    @Override
     public Region open(String name, boolean writable) {
         if (!(writable ? isTrustedForCertain() : isTrusted()) || !folder.hasOwnersFile(path(name))) {
             return null;
         }
         int descriptor = Descriptors.open(path(name), writable ? Descriptors.O_RDWR : Descriptors.O_RDONLY);
+        if (descriptor == -Descriptors.ENXIO) {
+            descriptor = writable ? -Descriptors.ENOENT : PublishedRegion.fetch(path(name));
+        }
         if (descriptor == -Descriptors.ENOENT || descriptor == -Descriptors.EACCES) {
             return null;
         }

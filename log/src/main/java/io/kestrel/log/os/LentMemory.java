@@ -29,6 +29,11 @@ public final class LentMemory implements Memory, AutoCloseable {
     }
 
     @Override
+    public Region publish(String name, int bytes) {
+        return shared.publish(name, bytes);
+    }
+
+    @Override
     public Region open(String name, boolean writable) {
         return shared.open(name, writable);
     }

@@ -40,7 +40,7 @@ final class SharedReplayWriter implements AutoCloseable {
     boolean open() {
         if (loans == null && !failed) {
             try {
-                region = memory.create(name, Loans.regionBytes(geometry));
+                region = memory.publish(name, Loans.regionBytes(geometry));
                 loans = new Loans(region.buffer(), geometry);
             } catch (UncheckedIOException e) {
                 LOG.warn("Replays on this host will go over UDP: {}", e.getMessage());
@@ -66,9 +66,9 @@ final class SharedReplayWriter implements AutoCloseable {
     @Override
     public void close() {
         if (region != null) {
-            memory.remove(name);
             Loans.giveUp(region);
             region.close();
+            memory.remove(name);
         }
     }
 }

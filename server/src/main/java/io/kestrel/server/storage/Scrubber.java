@@ -224,6 +224,8 @@ public final class Scrubber {
             }
         } else if (nowNs < deadlineNs && segments.damaged().contains(stride)) {
             return;
+        } else if (upstream.isUnreadable()) {
+            segments.onDamageEverywhere(stride);
         }
         fetchNext(nowNs);
     }

@@ -24,7 +24,7 @@ public final class Drive {
     long capacityBytes = ROOMY_BYTES;
     double syncFailures;
     double otherFailures;
-    boolean failsReads;
+    double readFailures;
 
     private final List<Watcher> watchers = new ArrayList<>();
     private long bytesPerSecond;
@@ -120,9 +120,9 @@ public final class Drive {
         otherFailures = others;
     }
 
-    /** Every read fails, and nothing else does. */
-    public void failReads(boolean fails) {
-        failsReads = fails;
+    /** That share of the reads fails, and nothing else does. */
+    public void failReads(double share) {
+        readFailures = share;
     }
 
     /** Runs the crash just before or just after the effect of a coming call. A null crash disarms. */
