@@ -99,10 +99,16 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-21: new hosts skipped what the store had once held](loss-21-new-hosts-skipped-on-stale-proof.md)
 - [loss-22: a vote that rested on `--trust-disk` let the winner skip the comparison with the store](loss-22-a-vouched-vote-skipped-the-store.md)
 - [loss-23: a backup could be restored only once](loss-23-a-backup-could-be-restored-only-once.md)
+- [loss-24: clocks that stepped ahead expired young messages](loss-24-clocks-stepped-ahead.md)
+- [loss-25: old copies on rebooted hosts are taken for current](loss-25-old-copies-on-rebooted-hosts.md)
+- [loss-26: an S3 server that came back empty was taken for the store](loss-26-an-empty-bucket-was-adopted.md)
+- [loss-27: a sector that every disk tore at a power loss took acknowledged messages with it](loss-27-torn-sector.md)
+- [loss-28: under expire_by_size, a passing read error deleted sound segments](loss-28-a-passing-read-error-expired-sound-segments.md)
+- [loss-29: rot in the cold tier is not noticed while a node could mend it](loss-29-cold-rot-is-not-noticed.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
-- [wrong-3, for publishers: a retry was called expired, and so sequenced, though its first copy was kept](wrong-3-retry-called-expired-though-kept.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
+- [wrong-3, for publishers: a retry was called expired, and so sequenced, though its first copy was kept](wrong-3-retry-called-expired-though-kept.md)
 - [wrong-4: messages were called refused, and were in the stream](wrong-4-refused-but-in-the-stream.md)
 - [wrong-5 and hang-6: a stale source called itself current](wrong-5-stale-source-called-current.md)
 - [wrong-6: a fenced twin was let in again](wrong-6-fenced-twin-came-back.md)
@@ -129,6 +135,13 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-27: `verify` passed a stream whose beginning was gone](wrong-27-verify-passed-a-lost-start.md)
 - [wrong-28: `verify --cluster` called intact what it had not read or compared](wrong-28-verify-passed-what-it-had-not-compared.md)
 - [wrong-29: one wrong clock in a bare majority stopped the timestamps, or set them ahead](wrong-29-one-wrong-clock-in-a-bare-majority.md)
+- [wrong-30: `verify --cluster` printed a head for bytes that it had not read](wrong-30-verify-printed-a-head-it-had-not-read.md)
+- [wrong-31: a relay served the stream of a cluster that had been formatted again](wrong-31-a-relay-outlived-its-cluster.md)
+- [wrong-32: `verify`, `doctor`, `status` and SoupBinTCP logins misled in small ways](wrong-32-tools-misled-in-small-ways.md)
+- [wrong-33: a cut-off follower and the wait for the cold tier raised no alert](wrong-33-trouble-raised-no-alert.md)
+- [wrong-34: a reader with the nodes' key was told that the cold tier had lost the stream](wrong-34-nodes-key-could-not-read-the-cold-tier.md)
+- [wrong-35: a segment that was changed under its checksums is served](wrong-35-forged-segment-is-served.md)
+- [wrong-38: a reader was told "missing" of what a slow node kept](wrong-38-missing-though-a-slow-node-had-it.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -151,6 +164,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-6: a revoked key read from a node that was cut off, or was never told](access-6-revoked-keys-got-back-in.md)
 - [access-7: a revoked relay key read on, and could feed a false stream](access-7-a-relays-key-derived-all-readers.md)
 - [access-8: guesses at a SoupBinTCP password were not limited](access-8-password-guesses-had-no-limit.md)
+- [access-9: an overheard SoupBinTCP login can be used again](access-9-soup-password-in-the-clear.md)
+- [access-10: a leaked nodes' key meant a new cluster](access-10-nodes-key-could-not-be-changed.md)
 - [hang-1: one slow disk kept a majority from electing a leader, or from keeping one](hang-1-one-slow-disk.md)
 - [hang-2: a leader that served nobody led for ever](hang-2-leader-that-served-nobody.md)
 - [hang-3: readers waited for ever](hang-3-source-that-supplies-nothing.md)
@@ -181,4 +196,11 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-29: a catch-up stayed with a slow source](hang-29-catch-up-stayed-with-a-slow-source.md)
 - [hang-30: a node whose disk hung named a start that only it still had](hang-30-a-hung-node-named-the-start.md)
 - [hang-31: once a lane's inbox socket was deleted, no new publisher got shared memory](hang-31-deleted-inbox.md)
+- [hang-32: a node that had set its log aside took its own seals for signs of damage](hang-32-seal-of-a-log-set-aside.md)
+- [hang-33: readers waited for ever at damage in the only copy](hang-33-a-damaged-last-copy-held-readers.md)
+- [hang-34: `verify --cluster` waited 9 s for each segment that expired before it was stored](hang-34-verify-waited-for-what-had-expired.md)
+- [hang-35: a reader that could reach only a relay waited in silence once that had moved on](hang-35-only-a-relay-in-reach.md)
+- [hang-36: with jumbo frames, a path that lost full datagrams kept its leader and its readers](hang-36-repairs-trickled-under-jumbo-frames.md)
+- [hang-37: a thread that waited in a Subscription could not be interrupted](hang-37-subscription-ignored-interrupts.md)
+- [hang-38: after a cleaner had emptied the shared-memory folder, no new subscriber got shared memory](hang-38-deleted-stream-file.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half (open)](slow-1-readers-raise-the-p99.md)
