@@ -28,7 +28,4 @@ another identity, compares the store with its log, and stops, within about 10 s.
 
 **Cost.** One more object, and one more file in each data folder. Nine bytes in `Account`. A new cluster's first message waits up to five election timeouts longer. `format` needs to write to the store. A changed list of members needs
 `claim-store`. A folder store gets a read of 40 bytes before each write and after each miss; a bucket only with each listing and deletion. Reading it
-around each call to a bucket too cost up to a tenth of a slow store's speed in `SlowStoreScenarioTest`. A bucket [can be swapped too](loss-26-an-empty-bucket-was-adopted.md), so it is now also read when a stored segment is missed.
-
-**A store that was full at the upgrade** never had room again, as an independent check of 3303f0c2 found: listing and deleting first had to write the identity. A store in which an index has the node's own seal may now be listed and expired without one,
-and gets it once there is room. The test is `StoreIdentityTest.fullStoreOfAnEarlierBuildIsExpiredThoughItTakesNoIdentity`.
+around each call to a bucket too cost up to a tenth of a slow store's speed in `SlowStoreScenarioTest`. A bucket [can be swapped too](loss-26-an-empty-bucket-was-adopted.md), so it is now also read before a local copy goes.

@@ -26,7 +26,3 @@ An independent check found that a reader at a hole in the store could still make
 
 **Cost.** A file, `retention`; a field in `Account`; and the date, in a word of the checkpoint's frame that earlier releases ignore. Expiring an object reads one stride of the next. After a restore, an upgrade or a
 shortening, room is freed an hour later, unless the operator makes the file `retention.confirmed`.
-
-**A backup that was older than the retention** showed, in an independent check of 3303f0c2, a bug that the hour of grace had brought. The restore set its segments aside, the grace kept them, and the store lacked them, so they were uploaded again.
-That left a gap after them, at which every replay from the start failed. A file that is set aside is no longer uploaded if it lies before the store's first segment and age explains that start, by the retentions that are known. It stays aside until the grace ends.
-The test is `RetentionGraceTest.backupThatIsOlderThanTheRetentionPutsNothingBackInTheStore`.

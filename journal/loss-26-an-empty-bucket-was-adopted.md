@@ -6,17 +6,12 @@
 
 **Cause.** [loss-1's fix](loss-1-bare-mount-taken-for-the-store.md) read a bucket's identity only with a listing, every 10 s. Before that, a node missed its oldest segment there and uploaded it again, and the index that it had just written then passed for proof that this was the real store.
 
-**Fix.** A node that misses a segment which it believed stored reads the identity before it uploads that again. After the refusal it writes nothing, and it recycles nothing, as each segment is looked for first.
+**Fix.** No local copy goes unless the identity was read just after the segment was found (`GuardedStore.confirm`). A deleted identity is put back only on the evidence of a segment that was found in that way,
+and a node reads the identity before it uploads again what was once stored. So the nodes cannot make that evidence themselves.
 
-**Still open.** If no segment on the uploader's disk is in the store yet, as in a new cluster or when the store is a whole disk behind, nothing is missed. An upload that comes before the next listing then still gets the empty bucket adopted.
+**Tried first.** Reading the identity only when a stored segment is missed left a new cluster open, and one whose store is a whole disk behind. Reading it before every index adds a call to each upload: the slowest store in
+`SlowStoreScenarioTest` lost speed, and changes of uploader caused silences of over a second.
 
-| tried | result in `SlowStoreScenarioTest` |
-|---|---|
-| Read the identity before every index | On the two slowest stores, the slowest second fell 3 and 7% short of its floor |
-| Read it before the first upload, and at each miss below the furthest segment seen | The slowest store's rate fell 2% short, and a paused uploader caused a second's silence |
+**Test.** `EmptyBucketTest`.
 
-Each was run on one seed, so some of that may be chance. The first closes nearly all of the gap.
-
-**Test.** `EmptyBucketTest`, whose second test is expected to fail.
-
-**Cost.** A listing of one name, and a read of 40 bytes, for each segment that the store has lost.
+**Cost.** Each node reads 40 bytes up to twice for each segment.

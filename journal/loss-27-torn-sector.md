@@ -12,7 +12,7 @@ join the log where it breaks off. That also mends rot in the last block.
 **What else was weighed.** Padding every write to a block would make a lone message take 4 KiB. No single write can hold the copy, as the next one would cover it. A copy by the writer's own thread doubled the time of a small
 write and sync in a C probe, from 88 to 175 µs.
 
-**What is left.** A node that cannot write the file warns and goes on without it, and one that has no room for it does so silently. The files of seals are also written a block at a time, and have no such copy.
+**What is left.** A node that cannot write the file warns and goes on without it, and one that has no room for it does so silently. The files of seals are also written a block at a time, and have [a copy of their own](hang-46-a-torn-block-of-seals.md).
 
 **Test.** `TornSectorTest`, which fails in all of its ten seeds without the copy, and passed 200 with it.
 

@@ -1,12 +1,26 @@
-# loss-29: rot in the cold tier is not noticed while a node could mend it
+# loss-29: rot in the cold tier was not noticed while a node could mend it
 
-**Found by** following up a limit that the documents admit: the cold tier is one copy, which only `verify --cluster` scrubs.
+**Found by** following up a limit that the documents admitted: nothing but `verify --cluster` read an object after its upload.
 
 **How it showed.** In the simulator, one bit of an object was flipped while all three nodes had its segment. They recycled it, and a replay from the start failed there.
 
-**Cause.** An object is read back once, at its upload. The look before recycling (`ColdTierJanitor.vouch`) checks its index and its length.
+**Cause.** The look before recycling checked the index and the object's length, and not its bytes.
 
-**Open, and no fix has been tried.** That look could read the object against its checksums, and upload it again if it is damaged. If every node did so, it would cost three more downloads of the whole stream, on the path that frees room.
-Rot after the last recycling cannot be mended by any node.
+**Fix.** That look now reads the whole object against the index's checksums (`ColdScrub`). One that is damaged, missing or unreadable is uploaded again under another name, and the node keeps its copy until that has succeeded.
+The uploaders' threads read, so a node has `cold_streams` reads under way, each of which is less than half the work of an upload.
 
-**Test.** `StoreIdentityTest.objectThatRotsWhileTheNodesHaveItsSegmentIsUploadedAgain`, which is expected to fail.
+There is one exception, for a store that publishers already wait for. An object is not read a second time if it was uploaded and read back in the last minute, and either since room became short or at most 6 s before.
+Rot in that time is like [rot after the recycling](loss-31-the-cold-tier-is-one-copy.md). A file that was set aside, and the oldest files of a disk that a restore extends, still go on the short look: the nodes that overtook that disk read those objects.
+
+| tried | result |
+|---|---|
+| One node reads each object, and the others leave it to that one while it has the segment | A node that had just died was still counted on, and the others recycled the rotten segment |
+| The janitor looks after an uploader has read | Recycling trailed by one more segment, which a disk of 16 missed in an outage |
+| No exception for the seconds before room became short | The slowest store lost a tenth of its rate for a minute |
+
+The store's own checksum was not used: S3 reports the one from the upload, and a folder has none.
+
+**Tests.** `ColdRotTest`, and `StoreIdentityTest.objectThatRotsWhileTheNodesHaveItsSegmentIsUploadedAgain`.
+
+**Cost.** Once its disk is two thirds full, every node downloads the whole compressed stream once. With three nodes the store carries five times that stream where it carried two. A store that cannot do so falls behind until the exception applies.
+Every node, and not only the lease's holder, may now hold `cold_streams` buffers of a segment's size. A node whose own copy is damaged in the same stride, and has no peer with a sound one, recycles nothing more until the object is restored.

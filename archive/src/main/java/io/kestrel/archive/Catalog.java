@@ -10,6 +10,8 @@ import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One thread's view of a node's imprints. Each has a fixed place in a file, so none is kept in memory or read at the
@@ -17,7 +19,11 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Sealer} adds to it; a read that meets a write may find nothing, and is tried again like any other that does.
  */
 public final class Catalog {
+    private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
     private static final String SUFFIX = ".imprints";
+
+    /** A doublewrite buffer: the block to which an imprint was last added. */
+    private static final String COPY = "last-seals";
 
     private final Disk disk;
     private final int segmentBytes;
@@ -25,6 +31,7 @@ public final class Catalog {
     private final UnsafeBuffer block;
 
     private String syncedName = "";
+    private boolean isCopyNamed;
 
     public Catalog(Disk disk, Memory memory, Geometry geometry) {
         this.disk = disk;
@@ -60,7 +67,7 @@ public final class Catalog {
     long review(long first, LongConsumer onDamaged) {
         try (Disk.File file = disk.open(name(first))) {
             if (file == null) {
-                return first - first % span() + span();
+                return fileEnd(first);
             }
             long segment = first;
             loadOrSpoil(file, first, Long.MAX_VALUE);
@@ -73,6 +80,11 @@ public final class Catalog {
             }
             return segment;
         }
+    }
+
+    /** The first segment after the file that has this one's record. */
+    long fileEnd(long segment) {
+        return segment - segment % span() + span();
     }
 
     /** A killed process may have left an imprint that can be read, but would not survive a power loss. */
@@ -98,6 +110,7 @@ public final class Catalog {
             int at = offset(imprint.segment()) % block.capacity();
             wasReadable = loadOrSpoil(file, imprint.segment(), sealedEnd);
             imprint.write(block, at);
+            copyBlock();
             file.write(offset(imprint.segment()) - at, block, 0, block.capacity());
             file.sync();
         }
@@ -108,14 +121,59 @@ public final class Catalog {
         return wasReadable;
     }
 
+    /**
+     * All nodes write the same block at the same time, so one power loss may tear it on all of them. The imprints of segments that
+     * have expired could not be computed again, and the chain would end there.
+     */
+    private void copyBlock() {
+        try (Disk.File existing = disk.open(COPY);
+                Disk.File created =
+                        existing != null || disk.freeBytes() < fileBytes ? null : disk.create(COPY, block.capacity())) {
+            Disk.File copy = existing != null ? existing : created;
+            if (copy != null) {
+                copy.write(0, block, 0, block.capacity());
+                copy.sync();
+                if (created != null || !isCopyNamed) {
+                    disk.syncFolder();
+                    isCopyNamed = true;
+                }
+            }
+        } catch (UncheckedIOException e) {
+            LOG.debug("Sealing goes on without the file {}: {}", COPY, e.getMessage());
+        }
+    }
+
+    /** Puts back from the copy what a torn write has taken of the imprints before that segment. */
+    void mendBefore(long oldest) {
+        List<Imprint> lost = new ArrayList<>();
+        try (Disk.File copy = oldest == 0 ? null : disk.open(COPY)) {
+            boolean isWhole =
+                    copy != null && BadSectors.readBlock(copy, 0, block, 0, block.capacity()) == block.capacity();
+            for (int at = 0; isWhole && at < block.capacity(); at += Imprint.BYTES) {
+                lost.add(Imprint.read(block, at));
+            }
+        }
+        lost.removeIf(imprint -> imprint == null || imprint.segment() >= oldest || get(imprint.segment()) != null);
+        try (Disk.File file =
+                lost.isEmpty() ? null : disk.open(name(lost.getFirst().segment()))) {
+            if (file != null) {
+                long segment = lost.getFirst().segment();
+                loadOrSpoil(file, segment, oldest);
+                lost.forEach(imprint -> imprint.write(block, offset(imprint.segment()) % block.capacity()));
+                file.write(offset(segment) - offset(segment) % block.capacity(), block, 0, block.capacity());
+                file.sync();
+            }
+        }
+    }
+
     void blankIfDamaged(long segment, long sealedEnd) {
         try (Disk.File file = disk.open(name(segment))) {
             if (file == null) {
                 return;
             }
             int at = offset(segment) % block.capacity();
-            loadOrSpoil(file, segment, sealedEnd);
-            if (imprintAt(at, segment) == null && !isBlank(at)) {
+            boolean isReadable = loadOrSpoil(file, segment, sealedEnd);
+            if (!isReadable || (imprintAt(at, segment) == null && !isBlank(at))) {
                 block.setMemory(at, Imprint.BYTES, (byte) 0);
                 file.write(offset(segment) - at, block, 0, block.capacity());
                 file.sync();
@@ -125,6 +183,7 @@ public final class Catalog {
 
     /** Durably erases the imprints of that segment and all later ones, whose positions are about to hold other bytes. */
     public void eraseFrom(long segment) {
+        disk.delete(COPY);
         for (String name : disk.list()) {
             long first = firstSegmentOf(name);
             if (first >= segment) {

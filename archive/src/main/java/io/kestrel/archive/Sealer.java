@@ -4,6 +4,8 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -77,17 +79,23 @@ public final class Sealer {
 
     /**
      * Doubts the damaged imprints in the next block of the catalog. The scrub comes only to those whose segments are
-     * still here. A round that finds nothing is followed by a rest.
+     * still here. Damage beyond the chain's end has hit no imprint, and is made blank. A round that finds nothing is followed by a rest.
      */
     public void review(long nowNs) {
         if (nowNs < reviewDueNs || sealedEnd == 0) {
             return;
         }
-        reviewAt = catalog.review(reviewAt, damaged -> {
-            doubt(damaged);
-            reviewFoundDamage = true;
-        });
-        if (reviewAt >= sealedEnd) {
+        List<Long> damaged = new ArrayList<>();
+        reviewAt = catalog.review(reviewAt, damaged::add);
+        reviewFoundDamage |= !damaged.isEmpty();
+        for (long each : damaged) {
+            if (each < sealedEnd) {
+                doubt(each);
+            } else {
+                catalog.blankIfDamaged(each, sealedEnd);
+            }
+        }
+        if (reviewAt >= catalog.fileEnd(sealedEnd)) {
             reviewDueNs = reviewFoundDamage ? nowNs : nowNs + REVIEW_REST_NS;
             reviewAt = 0;
             reviewFoundDamage = false;
@@ -193,6 +201,7 @@ public final class Sealer {
     private void resume(long durable) {
         long oldest = segments.oldest();
         int segmentBytes = geometry.segmentBytes();
+        catalog.mendBefore(oldest);
         Imprint found = null;
         for (long at = geometry.segmentStart(Math.max(durable, oldest));
                 found == null && at >= oldest - segmentBytes;

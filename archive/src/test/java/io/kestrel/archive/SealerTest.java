@@ -9,10 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SealerTest {
     private static final int STRIDE = Archive.GEOMETRY.strideBytes();
@@ -85,6 +88,27 @@ class SealerTest {
 
         assertThat(sealer.sealedEnd()).isEqualTo(SEGMENT);
         assertThat(archive.segments.damaged()).containsExactly(SEGMENT + 2L * STRIDE);
+    }
+
+    /** The block holds the imprints of all ten segments, and the first five cannot be computed again. */
+    @ParameterizedTest
+    @ValueSource(bytes = {0, 7})
+    void blockOfImprintsThatAPowerLossHasTornIsPutBack(byte garbage) throws IOException {
+        archive.commitUntil(10L * SEGMENT + 100);
+        seal();
+        Imprint first = sealer.get(0);
+        Imprint last = sealer.last();
+        archive.segments.expireBefore(5L * SEGMENT, archive.segments.resets());
+        Path file = folder.resolve("0000000000000000.imprints");
+        byte[] bytes = Files.readAllBytes(file);
+        Arrays.fill(bytes, 0, archive.disk.blockBytes(), garbage);
+        Files.write(file, bytes);
+
+        sealer = new Sealer(archive.segments, archive.reader, archive.memory, archive.counters, () -> {});
+        seal();
+
+        assertThat(sealer.last()).isEqualTo(last);
+        assertThat(sealer.get(0)).isEqualTo(first);
     }
 
     private void seal() {

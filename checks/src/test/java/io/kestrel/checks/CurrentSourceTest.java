@@ -580,6 +580,28 @@ class CurrentSourceTest implements Subscriber.Handler {
                 .isTrue();
     }
 
+    @KnownIssue("hang-45")
+    @Test
+    void catchUpEndsThoughItsOwnDiskIsSlowerThanTheStream() {
+        int away = (follower + 1) % Rig.NODES;
+        rig.programs[away].kill();
+        sender.publish(3000);
+        for (int i = 0; i < 20_000; i++) {
+            rig.world.after(MS * i, sender::offer);
+        }
+        long start = rig.nodes[rig.leader()].state().commit();
+        rig.world.runFor(SECOND);
+        rig.drives.get(away).limitTo((rig.nodes[rig.leader()].state().commit() - start) * 9 / 10);
+
+        rig.start(away);
+
+        assertThat(rig.world.runUntil(
+                        () -> rig.nodes[away].state().commit()
+                                > rig.nodes[rig.leader()].state().commit() - 50_000,
+                        15 * SECOND))
+                .isTrue();
+    }
+
     @Test
     void liveStartDoesNotWaitForAFollowerWhoseReportsAreLost() {
         rig.world.runFor(SECOND);

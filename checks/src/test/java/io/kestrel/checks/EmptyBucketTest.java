@@ -18,7 +18,6 @@ class EmptyBucketTest {
         requireNoLossWhenSwappedAfter(3000);
     }
 
-    @KnownIssue("loss-26")
     @Test
     void soItIsBeforeTheFirstUpload() {
         requireNoLossWhenSwappedAfter(10);

@@ -106,6 +106,33 @@ class RetentionGraceTest {
                 .isNull();
     }
 
+    @Test
+    void norDoesANodeThatReturnsAfterTheRetentionWasLengthened() {
+        Disaster old = new Disaster(1, 3, true, 20 * SECOND);
+        Disaster.Writer writer = old.writer(1).publish(400);
+        old.world.runFor(SECOND);
+        Site away = old.sites.getFirst();
+        away.kill();
+        writer.publish(2000);
+        old.world.runFor(35 * SECOND);
+        writer.publish(2000);
+        old.world.runFor(11 * SECOND);
+        assertThat(old.bucket.objects()).doesNotContainKey(Index.name(0));
+        Cluster longer = new Cluster(
+                old.cluster.id(),
+                old.cluster.nodes(),
+                old.cluster.relays(),
+                Disaster.settings(true, 3600 * SECOND, Disaster.SEGMENT_BYTES));
+
+        old.sites.reversed().forEach(site -> site.start(longer, StartMode.NORMAL));
+        old.awaitHealthy();
+        old.world.runFor(15 * SECOND);
+
+        assertThat(old.bucket.objects().keySet()).doesNotContain(Index.name(0));
+        assertThat(old.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).error)
+                .isNull();
+    }
+
     private boolean keepsTheFirstSegment() {
         cluster.awaitHealthy();
         cluster.world.runFor(5 * SECOND);

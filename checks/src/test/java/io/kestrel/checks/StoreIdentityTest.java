@@ -415,7 +415,6 @@ class StoreIdentityTest {
         old.await("the oldest object expires", () -> !old.bucket.objects().containsKey(Index.name(0)));
     }
 
-    @KnownIssue("loss-29")
     @Test
     void objectThatRotsWhileTheNodesHaveItsSegmentIsUploadedAgain() {
         publish(200);

@@ -13,6 +13,7 @@ import io.kestrel.archive.cold.Tiers;
 import io.kestrel.log.Memory;
 import io.kestrel.server.replay.ColdReaderPool;
 import io.kestrel.server.storage.ReadClass;
+import io.kestrel.server.tiering.ColdScrub;
 import io.kestrel.server.tiering.ColdTierJanitor;
 import io.kestrel.server.tiering.HeadStart;
 import io.kestrel.server.tiering.PeerArchives;
@@ -44,6 +45,7 @@ final class Keeping implements Retention.Custody {
     private final Store store;
     private final ColdTier tier;
     private final HeadStart headStart;
+    private final ColdScrub scrub;
     private final Network notaryNetwork;
 
     Keeping(Context node, Resources resources, Storage storage, PeerArchives peers, BooleanSupplier leads) {
@@ -55,6 +57,7 @@ final class Keeping implements Retention.Custody {
         this.store = storage.store;
         this.coldTierCheck = new ColdTierCheck(node, storage);
         this.headStart = new HeadStart(node.geometry().segmentBytes());
+        this.scrub = new ColdScrub(node);
         this.notaryNetwork = resources.network();
         ReadGate gate = storage.scheduler.gate(ReadClass.RECLAIM, notaryNetwork);
         StreamReader reader = storage.ownReader(gate);
@@ -97,11 +100,12 @@ final class Keeping implements Retention.Custody {
                     parts::agreedEnd,
                     retention,
                     store,
-                    storage.guard::identity,
+                    storage.guard,
                     tier,
                     peers,
                     lease,
-                    headStart);
+                    headStart,
+                    scrub);
             workers.add(chore("disk-cold-trial", network -> new UploadTrial(node, network, tiering)::advance));
             workers.add(chore("disk-janitor", network -> new ColdTierJanitor(node, network, tiering)::advance));
             workers.add(
@@ -148,7 +152,12 @@ final class Keeping implements Retention.Custody {
 
     @Override
     public long heldEnd() {
-        return tier == null ? -1 : tier.heldEnd(storage.segments.resets());
+        if (tier == null) {
+            return -1;
+        }
+        int resets = storage.segments.resets();
+        long from = Math.max(tier.heldEnd(resets), storage.segments.oldest());
+        return Math.min(scrub.soundEnd(from), tier.checkedEnd(resets));
     }
 
     @Override

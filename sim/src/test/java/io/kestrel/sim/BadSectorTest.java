@@ -80,6 +80,35 @@ class BadSectorTest {
                 .isEqualTo(cold.leader().drive.folder().syncedBytes(file));
     }
 
+    /** Five segments are sealed, so the second sector is partly in use, and the last not at all. */
+    @ParameterizedTest
+    @CsvSource({"896, true", "896, false", "3584, true", "3584, false"})
+    void damageWhereNoSealIsYetIsMadeBlank(int offset, boolean isUnreadable) {
+        String file = "0000000000000000.imprints";
+        stage.await("five segments are sealed", () -> member.count(Counter.SEALED_END) == 5L * SEGMENT);
+        stage.gateway.finish();
+        stage.world.runFor(World.SECOND);
+        member.kill();
+        if (isUnreadable) {
+            member.drive.spoilSector(file, offset);
+        } else {
+            member.drive.folder().overwrite(file, offset, new byte[] {1});
+        }
+
+        member.start();
+        stage.world.runFor(3 * World.SECOND);
+
+        member.kill();
+        Program tool = member.machine.start("verify");
+        Catalog catalog = new Catalog(
+                member.drive.mount(tool),
+                tool.host().memory(),
+                stage.venue.plan.settings().geometry());
+        assertThat(catalog.firstDamaged()).isEmpty();
+        assertThat(member.drive.folder().syncedBytes(file))
+                .isEqualTo(stage.leader().drive.folder().syncedBytes(file));
+    }
+
     @Test
     void sealingGoesOnPastABadBlockOfSeals() {
         stage.await("a segment is sealed", () -> member.count(Counter.SEALED_END) == SEGMENT);

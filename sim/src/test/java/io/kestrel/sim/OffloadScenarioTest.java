@@ -92,6 +92,29 @@ class OffloadScenarioTest {
         stage.finish();
     }
 
+    /** As behind a firewall that lets in only the port at which it is asked for its account. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void holderThatAnswersButHearsNobodyIsReplaced(int nodes) {
+        stage = new Stage(Plan.cold(nodes, Plan.Retention.GO_COLD));
+        stage.await("it uploads", () -> stage.followers().getFirst().count(Counter.UPLOAD_LEASE_HELD) > 0);
+        Member deaf = stage.followers().getFirst();
+        long open = stage.venue.cluster.notaryAddress(deaf.id);
+
+        stage.venue.fabric.tap(datagram -> {
+            if (datagram.to() != open && datagram.to() >>> 16 == open >>> 16) {
+                stage.venue.members.forEach(
+                        member -> stage.venue.fabric.setBlocked(member.machine, datagram.to(), true));
+            }
+        });
+
+        stage.awaitSegments(20);
+        stage.awaitSegments(20);
+        assertThat(stage.venue.members)
+                .anyMatch(member -> member != deaf && member.count(Counter.UPLOAD_LEASE_HELD) > 0);
+        assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
+    }
+
     @Test
     void followerWhoseCallsToTheStoreHangDoesNotKeepTheOtherFromUploading() {
         stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));

@@ -57,13 +57,11 @@ public final class Packer {
     /**
      * Compresses the segment into this packer's buffer.
      *
-     * @param existing the index that the store has for it, though the object is lost; or null. That index would vouch for
+     * @param existing the index that the store has for it, though the object is lost or damaged; or null. That index would vouch for
      *     an object of the same name before it had been read back, so this one gets another.
      */
     public Index pack(Imprint imprint, Index existing, StreamReader reader) {
-        if (object == null) {
-            object = memory.allocate(pieces * Codec.bound(geometry.strideBytes()));
-        }
+        allocate();
         int[] ends = new int[pieces];
         int[] checksums = new int[pieces];
         for (int piece = 0, at = 0; piece < pieces; at = ends[piece++]) {
@@ -88,16 +86,41 @@ public final class Packer {
                 checksums);
     }
 
+    /** Reads all of an object against its index's checksums. One that cannot be read is not intact, as it may lie on a bad sector. */
+    public boolean isIntact(Index index) {
+        try {
+            return index.objectBytes() < allocate().capacity() && download(index);
+        } catch (UncheckedIOException e) {
+            return false;
+        }
+    }
+
+    private UnsafeBuffer allocate() {
+        if (object == null) {
+            object = memory.allocate(pieces * Codec.bound(geometry.strideBytes()));
+        }
+        return object;
+    }
+
+    /** Returns whether the buffer now holds the object, with every checksum right. */
+    private boolean download(Index index) {
+        boolean isIntact = store.get(index.objectName(), 0, object, index.objectBytes() + 1) == index.objectBytes();
+        for (int piece = 0; isIntact && piece < pieces; piece++) {
+            int at = index.start(piece);
+            isIntact = codec.checksum(object, at, index.ends()[piece] - at) == index.checksums()[piece];
+            giveWay.run();
+        }
+        return isIntact;
+    }
+
     private boolean readsBack(Index index) {
-        if (store.get(index.objectName(), 0, object, index.objectBytes() + 1) != index.objectBytes()) {
+        if (!download(index)) {
             return false;
         }
         hasher.reset();
         for (int piece = 0; piece < pieces; piece++) {
             int at = index.start(piece);
-            int length = index.ends()[piece] - at;
-            if (codec.checksum(object, at, length) != index.checksums()[piece]
-                    || !codec.decompress(object, at, length, stride)) {
+            if (!codec.decompress(object, at, index.ends()[piece] - at, stride)) {
                 return false;
             }
             hasher.add(stride, stride.capacity());

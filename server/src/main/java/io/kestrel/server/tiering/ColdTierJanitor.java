@@ -75,10 +75,11 @@ public final class ColdTierJanitor {
     private boolean hasSharedStart;
 
     private long repaired = -1;
+    private long locatedEnd;
     private int locatedResets;
     private StoreIdentity checkedIdentity;
     private String lastAside = "";
-    /** The store's first segment, if age explains why it has nothing before that; otherwise 0. */
+    /** The store has nothing before this, and age or the record of expiry explains that. */
     private long expiredEnd;
 
     private long expiredDueNs = Long.MIN_VALUE;
@@ -325,23 +326,31 @@ public final class ColdTierJanitor {
             high = stored ? high : middle;
         }
         tier.setStoredEnd(Math.max(oldest, low - windowBytes()));
+        locatedEnd = low;
         locatedResets = resets;
         return true;
     }
 
-    /** Each segment is looked for twice: when it arrives, and just before this node's copy goes. */
+    /**
+     * Each segment is looked for twice: when it arrives, and just before this node's copy goes. The second look is the {@link
+     * ColdScrub}'s, unless the segment is fresh.
+     */
     private boolean vouch() {
         int resets = segments.resets();
         long oldest = segments.oldest();
-        StoreIdentity identity = parts.identity().get();
+        StoreIdentity identity = parts.guard().identity();
         if (checkedIdentity != null && !checkedIdentity.equals(identity)) {
             // What was found in one store says nothing of the next.
             tier.onChecked(oldest, oldest, resets);
+            parts.scrub().forget();
         }
         checkedIdentity = identity;
         long checked = Math.max(tier.checkedEnd(resets), oldest);
-        long dueEnd = retention.dueEnd();
-        long rechecked = Math.clamp(Math.min(tier.heldEnd(resets), dueEnd), oldest, checked);
+        boolean isRoomWanting = parts.isRoomWanting();
+        parts.scrub().onStored(Math.max(locatedEnd, tier.storedEnd()), isRoomWanting);
+        long heldEnd = parts.scrub().soundEnd(Math.max(tier.heldEnd(resets), oldest));
+        long rechecked = Math.clamp(Math.min(heldEnd, retention.dueEnd()), oldest, checked);
+        long dueEnd = parts.scrub().isFresh(rechecked, isRoomWanting) ? retention.dueEnd() : rechecked;
         long segment = rechecked < Math.min(checked, dueEnd) ? rechecked : checked;
         if (segment >= tier.storedEnd()) {
             tier.onChecked(checked, rechecked, resets);
@@ -349,6 +358,11 @@ public final class ColdTierJanitor {
         }
         boolean sound = isSoundInStore(segment);
         long end = sound ? segment + segmentBytes : segment;
+        // First looks free nothing, so a run of them is confirmed at its end.
+        if (sound && (segment < dueEnd || end >= tier.storedEnd())) {
+            parts.guard().confirm();
+            parts.guard().setConfirmedEnd(Math.max(checked, end));
+        }
         tier.onChecked(sound ? Math.max(checked, end) : end, segment < dueEnd ? end : rechecked, resets);
         return sound;
     }
@@ -359,6 +373,9 @@ public final class ColdTierJanitor {
             return false;
         }
         boolean sound = segment < segments.oldest() || (segment < tier.storedEnd() && isSoundInStore(segment));
+        if (sound) {
+            parts.guard().confirm();
+        }
         parts.headStart().onLooked(segment, sound);
         return sound;
     }
@@ -366,10 +383,8 @@ public final class ColdTierJanitor {
     private boolean isSoundInStore(long segment) {
         Index index = cold.stored(segment);
         if (index == null) {
-            // A listing fails unless the store has the cluster's identity. Otherwise the segment would go into a bucket
-            // that
-            // has come back empty, and there pass for proof that this is the real one.
-            store.list("", 1);
+            // Uploaded to a bucket that has come back empty, this segment would pass for proof that it is the real one.
+            parts.guard().confirm();
             tier.setStoredEnd(segment);
             return false;
         }
@@ -379,13 +394,16 @@ public final class ColdTierJanitor {
                 : !index.imprint().equals(ours)) {
             parts.sealer().doubt(segment);
             if (ours != null) {
-                tier.onFailure(
-                        Index.name(segment) + " has another hash than this node's segment; run `kestrel verify`");
+                tier.onFailure(otherHash(segment));
             }
             vouching.backOff();
             return false;
         }
         return true;
+    }
+
+    static String otherHash(long segment) {
+        return Index.name(segment) + " has another hash than this node's segment; run `kestrel verify`";
     }
 
     /** Nodes that were wiped have no imprints from before their copies began, so there may be no peer to ask for one. */
@@ -417,6 +435,7 @@ public final class ColdTierJanitor {
         Index index = cold.index(segment);
         if (cold.hasObject(index)) {
             if (ours == null || ours.equals(index.imprint())) {
+                parts.guard().confirm();
                 segments.aside().release(name);
             } else {
                 parts.sealer().doubt(segment);
@@ -431,9 +450,9 @@ public final class ColdTierJanitor {
         return true;
     }
 
-    /** An old backup has what the store has since expired. Such a file stays aside until it goes for its age. */
+    /** An old backup, or a node that was down, has what the store has since expired. Such a file stays aside until it goes for its age. */
     private boolean mayHaveExpired(long segment) {
-        if (node.nowNs() >= expiredDueNs) {
+        if (segment >= expiredEnd || node.nowNs() >= expiredDueNs) {
             long timeNs = parts.peers().majorityTimeByKnownRetentionsNs();
             if (timeNs == 0) {
                 return true;
@@ -441,7 +460,7 @@ public final class ColdTierJanitor {
             long first = cold.first();
             boolean isOld = first != Long.MAX_VALUE
                     && dates.beganBefore(first, timeNs - node.settings().retentionNs());
-            expiredEnd = isOld ? first : 0;
+            expiredEnd = isOld ? first : Math.min(first, segments.expiry().end());
             expiredDueNs = node.nowNs() + MAX_REVIEW_GAP_NS;
         }
         return segment < expiredEnd;

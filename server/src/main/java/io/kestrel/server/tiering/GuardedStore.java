@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The identity is read at the first call, after a refusal, with each listing, and before each deletion. A mount can go at
  * any time, so there it is also read before each write, and after each answer that an object is absent. A read that finds
- * its object needs only the last check, as the object speaks for itself.
+ * its object needs only the last check, as the object speaks for itself; but no local copy goes for it before a {@link #confirm}.
  *
  * <p>What one host sees may be its own bare mount point, so no node writes an identity on its own view of an empty store. A cluster that
  * has never had one adopts its store once a majority has read the same {@link StoreProbe} from it, if nothing can have gone to a store yet. An index
@@ -84,6 +84,7 @@ public final class GuardedStore implements Store {
     private volatile boolean expectsIdentity;
     private volatile boolean passedLastCheck;
     private volatile StoreIdentity identity;
+    private volatile long confirmedEnd;
     private volatile long furthestPeerStart;
     private volatile int heardPeers;
 
@@ -198,6 +199,19 @@ public final class GuardedStore implements Store {
         if (!check() && !StoreIdentity.holdsStream(store)) {
             throw noIdentity();
         }
+    }
+
+    /**
+     * Throws unless the store that has just answered is the cluster's. A server may come back with an empty bucket, and uploads go
+     * into that until it is noticed.
+     */
+    void confirm() {
+        check();
+    }
+
+    /** This node's segments before that have been found in the store, and the identity after them. */
+    void setConfirmedEnd(long position) {
+        confirmedEnd = position;
     }
 
     @Override
@@ -377,9 +391,10 @@ public final class GuardedStore implements Store {
     /**
      * Looks around the start of this node's disk.
      *
-     * @param mayBeBehind whether the store's first segment will do, which a store that was given up long ago has too
+     * @param isAdopting whether any index will do. A store that was given up long ago has the first segment too, and a bucket
+     *     that has come back empty may have what was never seen beside the identity.
      */
-    private boolean hasOwnSeal(boolean mayBeBehind) {
+    private boolean hasOwnSeal(boolean isAdopting) {
         if (!StoreIdentity.holdsStream(store)) {
             return false;
         }
@@ -387,9 +402,9 @@ public final class GuardedStore implements Store {
         ColdReader cold = newReader();
         long oldest = segments.oldest();
         return LongStream.of(
-                        mayBeBehind ? cold.first() : -1,
+                        isAdopting ? cold.first() : -1,
                         oldest - node.geometry().segmentBytes(),
-                        oldest)
+                        isAdopting || oldest < confirmedEnd ? oldest : -1)
                 .filter(segment -> segment >= 0 && segment != Long.MAX_VALUE)
                 .mapToObj(cold::index)
                 .anyMatch(index -> index != null

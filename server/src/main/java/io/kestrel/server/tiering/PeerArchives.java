@@ -152,6 +152,14 @@ public final class PeerArchives {
         return IntStream.range(0, accounts.length).allMatch(id -> id == node.id() || live(id) != null);
     }
 
+    /** This node counts too. */
+    boolean majorityAnswers() {
+        return IntStream.range(0, accounts.length)
+                        .filter(id -> live(id) != null)
+                        .count()
+                >= accounts.length / 2;
+    }
+
     /** Whether a peer that answers has that segment on its disk. */
     public boolean anyHas(long segment) {
         long end = segment + node.geometry().segmentBytes();

@@ -6,19 +6,17 @@ import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Store;
-import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Network;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /**
  * What a node's uploaders and its janitor share.
  *
  * @param readers makes, for a thread, a reader whose reads the disk's scheduler counts as freeing room
  * @param agreedEnd this node has all before it, and a majority has sealed that alike
- * @param identity as {@link GuardedStore#identity}
+ * @param guard what {@code store} goes through
  */
 public record Tiering(
         Function<Network, StreamReader> readers,
@@ -28,8 +26,17 @@ public record Tiering(
         LongSupplier agreedEnd,
         Retention retention,
         Store store,
-        Supplier<StoreIdentity> identity,
+        GuardedStore guard,
         ColdTier tier,
         PeerArchives peers,
         UploadLease lease,
-        HeadStart headStart) {}
+        HeadStart headStart,
+        ColdScrub scrub) {
+    /** Publishers are held back, or segments fall due before the store has them. */
+    boolean isRoomWanting() {
+        return retention.isShort()
+                || Math.max(tier.storedEnd(), peers.storedEnd()) < retention.dueEnd()
+                || terms.commit() + segments.geometry().segmentBytes()
+                        >= retention.room().end();
+    }
+}

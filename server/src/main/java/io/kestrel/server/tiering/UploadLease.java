@@ -90,12 +90,17 @@ public final class UploadLease {
         this.isUploading = isUploading;
     }
 
+    /**
+     * As the peers are told it. They may still hear a node that hears no majority. Such a node uploads what it has, but can agree on no
+     * more seals and cannot tell that it is behind, so they must not count on it.
+     */
     public long number() {
-        return number;
+        return peers.majorityAnswers() ? number : 0;
     }
 
+    /** As the peers are told it: see {@link #number}. */
     public boolean isFit() {
-        return isFit;
+        return isFit && peers.majorityAnswers();
     }
 
     /** If no node is fit, all of them try, as any may be the first to reach the store again. */

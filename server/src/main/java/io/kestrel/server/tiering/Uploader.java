@@ -13,12 +13,16 @@ import io.kestrel.server.Context;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One of the threads that see to it that sealed segments are in the cold tier, each taking one segment at a time. Every
- * node looks for what its peers have stored, and uploads it if it is missing after all. The rest needs the lease.
+ * node looks for what its peers have stored, and uploads it if it is missing after all. So it does
+ * with what the {@link ColdScrub} finds damaged. The rest needs the lease.
  */
 public final class Uploader {
+    private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
     private static final int TIMEOUTS_FOR_PEERS_ANCHOR = 20;
 
@@ -56,6 +60,16 @@ public final class Uploader {
     /** A node that hears no majority still looks for what its peers have stored, or it could never recycle. */
     public boolean advance() {
         seekAnchor();
+        int resets = parts.segments().resets();
+        long due = parts.scrub()
+                .take(
+                        Math.max(parts.segments().oldest(), tier.heldEnd(resets)),
+                        Math.min(parts.retention().dueEnd(), tier.checkedEnd(resets)),
+                        parts.isRoomWanting());
+        if (due >= 0) {
+            parts.scrub().giveBack(due, scrub(due));
+            return true;
+        }
         storedByPeers = Math.min(parts.sealer().sealedEnd(), parts.peers().storedEnd());
         long limit = Math.max(parts.agreedEnd().getAsLong(), storedByPeers);
         long segment = node.nowNs() < dueNs ? -1 : tier.take(preferredFrom(), limit, isWanted);
@@ -84,6 +98,33 @@ public final class Uploader {
                 ? Long.MIN_VALUE
                 : node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
         return stored;
+    }
+
+    /** Returns whether the store now has a sound copy of the segment. */
+    private boolean scrub(long segment) {
+        startedNs = node.nowNs();
+        try {
+            Index existing = cold.index(segment);
+            Imprint ours = catalog.get(segment);
+            if (existing != null && ours != null && !ours.equals(existing.imprint())) {
+                parts.sealer().doubt(segment);
+                tier.onFailure(ColdTierJanitor.otherHash(segment));
+                return false;
+            }
+            if (existing == null || !packer.isIntact(existing)) {
+                if (!upload(segment, existing)) {
+                    return false;
+                }
+                LOG.warn(
+                        "The cold tier could not supply the segment at position {}, which has been uploaded again",
+                        segment);
+            }
+            parts.guard().confirm();
+            return true;
+        } catch (UncheckedIOException e) {
+            tier.onFailure(e.getMessage());
+            return false;
+        }
     }
 
     /**
@@ -125,15 +166,25 @@ public final class Uploader {
                 : parts.terms().floor() + node.geometry().segmentBytes();
     }
 
+    /** The store has expired all that this node has, and more, while the node was down. Its log is about to be set aside. */
+    private boolean isBeforeAGap(long segment) {
+        long first = segment < parts.segments().expiry().end() ? cold.first() : Long.MAX_VALUE;
+        return first != Long.MAX_VALUE && first > parts.agreedEnd().getAsLong();
+    }
+
     /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */
     private boolean upload(long segment, Index existing) {
-        if (segment >= parts.agreedEnd().getAsLong()) {
+        if (segment >= parts.agreedEnd().getAsLong() || isBeforeAGap(segment)) {
             return false;
         }
         Imprint imprint = catalog.get(segment);
         if (imprint == null) {
             parts.sealer().doubt(segment);
             return false;
+        }
+        if (!isWriting) {
+            // It was in the store, so this may be another store.
+            parts.guard().confirm();
         }
         Index index = packer.pack(imprint, existing, reader);
         packer.store(index, this::endWrite);

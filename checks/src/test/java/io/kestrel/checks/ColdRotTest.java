@@ -1,0 +1,113 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.cold.Index;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.log.From;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The store damages objects after they have been read back. The disks hold 16 segments. */
+class ColdRotTest {
+    private final Disaster cluster = new Disaster(1, 3, true);
+    private final Map<String, byte[]> objects = cluster.bucket.objects();
+    private final Disaster.Writer writer = cluster.writer(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, 1, 2})
+    void allThatTheDisksStillHaveIsUploadedAgainWhicheverNodeIsDown(int down) {
+        publish(1000);
+        cluster.sites.stream().filter(site -> site.id == down).forEach(Site::kill);
+        cluster.awaitHealthy();
+
+        rotFrom(cluster.sites.stream()
+                .mapToLong(site -> site.state().oldest())
+                .max()
+                .orElseThrow());
+        publish(2000);
+
+        requireWholeStream();
+    }
+
+    @Test
+    void soItIsAfterEveryNodeHasRestarted() {
+        publish(400);
+        cluster.sites.forEach(Site::kill);
+        rotFrom(0);
+
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+        publish(2000);
+
+        requireWholeStream();
+    }
+
+    @Test
+    void soItIsAfterAnOutageThatHasFilledTheDisks() {
+        publish(100);
+        cluster.world.runFor(6 * SECOND);
+        cluster.bucket.trouble(_ -> true, 1, 0);
+        publish(480);
+        rotFrom(0);
+
+        cluster.bucket.heal();
+        publish(2000);
+
+        requireWholeStream();
+    }
+
+    @Test
+    void nodeThatCannotUploadItAgainKeepsItsCopy() {
+        publish(400);
+        cluster.world.runFor(6 * SECOND);
+        rotFrom(0);
+        cluster.bucket.fill();
+
+        publish(300);
+
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() == 0);
+    }
+
+    @KnownIssue("loss-31")
+    @Test
+    void whatHasLeftEveryDiskOutlivesRotInTheStore() {
+        publish(2000);
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() > 0);
+
+        rotFrom(0);
+
+        requireWholeStream();
+    }
+
+    private void publish(int count) {
+        for (int i = 0; i < count; i += 10) {
+            writer.publish(10);
+            cluster.world.runFor(SECOND / 50);
+        }
+        cluster.world.runFor(SECOND);
+    }
+
+    /** Each object has one bit flipped, some in their first stride and some in their last. */
+    private void rotFrom(long position) {
+        objects.replaceAll((name, bytes) -> {
+            long segment = Index.segmentOf(name);
+            if (segment < position || Index.isName(name)) {
+                return bytes;
+            }
+            byte[] rotten = bytes.clone();
+            rotten[segment / Disaster.SEGMENT_BYTES % 2 == 0 ? 20 : bytes.length - 1] ^= 1;
+            return rotten;
+        });
+    }
+
+    private void requireWholeStream() {
+        assertThat(writer.failures).isEmpty();
+        Disaster.Reader reader = cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey());
+        assertThat(reader.error).isNull();
+        assertThat(reader.delivered).isEqualTo(writer.acknowledged);
+    }
+}
