@@ -37,6 +37,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
     private static final int STATVFS_BYTES = 112;
     private static final int FRAGMENT_BYTES = 8;
     private static final int FRAGMENTS_AVAILABLE = 32;
+    private static final int INODES = 40;
+    private static final int INODES_AVAILABLE = 56;
+
+    /** Several threads may each make a file after one measurement. */
+    private static final int SPARE_INODES = 8;
 
     private final Path folder;
     private final int access;
@@ -137,8 +142,15 @@ public final class FolderDisk implements Disk, AutoCloseable {
             require(
                     STATVFS.attempt(arena.allocateFrom(folder.toString()).address(), statvfs.address()),
                     "measure " + folder);
-            return statvfs.get(JAVA_LONG, FRAGMENT_BYTES) * statvfs.get(JAVA_LONG, FRAGMENTS_AVAILABLE);
+            return freeBytes(statvfs);
         }
+    }
+
+    /** Space that no new file can have is not free. A file system that has no limit on files reports no inodes at all. */
+    static long freeBytes(MemorySegment statvfs) {
+        boolean lacksInodes = statvfs.get(JAVA_LONG, INODES) != 0
+                && Long.compareUnsigned(statvfs.get(JAVA_LONG, INODES_AVAILABLE), SPARE_INODES) < 0;
+        return lacksInodes ? 0 : statvfs.get(JAVA_LONG, FRAGMENT_BYTES) * statvfs.get(JAVA_LONG, FRAGMENTS_AVAILABLE);
     }
 
     /** Releases the folder. Open files are their owners' to close. */

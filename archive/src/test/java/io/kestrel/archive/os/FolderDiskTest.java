@@ -8,6 +8,7 @@ import io.kestrel.archive.Disk;
 import io.kestrel.log.os.HostMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,8 @@ import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FolderDiskTest {
     private static final int BLOCK = FolderDisk.BLOCK_BYTES;
@@ -24,6 +27,15 @@ class FolderDiskTest {
 
     private UnsafeBuffer blocks(int count) {
         return new HostMemory(folder).allocate(count * BLOCK);
+    }
+
+    /** The fields of a struct statvfs, for 500 free blocks. */
+    @ParameterizedTest
+    @CsvSource({"1000, 900, 500", "1000, 0, 0", "0, 0, 500"})
+    void spaceIsFreeOnlyIfANewFileCanHaveIt(long inodes, long freeInodes, long freeBlocks) {
+        long[] statvfs = {BLOCK, BLOCK, 1000, 500, 500, inodes, freeInodes, freeInodes};
+
+        assertThat(FolderDisk.freeBytes(MemorySegment.ofArray(statvfs))).isEqualTo(freeBlocks * BLOCK);
     }
 
     @Test

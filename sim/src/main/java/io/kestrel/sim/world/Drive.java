@@ -22,6 +22,7 @@ public final class Drive {
     long writeSlownessNs;
     long writeDelayNs;
     long capacityBytes = ROOMY_BYTES;
+    boolean copiesOnWrite;
     double syncFailures;
     double otherFailures;
     double readFailures;
@@ -108,6 +109,11 @@ public final class Drive {
     /** Something else takes all the free space but this much. */
     public void fill(long leftBytes) {
         capacityBytes = folder.usedBytes() + leftBytes;
+    }
+
+    /** From now on even a write within a file needs free space. */
+    public void copyOnWrite() {
+        copiesOnWrite = true;
     }
 
     public void makeRoom() {

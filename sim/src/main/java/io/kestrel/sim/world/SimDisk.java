@@ -170,6 +170,9 @@ final class SimDisk implements Disk {
         public void write(long offset, UnsafeBuffer from, int at, int length) {
             requireUsable(offset | at | length);
             begin("write");
+            if (drive.copiesOnWrite && length > freeBytes()) {
+                throw failure("No space left on device");
+            }
             byte[] bytes = new byte[length];
             from.getBytes(at, bytes);
             drive.write(inode, Math.toIntExact(offset), bytes);

@@ -1,0 +1,15 @@
+# crash-17: a disk that was full in another way stopped its node
+
+**Found by** an independent check.
+
+**How it showed.** Other files used up the inodes of ext4, or the blocks of btrfs. All three nodes exited with "The disk failed", so reading stopped, and nothing resumed when there was room again.
+
+**Cause.** [A node waits for room](crash-1-full-disks-killed-followers.md) only if the free bytes explain why a file cannot be made. And it counts on a file's reserved space for every later write, which a copy-on-write file system does not honour.
+
+**Fix.** A disk with hardly any inodes left has no free bytes (`FolderDisk.freeBytes`), so it is full like any other.
+
+**Open.** On a copy-on-write file system any write may lack space, that of a vote too, and a failed write stops the node. Each of them would have to wait instead; that has not been tried. By the code, a user's quota that `statvfs` does not show stops a node too.
+
+**Tests.** `FolderDiskTest.spaceIsFreeOnlyIfANewFileCanHaveIt`. `CopyOnWriteTest` is expected to fail.
+
+**Cost.** None.
