@@ -27,6 +27,13 @@ publishers can wait in it.
 **A leader that holds publishers back** for slow commits makes no trial, so under jitter its own readers still got only their floor. Replication may be what fills its link. No pause of
 the readers would shorten that queue, and giving them more would not lengthen it, as the commit window would take the difference from the publishers. But a reader's datagrams would wait in that queue too, so it is
 no longer than a reader's whole round trip. Such a leader now believes no more of its peers' delay than that (`soDoThoseOfALeaderThatHoldsPublishersBack`). With the shortest recent round trip as the bound, readers took 5% from
-publishers on a link that really was full, so it is the longest. The bound says nothing if the readers are further away than the jitter is long.
+publishers on a link that really was full, so it is the longest.
 
-**Open.** Such distant readers (`soDoThoseFarFromSuchALeader`), and a path that loses two datagrams in five (`orEvenTwoInFive`), for which no fix has been tried.
+**Distant readers** of such a leader still starved, as their round trip bounds nothing. But replication comes in bursts, so on a link that it fills, round trips vary; and they do as soon as readers take more than is spare.
+The bound is now also four times that variation (`soDoThoseFarFromSuchALeader`). Publishers that really fill the link keep 98% of their rate, as before (`FullLinkTest.theyKeepItHoweverFewOrFarTheLeadersReadersAre`).
+Distant readers whose own path jitters as well gain nothing from this.
+
+**Heavy loss.** At two datagrams in five, each reader's window sat at its least, which [`PathLoss`](loss-and-congestion.md#cuts-that-do-not-lessen-the-loss) mends. One short span could also pass for a crowd's overrun, and put the node's trial
+off for 5 s, so `ForeignLoss` now goes by the mean of a few. `orEvenTwoInFive` holds on twelve seeds of twelve.
+
+**Open.** At one in two, readers get about two thirds of a stream of 1 MB/s (`orEveryOtherOne`). Each byte then needs one of repair, which is all that a reader earns, and that limit guards against a reader that only ever asks again.

@@ -45,5 +45,22 @@ On real processes, alternately with 8b953cb on a quiet 32-core host (`./kestrel 
 | 1M, no loss | 2.4, 1.3, 1.3 | 1.9, 1.6, 1.6 |
 | 1M, 5% | not run; an earlier check with 500 µs of delay got 115k a second | 4.6, 4.4, 4.6; the whole rate |
 
-**Left.** 10% loss at 1M a second still collapses. What remains at 5% is mostly a quiet gateway's wait of 2 ms before it probes for a lost last datagram. With 400 simulated gateways, waiting 0.5 ms took the p99 from 4.4 to 2.8 ms. We left it, as
+**Left.** What remains at 5% is mostly a quiet gateway's wait of 2 ms before it probes for a lost last datagram. With 400 simulated gateways, waiting 0.5 ms took the p99 from 4.4 to 2.8 ms. We left it, as
 probes also add to the load of a leader that is merely late.
+
+## Cuts that do not lessen the loss
+
+**Problem.** 10% loss at 1M a second still collapsed, with a simulated p99 of 1.3 s. Chance put too many rounds over the usual loss and a sixteenth.
+
+**Decision.** A window that overflows a queue by under a half stops doing so once it has been cut by a third. If the loss is still there then, or at the least window, the cuts are undone, and that loss and two
+standard deviations are tolerated for 256 rounds (`PathLoss`). The test is `LossyLinkTest.oneInTenIsLostAndAMillionASecondAreStillHeld`.
+
+| rule | p99 in ms, on six to eight seeds | bytes that overflow a full link for 100 delivered, at queues of 2, 6 and 20 ms |
+|---|--:|---|
+| before | 1,290 on one seed | 6, 9, 5 |
+| always tolerate two deviations | 8 to 78 | 21 at 6 ms |
+| learn only at the least window | 380 to 880 | 9 at 6 ms |
+| undo after a halving | 14 to 670 | 14, 9, 5 |
+| **undo after a third** | 10 to 93 | 14, 9, 7 |
+
+**Cost.** The last column. Flows that share a full link may also take each other's overflow for the path's.

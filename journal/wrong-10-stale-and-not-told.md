@@ -31,3 +31,6 @@ a notice could not overtake what has been delivered.
 whether the dead leader had committed it, so the new leader assumes that it had, as soon as the new leader received it (`InheritedAge`). A leader that wrote those messages itself knows better. After a restart no monotonic clock
 reaches back so far, and the timestamps are used. Followers are told these ages in a heartbeat, and take no commit from a new leader before that. The simulator's rule against false alarms now counts an inherited message from its
 append. Tests: `UnheardCommitTest`. Cost: after an outage of over `behind_after`, a notice also comes before inherited messages that had not been committed; they are that old all the same. Wrong clocks can cause or hide one after a restart of the new leader.
+
+A further check paused the follower that was then elected, and it dated the message from its waking. Data now counts as received no later than an election timeout after the heartbeat before it was sent
+(`orIfTheNewLeaderFindsItInItsSocketAfterAPause`).

@@ -121,6 +121,28 @@ class FullLinkTest {
         assertThat(served).as("readers that have not stopped").hasSameSizeAs(readBytes);
     }
 
+    @ParameterizedTest(name = "{0} live readers, {1} ms away")
+    @CsvSource({"1, 0", "1, 50", "6, 50"})
+    void theyKeepItHoweverFewOrFarTheLeadersReadersAre(int live, int distanceMs) {
+        narrowLinks();
+        Machine leader = rig.hosts.get(rig.leader());
+        rig.fabric.cut(audience, leader);
+        rig.tap(datagram -> {
+            if (Address.ip(datagram.from()) == Address.ip(audience.address(0))
+                    && Address.ip(datagram.to()) == Address.ip(leader.address(0))) {
+                rig.fabric.deliver(datagram, 50_000 + distanceMs * MS);
+            }
+        });
+        Flow runaway = socket.runaway(1, PAYLOAD_BYTES);
+        measure(runaway);
+        long aloneBytes = runaway.bytes();
+
+        subscribe(rig.leader(), live, 0);
+        measure(runaway);
+
+        assertThat(runaway.bytes()).isGreaterThan(aloneBytes * 95 / 100);
+    }
+
     @Test
     void aLiveReaderStaysLiveAmongReplays() {
         Flow steady = socket.steady(1, PAYLOAD_BYTES, MS);

@@ -94,7 +94,6 @@ class IdleLinkTest implements Subscriber.Handler {
         assertThat(timesBehind).isZero();
     }
 
-    @KnownIssue("hang-4")
     @Test
     void soDoThoseFarFromSuchALeader() {
         delay(audience, rig.hosts.get(leader), () -> 50 * MS);
@@ -115,10 +114,15 @@ class IdleLinkTest implements Subscriber.Handler {
         requireAllKeepUpThroughLoss(0.15);
     }
 
-    @KnownIssue("hang-4")
     @Test
     void orEvenTwoInFive() {
         requireAllKeepUpThroughLoss(0.4);
+    }
+
+    @KnownIssue("hang-4")
+    @Test
+    void orEveryOtherOne() {
+        requireAllKeepUpThroughLoss(0.5);
     }
 
     private void requireAllKeepUpThroughLoss(double lostShare) {

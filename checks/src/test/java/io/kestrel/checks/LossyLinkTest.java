@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,6 +40,11 @@ class LossyLinkTest {
         long lossy = p99(perSecond, 0.05);
 
         assertThat(lossy).isLessThan(10 * lossless);
+    }
+
+    @Test
+    void oneInTenIsLostAndAMillionASecondAreStillHeld() {
+        assertThat(p99(1_000_000, 0.1)).isLessThan(100 * MS);
     }
 
     private static long p99(int perSecond, double loss) {

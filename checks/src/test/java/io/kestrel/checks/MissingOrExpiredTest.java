@@ -13,12 +13,15 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.Failure;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.Settings;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
 import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Address;
+import io.kestrel.transport.Grant;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.FoundDecoder;
 import java.util.List;
@@ -472,6 +475,32 @@ class MissingOrExpiredTest {
         cluster.awaitHealthy();
 
         requireStartHasExpired(cluster.sites.getFirst().state().oldest());
+    }
+
+    @KnownIssue("hang-47")
+    @Test
+    void relayThatHasSeenALossAcceptedFollowsAClusterThatIsFormattedAgain() {
+        cluster = new Disaster(1, 3, false);
+        cluster.writer(1).publish(10).program.kill();
+        cluster.sites.subList(1, 3).forEach(Site::wipe);
+        cluster.sites.forEach(
+                site -> site.start(cluster.cluster, site.id > 0 ? StartMode.NORMAL : StartMode.acceptLossIn(0)));
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(Site::wipe);
+        cluster.sites.forEach(Site::format);
+        restartAllAsFounded();
+        Subscriber.Options onlyTheRelay = new Subscriber.Options(Via.UDP, cluster.cluster.relays(), true);
+
+        Subscriber subscriber = Rig.subscribe(
+                cluster.outside.start("subscriber"),
+                cluster.cluster,
+                cluster.key(Grant.Role.SUBSCRIBE, 0),
+                From.LIVE,
+                onlyTheRelay,
+                _ -> {});
+
+        cluster.await("the relay says where the stream ends", subscriber::isLocated);
     }
 
     @Test

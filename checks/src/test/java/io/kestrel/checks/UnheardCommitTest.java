@@ -49,6 +49,22 @@ class UnheardCommitTest {
     }
 
     @Test
+    void orIfTheNewLeaderFindsItInItsSocketAfterAPause() {
+        rig.programs[second].pause();
+        acknowledgeUnheard(true);
+        rig.programs[leader].kill();
+        keepFollowersApartFor(3 * SECOND);
+
+        rig.programs[first].pause();
+        rig.programs[second].resume();
+        rig.world.runFor(200 * MS);
+        rig.programs[first].resume();
+
+        requireEach("behind", "message");
+        assertThat(rig.leader()).isEqualTo(second);
+    }
+
+    @Test
     void plainFailOverBringsNoNoticeWhateverTheClocksSay() {
         rig.hosts.get(first).jumpWallClock(3600 * SECOND);
         rig.hosts.get(second).jumpWallClock(3600 * SECOND);

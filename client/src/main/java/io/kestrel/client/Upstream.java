@@ -22,6 +22,7 @@ import io.kestrel.transport.wire.OfferDecoder;
 import io.kestrel.transport.wire.ReferralDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
 import io.kestrel.transport.wire.TicketDecoder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -122,6 +123,14 @@ public final class Upstream implements AutoCloseable {
                 source.isOfOtherHistory = true;
             }
         }
+    }
+
+    /** Whether a node that is in touch with a leader has lately answered with another history than the one that this keeps to. */
+    public boolean hearsOfOtherHistory() {
+        return Arrays.stream(scout.sources)
+                .anyMatch(source -> source.isOfOtherHistory
+                        && source.has(Feeds.CURRENT)
+                        && nowNs - source.heardNs < 2 * Scout.GAP_NS);
     }
 
     /** For a relay: uses no source whose stream comes through the relay with that ID, which is not 0. */

@@ -99,7 +99,7 @@ final class CatchUp {
         long before = replica.end();
         replica.terms.reserve(limit);
         upstream.poll(limit, nowNs);
-        boolean joins = replica.absorb(upstream.received()) != Chain.Link.BROKEN;
+        boolean joins = replica.absorb(upstream.received(), Long.MAX_VALUE) != Chain.Link.BROKEN;
         if (!joins) {
             upstream.distrust(replica.end(), nowNs);
         }

@@ -75,6 +75,9 @@ final class Follower {
     /** A heartbeat has come since the leader's first commit, with the ages of what it inherited. Until then only heartbeats commit. */
     private boolean hasAges;
 
+    /** Data that comes before the next heartbeat was sent by this time, however long it has then waited in the socket. */
+    private long nextHeartbeatByNs = NEVER;
+
     private long leaderFloor;
     private long offeredEnd;
     private long admitAt = Quorum.UNSET;
@@ -201,6 +204,7 @@ final class Follower {
                     heartbeat.receiversTimeNs() + heartbeat.currentForNs(),
                     exchanges.localNsBefore(heartbeat.confirmedNs()));
         }
+        nextHeartbeatByNs = sentNs + node.settings().electionTimeoutNs();
         if (heartbeat.commit() > replica.terms.commitTimes().end()) {
             replica.terms.commitTimes().record(heartbeat.commit(), sentNs);
         }
@@ -281,7 +285,7 @@ final class Follower {
 
     private void absorb(long nowNs) {
         long before = replica.end();
-        if (replica.absorb(inflow.received()) == Chain.Link.BROKEN) {
+        if (replica.absorb(inflow.received(), nextHeartbeatByNs) == Chain.Link.BROKEN) {
             if (matching.isRefuted()) {
                 enter(Stage.MATCHING, nowNs);
                 return;

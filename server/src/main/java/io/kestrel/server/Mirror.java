@@ -55,6 +55,9 @@ final class Mirror implements Worker {
 
     private long unjoinedSinceNs = NEVER;
     private long warningDueNs = Long.MIN_VALUE;
+    /** For a moment after a change of history, every source counts as being of another. */
+    private long historyAtLastLook;
+
     private long hopefulUntilNs = Long.MIN_VALUE;
 
     Mirror(
@@ -145,7 +148,13 @@ final class Mirror implements Worker {
             warningDueNs = nowNs + WARNING_GAP_NS;
             if (!upstream.isServed()) {
                 upstream.rejection().ifPresent(why -> LOG.warn("A source turned this relay away, as {}", why.advice()));
+                if (upstream.hearsOfOtherHistory() && upstream.latestHistory().id() == historyAtLastLook) {
+                    LOG.warn(
+                            "This relay's sources serve a stream from before a loss that has been accepted. If the cluster"
+                                    + " has been formatted again, restart this relay; otherwise stop those hosts");
+                }
             }
+            historyAtLastLook = terms.historyId();
         }
     }
 

@@ -26,6 +26,9 @@ final class Outlet implements Outflow.Source {
     private static final long FREE_REPAIR_BYTES_PER_SECOND = 256 << 10;
     private static final long REPAIR_BURST_BYTES = 2 << 20;
 
+    /** Half of all datagrams. The link's scheduler keeps a crowd from taking its own overflow for that. */
+    private static final double MOST_PATH_LOSS = 1;
+
     private static final long JOINING_NS = TimeUnit.SECONDS.toNanos(1);
     /** Beyond any stream, and low enough that adding a window to it cannot overflow. */
     private static final long MAX_POSITION = Long.MAX_VALUE / 2;
@@ -37,7 +40,7 @@ final class Outlet implements Outflow.Source {
     boolean awaitsEnd;
 
     private final Feed feed;
-    private final Outflow outflow = new Outflow();
+    private final Outflow outflow = new Outflow(MOST_PATH_LOSS);
     /** Earned by getting on, so that a reader that only ever asks again gets a trickle, but one that lost much does not. */
     private final TokenBucket repairs;
 

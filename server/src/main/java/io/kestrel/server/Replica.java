@@ -260,8 +260,8 @@ final class Replica {
         return position == end() ? chain.messages() : batchAt(position).messagesBefore();
     }
 
-    /** Verifies and applies the whole batches that lie between the log's end and {@code received}. */
-    Chain.Link absorb(long received) {
+    /** Verifies and applies the whole batches that lie between the log's end and {@code received}, and had come by that time. */
+    Chain.Link absorb(long received, long receivedNs) {
         long before = end();
         long messagesBefore = chain.messages();
         Chain.Link link;
@@ -270,7 +270,7 @@ final class Replica {
             ledger.apply(chain.batch());
         }
         if (end() > before) {
-            inheritedAge.onReceived(end(), chain.messages() > messagesBefore, clock.nanoTime());
+            inheritedAge.onReceived(end(), chain.messages() > messagesBefore, Math.min(receivedNs, clock.nanoTime()));
             onAppended();
         }
         return link;

@@ -5,7 +5,7 @@ package io.kestrel.transport;
  *
  * <p>The congestion window is AIMD over rounds, and its one signal is how much of a round had to be repaired beyond the
  * link's usual loss. A full queue loses nothing once the window has shrunk, so what stays in the better rounds is random
- * loss, and backing off for it would only starve the flow.
+ * loss, and backing off for it would only starve the flow. Cuts that do not lessen the loss are undone: see {@link PathLoss}.
  */
 public final class Outflow {
     private static final int MIN_WINDOW_BYTES = 8 << 10;
@@ -20,6 +20,8 @@ public final class Outflow {
 
     private static final double TOLERATED_EXCESS_LOSS = 1.0 / 16;
     private static final double SEVERE_LOSS = 1.0 / 4;
+    /** So much is put to the test within two cuts. */
+    private static final double MILD_LOSS = 1.0 / 2;
 
     /** Others' congestion does not go away either, so only this much can be taken for random. */
     private static final double MAX_USUAL_LOSS = 1.0 / 8;
@@ -39,6 +41,8 @@ public final class Outflow {
     private final long[] repairFrom = new long[MAX_REPAIRS];
     private final long[] repairTo = new long[MAX_REPAIRS];
 
+    private final PathLoss pathLoss;
+
     private int leastRepairBytes = MIN_REPAIR_BYTES;
     private int repairCount;
     /** How often the gap at {@code acknowledged} has been asked for. */
@@ -48,12 +52,24 @@ public final class Outflow {
     private long sent;
     private long limit;
     private int windowBytes = FIRST_WINDOW_BYTES;
+    /** The largest window that was full and lost only mildly, since loss was last more than that or the cuts were undone. */
+    private int uncutBytes;
+
     private boolean sawCongestion;
     private boolean windowWasFull;
     private long roundStart;
     private long roundEnd;
     private long roundRepairBytes;
     private double usualLoss;
+
+    public Outflow() {
+        this(MAX_USUAL_LOSS);
+    }
+
+    /** @param mostPathLoss the most repair for each byte that is put down to the path; more than the default only if something else guards the link */
+    public Outflow(double mostPathLoss) {
+        this.pathLoss = new PathLoss(mostPathLoss);
+    }
 
     public void restartAt(long position) {
         repairCount = 0;
@@ -183,15 +199,15 @@ public final class Outflow {
     }
 
     private void endRound() {
-        double loss = (double) roundRepairBytes / (acknowledged - roundStart);
-        boolean congested = loss > usualLoss + TOLERATED_EXCESS_LOSS;
+        long roundBytes = acknowledged - roundStart;
+        double loss = (double) roundRepairBytes / roundBytes;
+        double randomLoss = pathLoss.onRound(loss, (double) roundBytes / leastRepairBytes);
+        boolean congested = loss > Math.max(usualLoss, randomLoss) + TOLERATED_EXCESS_LOSS;
         usualLoss +=
                 (Math.min(loss, MAX_USUAL_LOSS) - usualLoss) / (loss < usualLoss ? ROUNDS_TO_FALL : ROUNDS_TO_RISE);
         if (congested) {
             sawCongestion = true;
-
-            windowBytes =
-                    Math.max(MIN_WINDOW_BYTES, loss > SEVERE_LOSS ? windowBytes / 2 : windowBytes - windowBytes / 4);
+            backOff(loss, loss > randomLoss + SEVERE_LOSS);
         } else if (windowWasFull) {
             windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + (sawCongestion ? windowBytes / 8 : windowBytes));
         }
@@ -199,5 +215,17 @@ public final class Outflow {
         roundRepairBytes = 0;
         roundStart = acknowledged;
         roundEnd = Math.max(sent, acknowledged + Math.max(windowBytes, 8 * MIN_WINDOW_BYTES));
+    }
+
+    /** A window that overflows a queue by some share no longer does once it has been cut by that share. Otherwise the cuts are undone. */
+    private void backOff(double loss, boolean isSevere) {
+        uncutBytes = loss > MILD_LOSS ? 0 : Math.max(uncutBytes, windowWasFull ? windowBytes : 0);
+        if (windowBytes * (1 + MILD_LOSS) <= uncutBytes || windowBytes == MIN_WINDOW_BYTES) {
+            pathLoss.onUselessCut(loss);
+            windowBytes = Math.max(windowBytes, uncutBytes);
+            uncutBytes = 0;
+        } else {
+            windowBytes = Math.max(MIN_WINDOW_BYTES, isSevere ? windowBytes / 2 : windowBytes - windowBytes / 4);
+        }
     }
 }

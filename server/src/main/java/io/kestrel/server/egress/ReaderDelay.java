@@ -21,6 +21,9 @@ public final class ReaderDelay {
     /** A reader that gets only its share of the floor still answers within this. */
     private static final long LONGEST_LASTS_NS = TimeUnit.MILLISECONDS.toNanos(1000);
 
+    /** Replication comes in bursts, so a queue that it keeps on the link is at most so many times as long as it varies. */
+    private static final int STANDING_FACTOR = 4;
+
     /** One reader's record. */
     public static final class Path {
         private final BaseDelay roundTrips = new BaseDelay();
@@ -38,7 +41,7 @@ public final class ReaderDelay {
     /** In a crowd the reference has no turn in most rounds, and a cut takes two. So in the round after it has shown a queue, any reader is believed. */
     private boolean isQueued;
 
-    /** The reference's longest whole round trip of late, less what it may have waited. */
+    /** The longest queue that the reference's recent round trips leave room for. */
     private long longestNs;
 
     private long longestUntilNs = Long.MIN_VALUE;
@@ -53,9 +56,9 @@ public final class ReaderDelay {
 
     void onRoundTrip(Path path, long roundTripNs, long heldNs, long nowNs) {
         long queueNs = Math.max(0, path.roundTrips.queueNs(roundTripNs, nowNs) - ACK_DELAY_NS - heldNs);
-        long wholeNs = Math.max(0, roundTripNs - ACK_DELAY_NS - heldNs);
-        if (path == reference && (wholeNs >= longestNs || nowNs + LONGEST_LASTS_NS / 2 >= longestUntilNs)) {
-            longestNs = wholeNs;
+        long mostNs = Math.clamp(roundTripNs - ACK_DELAY_NS - heldNs, 0, STANDING_FACTOR * queueNs);
+        if (path == reference && (mostNs >= longestNs || nowNs + LONGEST_LASTS_NS / 2 >= longestUntilNs)) {
+            longestNs = mostNs;
             longestUntilNs = nowNs + LONGEST_LASTS_NS;
         }
         boolean isLow = queueNs <= jitter.toleratedNs();
@@ -90,7 +93,7 @@ public final class ReaderDelay {
         return Math.max(0, leastQueueNs);
     }
 
-    /** A queue on the node's link is no longer than any round trip through it. Unlike {@link #queueNs}, this counts a queue that has always stood. */
+    /** A queue on the node's link is no longer than any round trip through it, and makes those vary. Unlike {@link #queueNs}, this counts a queue that has always stood. */
     long mostQueueNs(long nowNs) {
         return nowNs < longestUntilNs ? longestNs : Long.MAX_VALUE;
     }
