@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
+import io.kestrel.sim.world.Drive;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -155,6 +156,22 @@ class BusyDiskScenarioTest {
         stage.await("it has sealed its copy", () -> wiped.state().counters().get(Counter.SEALED_END) >= end);
 
         assertThat(wiped.count(Counter.RECLAIM_BYTES_READ)).isLessThan(copy.copiedBytes / 2);
+        finish();
+    }
+
+    /** The disk has room for three logs, but not for a copy that gains on them. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void oneSaturatedDiskForAllSlowsTheStreamButNeverStallsIt(boolean isWiped, boolean catchUpPriority) {
+        start(4 * STREAM, catchUpPriority);
+        Drive shared = stage.leader().drive;
+        stage.venue.members.forEach(member -> member.drive.shareDeviceOf(shared));
+        Member behind = leaveBehind(isWiped);
+        behind.start();
+
+        for (int quarter = 0; quarter < 40; quarter++) {
+            assertThat(4 * stage.committedDuring(SECOND / 4)).isGreaterThan(STREAM / 4);
+        }
         finish();
     }
 

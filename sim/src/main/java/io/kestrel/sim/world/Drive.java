@@ -27,6 +27,7 @@ public final class Drive {
     double readFailures;
 
     private final List<Watcher> watchers = new ArrayList<>();
+    private Drive device = this;
     private long bytesPerSecond;
     private long busyUntilNs;
     private int stepsUntilCrash;
@@ -96,8 +97,16 @@ public final class Drive {
         bytesPerSecond = newBytesPerSecond;
     }
 
+    /** Its transfers then wait in that drive's queue, as for several folders on one disk. */
+    public void shareDeviceOf(Drive other) {
+        device = other;
+    }
+
     /** Queues a transfer, and returns how long it is until the device has finished it. */
     long queue(int bytes) {
+        if (device != this) {
+            return device.queue(bytes);
+        }
         if (bytesPerSecond == 0) {
             return 0;
         }
