@@ -6,7 +6,7 @@
 
 **Cause.** A holder judged whether it kept up by its peers' accounts. With none, it seemed to be ahead, though it could agree on no more seals.
 
-**Fix.** A node that hears no majority tells its peers that it is unfit and holds no lease. It still uploads what it has, so a lone survivor does too.
+**Fix.** A node that hears no majority says so in place of its lease's number, and its peers pass it over. To call it unfit would also keep it from clearing a restored node to write. It still uploads what it has, so a lone survivor does too.
 
 **Test.** `OffloadScenarioTest.holderThatAnswersButHearsNobodyIsReplaced`.
 

@@ -11,3 +11,6 @@ them in 1 run of 20, and the fixed code in 8 of 23; no cause for that difference
 With both, none of 23 runs missed. The slowest second on the slowest stores still has little margin, as one large message is much of a second's bytes there.
 
 **Cost.** The throttle sets in up to a third of the watermark earlier while room is being freed.
+
+**Later,** the slowest second missed its floor on two seeds of three. The requests after a large message waited until its padding was paid for too, though that costs the store nothing.
+The throttle's debt is now at most one message. No run of 24, over four seeds, then missed; the closest was 0.1% above its floor, and the slowest store's were 16% above.

@@ -12,7 +12,7 @@ import java.util.List;
  * @param agreedEnd how far it has segments that a majority has sealed alike, and so could upload
  * @param expiredEnd as far as it knows, some node has let all before this go, for its age or size
  * @param storedEnd the first segment that it does not know to be in the cold tier; negative if it cannot tell
- * @param uploadLease the number of the lease by which it uploads, or 0
+ * @param uploadLease the number of the lease by which it uploads, or 0; -1 if it hears no majority
  * @param keepsFromNs its clock less its retention
  * @param graceNs how much longer it keeps the stream for now, as that retention may be a mistake
  * @param storeProbe what it has read from a store that has no identity yet, or 0

@@ -85,7 +85,7 @@ final class Registrar {
         this.recalls = parts.recalls();
         recalls.forget();
         this.retention = parts.retention();
-        this.throttle = new RoomThrottle(node.counters());
+        this.throttle = new RoomThrottle(node.counters(), node.geometry().maxPayloadBytes());
         this.counters = node.counters();
         this.stepDown = stepDown;
         this.appender = appender;

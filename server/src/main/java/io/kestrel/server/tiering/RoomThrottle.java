@@ -27,6 +27,9 @@ public final class RoomThrottle {
 
     private final Counters counters;
 
+    /** A large message may bring nearly as much padding. That costs the store nothing, so the next requests do not wait for it. */
+    private final int maxDebtBytes;
+
     /** The last limit, or the end of the room if that was lower. */
     private long heldFrom = Long.MAX_VALUE;
 
@@ -40,7 +43,8 @@ public final class RoomThrottle {
     private long lastPosition;
     private long lastNs;
 
-    public RoomThrottle(Counters counters) {
+    public RoomThrottle(Counters counters, int maxPayloadBytes) {
+        this.maxDebtBytes = maxPayloadBytes;
         this.counters = counters;
     }
 
@@ -55,7 +59,7 @@ public final class RoomThrottle {
         if (room.isBeingFreed() && roomBytes < room.watermarkBytes()) {
             double bytesPerNs = bytesPerNs(roomBytes, room.watermarkBytes());
             tokenBytes += bytesPerNs * elapsedNs - (position - lastPosition);
-            tokenBytes = lastPosition == 0 ? 0 : Math.min(tokenBytes, bytesPerNs * BURST_NS);
+            tokenBytes = lastPosition == 0 ? 0 : Math.clamp(tokenBytes, -maxDebtBytes, bytesPerNs * BURST_NS);
             limit = Math.min(limit, position + (long) Math.ceil(tokenBytes));
         } else {
             tokenBytes = 0;

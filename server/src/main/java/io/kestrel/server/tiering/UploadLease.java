@@ -20,6 +20,9 @@ public final class UploadLease {
     /** The duration of a trial that did not succeed. */
     static final long FAILED = Long.MAX_VALUE;
 
+    /** In place of a lease's number: see {@link #number()}. */
+    private static final long DEAF = -1;
+
     /** Two rounds of accounts, so that a node which has just woken or started hears of the holder before it claims. */
     private static final int TIMEOUTS_BEFORE_CLAIM = 6;
 
@@ -95,12 +98,11 @@ public final class UploadLease {
      * more seals and cannot tell that it is behind, so they must not count on it.
      */
     public long number() {
-        return peers.majorityAnswers() ? number : 0;
+        return peers.majorityAnswers() ? number : DEAF;
     }
 
-    /** As the peers are told it: see {@link #number}. */
     public boolean isFit() {
-        return isFit && peers.majorityAnswers();
+        return isFit;
     }
 
     /** If no node is fit, all of them try, as any may be the first to reach the store again. */
@@ -136,7 +138,7 @@ public final class UploadLease {
         int fitFollowers = 0;
         for (int id = 0; id < node.cluster().size(); id++) {
             Account peer = peers.live(id);
-            if (peer != null && peer.fitToUpload()) {
+            if (peer != null && peer.fitToUpload() && peer.uploadLease() != DEAF) {
                 isFirst &= isFit && (peer.leads() == leads ? node.id() < id : peer.leads());
                 fitFollowers += peer.leads() ? 0 : 1;
             }

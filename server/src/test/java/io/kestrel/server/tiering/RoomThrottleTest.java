@@ -20,7 +20,7 @@ class RoomThrottleTest {
     private static final long FIRST_BYTES_PER_SECOND = 8 * SEGMENT / 20 * 4 / 3;
 
     private final Counters counters = new Counters();
-    private final RoomThrottle throttle = new RoomThrottle(counters);
+    private final RoomThrottle throttle = new RoomThrottle(counters, 64 * 1024);
     private long position = 100 * SEGMENT;
     private long roomEnd = position + 8 * SEGMENT;
     private long nowNs;
