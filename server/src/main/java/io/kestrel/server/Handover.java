@@ -21,6 +21,8 @@ final class Handover {
     private static final long REPEAT_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int TIMEOUTS_TO_LEARN_OF_ROOM = 20;
+    /** Longer than nodes usually differ in freeing a segment, and shorter than a publisher's timeout. */
+    private static final long FULL_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final Context node;
     private final Replica replica;
@@ -43,6 +45,8 @@ final class Handover {
     private long sampleDueNs = Long.MIN_VALUE;
     /** When the others last had no room to go on without it. */
     private long othersShortNs;
+    /** When it was last not full, or no successor could have done better. */
+    private long wasNoWorseNs;
 
     private long sampledCommit;
     private int slowSamples;
@@ -59,6 +63,7 @@ final class Handover {
 
         this.epoch = epoch;
         this.othersShortNs = node.nowNs();
+        this.wasNoWorseNs = node.nowNs();
         this.timeoutNs = node.settings().electionTimeoutNs();
     }
 
@@ -91,6 +96,7 @@ final class Handover {
             start(Ballot.NOBODY, "its disk is the slowest", nowNs);
         }
         makeWayForRoom(nowNs);
+        makeWayIfStuck(nowNs);
         if (!isUnderWay()) {
             return;
         }
@@ -115,10 +121,10 @@ final class Handover {
      */
     private void makeWayForRoom(long nowNs) {
         Retention.Room room = retention.room();
-        boolean isFull = room.end() - replica.end() < node.geometry().segmentBytes() / 2;
+        boolean isFull = room.end() < fullBefore();
         boolean isThrottled = room.isBeingFreed() && room.isShortAt(replica.end());
         long neededEnd = isThrottled && !isFull ? room.expectedEnd() : replica.end();
-        int roomier = successorWithRoom(neededEnd, nowNs);
+        int roomier = successorWithRoom(neededEnd + 2L * node.geometry().segmentBytes(), false, nowNs);
         if (roomier == Ballot.NOBODY) {
             othersShortNs = nowNs;
         } else if ((isFull || isThrottled)
@@ -128,15 +134,36 @@ final class Handover {
         }
     }
 
-    /** Only if a majority can go on without this node: otherwise refusing is better than filling their disks too. */
-    private int successorWithRoom(long neededEnd, long nowNs) {
-        long enough = neededEnd + 2L * node.geometry().segmentBytes();
+    /**
+     * A leader that stays full has nothing to lose, so it asks only that its successor is not full. Small budgets never leave
+     * much more room than that, and a node that this one cannot hear may still follow the successor. The lead comes back only
+     * if that one stays full in its turn.
+     */
+    private void makeWayIfStuck(long nowNs) {
+        boolean isFull = retention.room().end() < fullBefore();
+        int notFull = isFull ? successorWithRoom(fullBefore(), true, nowNs) : Ballot.NOBODY;
+        if (notFull == Ballot.NOBODY) {
+            wasNoWorseNs = nowNs;
+        } else if (nowNs - wasNoWorseNs > FULL_PATIENCE_NS && nowNs >= retryDueNs) {
+            start(notFull, "its archive stays full", nowNs);
+        }
+    }
+
+    /** A node whose room ends before this is full. */
+    private long fullBefore() {
+        return replica.end() + node.geometry().segmentBytes() / 2;
+    }
+
+    /** Only if a majority without this node may have that much room, as the successor would otherwise wait too. */
+    private int successorWithRoom(long enough, boolean silentMayHaveRoom, long nowNs) {
         int withRoom = 0;
         int best = Ballot.NOBODY;
         for (int peer = 0; peer < roomEnds.length; peer++) {
             if (roomEnds[peer] >= enough && quorum.isFit(peer, nowNs - timeoutNs)) {
                 withRoom++;
                 best = best == Ballot.NOBODY || isBetter(peer, best, roomEnds[peer] > roomEnds[best]) ? peer : best;
+            } else if (silentMayHaveRoom && peer != node.id() && !quorum.isHeardSince(peer, nowNs - timeoutNs)) {
+                withRoom++;
             }
         }
         return withRoom > roomEnds.length / 2 ? best : Ballot.NOBODY;

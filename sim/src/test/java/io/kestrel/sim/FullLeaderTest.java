@@ -1,0 +1,105 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A leader that waits for room gives way to a follower that would not have to, and otherwise stays. */
+@ParameterizedClass
+@ValueSource(ints = {3, 5})
+class FullLeaderTest {
+    private static final long UNTIL_HEALED = 1000 * SECOND;
+    private static final int SEGMENT = 16 << 10;
+    private static final int LEAST_BUDGET = 6;
+
+    @Parameter
+    int nodes;
+
+    @Test
+    void leaderThatCannotReachTheStoreGivesWayThoughAllBudgetsAreSmall() {
+        Stage stage = cold(LEAST_BUDGET);
+
+        stage.faults.troubleStore(List.of(stage.leader().machine), 1, 0, UNTIL_HEALED);
+
+        requireReplacedOnce(stage);
+    }
+
+    @Test
+    void leaderThatCannotReachTheStoreGivesWayThoughItReachesOnlyHalfOfItsFollowers() {
+        Stage stage = cold(16);
+
+        cutHalfOfTheFollowersOff(stage);
+        stage.faults.troubleStore(List.of(stage.leader().machine), 1, 0, UNTIL_HEALED);
+
+        requireReplacedOnce(stage);
+    }
+
+    @Test
+    void soDoesOneWhoseDiskIsFull() {
+        Stage stage = new Stage(Plan.plain(nodes, SEGMENT));
+
+        cutHalfOfTheFollowersOff(stage);
+        stage.faults.fillDisk(stage.leader(), 4L * SEGMENT, UNTIL_HEALED);
+
+        requireReplacedOnce(stage);
+    }
+
+    @Test
+    void leadDoesNotGoBackAndForthIfThoseFollowersAreDead() {
+        Stage stage = new Stage(Plan.plain(nodes, SEGMENT));
+        int epochs = stage.venue.elections.count();
+
+        stage.followers().subList(0, nodes / 2).forEach(Member::kill);
+        stage.faults.fillDisk(stage.leader(), 4L * SEGMENT, UNTIL_HEALED);
+        stage.world.runFor(20 * SECOND);
+
+        assertThat(stage.venue.elections.count()).isLessThanOrEqualTo(epochs + 1);
+        assertThat(stage.leader().state().commit())
+                .isEqualTo(stage.leader().state().durable());
+    }
+
+    @Test
+    void storeThatIsSlowOrDownForAllMovesNoLeader() {
+        Stage stage = cold(LEAST_BUDGET);
+        int epochs = stage.venue.elections.count();
+
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 0, 500 * MS, 30 * SECOND);
+        stage.world.runFor(31 * SECOND);
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 10 * SECOND);
+        stage.world.runFor(12 * SECOND);
+
+        assertThat(stage.venue.elections.count()).isEqualTo(epochs);
+        stage.finish();
+    }
+
+    private Stage cold(int budgetSegments) {
+        Stage stage = new Stage(Plan.cold(nodes, Plan.Retention.GO_COLD, TimeUnit.DAYS.toNanos(30), budgetSegments));
+        stage.awaitSegments(10);
+        return stage;
+    }
+
+    private void cutHalfOfTheFollowersOff(Stage stage) {
+        stage.faults.partition(
+                List.of(stage.leader().machine), Tools.hosts(stage.followers().subList(0, nodes / 2)), UNTIL_HEALED);
+    }
+
+    private static void requireReplacedOnce(Stage stage) {
+        Member old = stage.leader();
+        int epochs = stage.venue.elections.count();
+        stage.venue.await(
+                "another leads", 5 * SECOND, () -> stage.venue.leader().orElse(old) != old);
+
+        for (int i = 0; i < 4; i++) {
+            assertThat(stage.committedDuring(SECOND)).isGreaterThan(SEGMENT);
+        }
+        assertThat(stage.venue.elections.count()).isEqualTo(epochs + 1);
+        stage.finish();
+    }
+}
