@@ -5,8 +5,8 @@ import io.kestrel.log.Memory;
 import org.agrona.DirectBuffer;
 
 /**
- * Hashes the strides that the scrub reads, and so finds what checksums cannot: a segment that is well formed but is not
- * the one that was sealed. It belongs to the scrub's thread.
+ * Hashes a segment, for the scrub or before a replay, and so finds what checksums cannot: a segment that is well formed but
+ * is not the one that was sealed. One thread at a time may use it.
  */
 public final class Inspector {
     private final Segments segments;
@@ -14,6 +14,7 @@ public final class Inspector {
     private final Sealer sealer;
     private final Catalog catalog;
     private final Hasher hasher;
+    private final int[] strideHashes;
 
     private long expected = -1;
     private int resets;
@@ -23,7 +24,13 @@ public final class Inspector {
         this.segments = segments;
         this.geometry = segments.geometry();
         this.sealer = sealer;
+        this.strideHashes = segments.strideHashes().newHashes();
         this.catalog = new Catalog(segments.disk(), memory, geometry);
+    }
+
+    /** Whether there is a seal to hold that segment against. */
+    public boolean canJudge(long segment) {
+        return segment < sealer.sealedEnd() && catalog.get(segment) != null;
     }
 
     /** A segment is judged only if all its strides come here, in order. */
@@ -39,10 +46,14 @@ public final class Inspector {
             return;
         }
         hasher.add(bytes, geometry.strideBytes());
+        segments.strideHashes().note(strideHashes, stride, bytes);
         expected = stride + geometry.strideBytes();
         if (expected == segment + geometry.segmentBytes()) {
+            int version = segments.strideHashes().version();
             Imprint imprint = catalog.get(segment);
-            if (imprint != null && !imprint.digest().equals(hasher.finish())) {
+            if (imprint != null && imprint.digest().equals(hasher.finish())) {
+                segments.strideHashes().put(segment, strideHashes, version);
+            } else if (imprint != null) {
                 segments.condemn(segment, resets);
             }
         }

@@ -29,6 +29,7 @@ public final class Sealer {
     private final Counters counters;
     private final UnsafeBuffer stride;
     private final Hasher hasher;
+    private final int[] strideHashes;
     private final NavigableSet<Long> doubts = new ConcurrentSkipListSet<>();
 
     private final NavigableMap<Long, Hash> offered = new ConcurrentSkipListMap<>();
@@ -41,6 +42,7 @@ public final class Sealer {
 
     private long hashedEnd;
     private Hash digest;
+    private boolean wasHashedAhead;
 
     private long reviewAt;
     private long reviewDueNs = Long.MIN_VALUE;
@@ -53,6 +55,7 @@ public final class Sealer {
         this.reader = reader;
         this.catalog = new Catalog(segments.disk(), memory, geometry);
         this.counters = counters;
+        this.strideHashes = segments.strideHashes().newHashes();
         this.stride = memory.allocate(geometry.strideBytes());
     }
 
@@ -140,13 +143,19 @@ public final class Sealer {
         storedAnchor = isAnchored() ? null : storedAnchor;
         missingAnchor = isAnchored() ? -1 : frontier();
         if (digest != null) {
-            record(new Imprint(segment, hashedEnd, last == null ? Hash.ORIGIN : last.head(), digest));
+            Imprint own = new Imprint(segment, hashedEnd, last == null ? Hash.ORIGIN : last.head(), digest);
+            if (!wasHashedAhead) {
+                segments.strideHashes()
+                        .put(segment, strideHashes, segments.strideHashes().version());
+            }
+            store(own);
             return true;
         }
         long readyEnd = isAnchored() ? Math.min(durable, reader.commit()) : 0;
         long end = segment + geometry.segmentBytes();
         digest = end <= readyEnd && !offered.isEmpty() ? offered.get(segment) : null;
-        if (digest != null) {
+        wasHashedAhead = digest != null;
+        if (wasHashedAhead) {
             counters.increment(Counter.SEGMENTS_HASHED_AHEAD);
             hashedEnd = end;
             return true;
@@ -155,6 +164,7 @@ public final class Sealer {
             return false;
         }
         hasher.add(stride, stride.capacity());
+        segments.strideHashes().note(strideHashes, hashedEnd, stride);
         hashedEnd += stride.capacity();
         digest = hashedEnd == end ? hasher.finish() : null;
         return true;
@@ -162,6 +172,11 @@ public final class Sealer {
 
     /** Takes an imprint for true, in the place of any other for its segment. */
     public void record(Imprint imprint) {
+        store(imprint);
+        segments.strideHashes().forget(imprint.segment(), imprint.end());
+    }
+
+    private void store(Imprint imprint) {
         if (!catalog.put(imprint, sealedEnd)) {
             reviewDueNs = Long.MIN_VALUE;
             reviewFoundDamage = true;
@@ -181,6 +196,7 @@ public final class Sealer {
     /** A new history has other bytes from that segment on, so the chain goes on from the imprint before it. */
     public void forgetFrom(long changed) {
         catalog.eraseFrom(changed);
+        segments.strideHashes().forget(changed, Long.MAX_VALUE);
         offered.clear();
         doubts.clear();
         storedAnchor = null;

@@ -42,6 +42,7 @@ public final class Segments implements Shelf {
     private final Bookmark givenUp;
     private final NavigableSet<Long> files = new TreeSet<>();
     private final StrideSet damaged;
+    private final StrideHashes strideHashes;
     /** Those of the damaged strides that would pass their checksums. */
     private final NavigableSet<Long> forged = new ConcurrentSkipListSet<>();
 
@@ -59,6 +60,7 @@ public final class Segments implements Shelf {
         this.geometry = geometry;
         this.counters = counters;
         this.damaged = new StrideSet(geometry.strideBytes());
+        this.strideHashes = new StrideHashes(geometry);
         this.startFile = startFile(disk, memory);
         disk.syncFolder();
         this.expiry = new Expiry(disk, memory);
@@ -180,6 +182,26 @@ public final class Segments implements Shelf {
     }
 
     @Override
+    public boolean admits(long stride, UnsafeBuffer bytes) {
+        boolean isForged = strideHashes.contradicts(stride, bytes);
+        if (isForged) {
+            condemn(geometry.segmentStart(stride), resets);
+        }
+        return !isForged;
+    }
+
+    public StrideHashes strideHashes() {
+        return strideHashes;
+    }
+
+    /** Whether that segment is here with no known damage, and {@link #admits} cannot judge it before an {@link Inspector} has. */
+    public boolean awaitsInspection(long segment) {
+        return segment >= oldest
+                && !strideHashes.has(segment)
+                && !damaged.hasAnyIn(segment, segment + geometry.segmentBytes());
+    }
+
+    @Override
     public void onDamage(long stride) {
         if (damaged.add(stride)) {
             lastDamaged = stride;
@@ -202,10 +224,13 @@ public final class Segments implements Shelf {
 
     /** The segment is not the one that was sealed, so none of it is read until it has been replaced. */
     synchronized void condemn(long segment, int expectedResets) {
-        if (resets == expectedResets && segment >= oldest) {
+        long last = segment + geometry.segmentBytes() - geometry.strideBytes();
+        if (resets == expectedResets && segment >= oldest && !(forged.contains(segment) && forged.contains(last))) {
             counters.increment(Counter.FORGED_SEGMENTS);
+            counters.increment(Counter.DAMAGED_STRIDES);
+            lastDamaged = segment;
             LOG.warn("The segment at position {} is not the one that was sealed; it will be replaced", segment);
-            for (long stride = segment; stride < segment + geometry.segmentBytes(); stride += geometry.strideBytes()) {
+            for (long stride = segment; stride <= last; stride += geometry.strideBytes()) {
                 forged.add(stride);
                 damaged.add(stride);
             }

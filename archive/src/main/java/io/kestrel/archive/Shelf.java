@@ -32,6 +32,11 @@ public interface Shelf {
     /** Fills the buffer with whole strides of one segment, unverified, in reads of at most that size. False if it cannot. */
     boolean read(long stride, UnsafeBuffer into, int pieceBytes);
 
+    /** False if those bytes, read from here, pass their checksums but are known not to be the ones that were sealed. */
+    default boolean admits(long stride, UnsafeBuffer bytes) {
+        return true;
+    }
+
     /** The stride should have been here and intact, but was not. */
     void onDamage(long stride);
 

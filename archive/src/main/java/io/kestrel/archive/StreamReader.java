@@ -84,7 +84,7 @@ public final class StreamReader {
         }
         boolean isWhole = shelf.read(stride, into, pieceBytes);
         gate.leave();
-        if (isWhole && verifies(stride, into, geometry.strideBytes())) {
+        if (isWhole && verifies(stride, into, geometry.strideBytes()) && shelf.admits(stride, into)) {
             return geometry.strideBytes();
         }
         // It may have been recycled, or the whole log dropped, while it was being read.

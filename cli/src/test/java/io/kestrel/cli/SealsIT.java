@@ -75,8 +75,12 @@ class SealsIT {
             Tampering.flipBit(Tampering.segment(cluster.data(1), 2L * SEGMENT), SEGMENT / 2 + 99, 3);
             assertThat(firstBad(cluster)).isEqualTo(2L * SEGMENT + SEGMENT / 2);
 
+            byte[] original = Files.readAllBytes(Tampering.segment(cluster.data(2), position));
             Tampering.rewrite(cluster.data(2), position);
             cluster.run("verify").failsWith(1, "position is " + SEGMENT, "node 2", "not the one that was sealed");
+            awaitContent(Tampering.segment(cluster.data(2), position), original);
+
+            Tampering.rewrite(cluster.data(2), position);
             Tampering.reseal(cluster.data(2), position);
             cluster.run("verify").failsWith(1, "position is " + SEGMENT, "node 0 and node 1 against node 2");
         }

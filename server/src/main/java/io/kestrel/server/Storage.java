@@ -95,6 +95,8 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         this.stream = new SharedStream(memory, node.settings(), node.cluster().feedAddress(node.id()));
         this.terms = stream.terms;
         this.scheduler = new DiskScheduler(node.host().clock(), node.settings(), terms::commit, node.counters());
+        segments.strideHashes()
+                .setKey(node.key().root().derive("strides", node.id()).firstWord());
         segments.checkEpochsWith(new EpochIndex(ledger.epochs(), segments, terms, this::knownCommit, memory));
         try {
             open();

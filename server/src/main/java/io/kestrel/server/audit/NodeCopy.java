@@ -81,7 +81,12 @@ final class NodeCopy implements Copy {
     public void requireUnmended(long segment) {
         Account now = cluster.freshAccounts(segment).get(atStart.node());
         if (now.damageCount() > atStart.damageCount() && now.lastDamaged() >= atStart.oldest()) {
-            throw new Finding(now.lastDamaged(), name() + " found the stride damaged, and is repairing it");
+            // A node names a forged segment by its first stride.
+            String orForged = now.lastDamaged() == cluster.segmentOf(now.lastDamaged())
+                    ? " or the segment not the one that was sealed,"
+                    : "";
+            throw new Finding(
+                    now.lastDamaged(), name() + " found the stride damaged," + orForged + " and is repairing it");
         }
     }
 
