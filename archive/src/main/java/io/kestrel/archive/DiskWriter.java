@@ -26,6 +26,11 @@ public final class DiskWriter implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskWriter.class);
     private static final long NOTHING = -1;
+    /**
+     * A write that ends within a stride costs two blocks more: its last is copied, and then written again. So a disk that is over
+     * a stride behind leaves a shorter remainder than this to the next write.
+     */
+    private static final int BLOCKS_WORTH_A_COPY = 4;
 
     /** Whoever shares out the rest of the disk. It is called on the writer's thread, and must not block. */
     public interface Listener {
@@ -212,6 +217,10 @@ public final class DiskWriter implements AutoCloseable {
         long end = Math.min(available, segment + geometry.segmentBytes());
         long maxBytes = (long) listener.onWrite(startedNs) * geometry.strideBytes();
         long to = Math.min(end, geometry.strideStart(from) + maxBytes);
+        long strideEnd = geometry.strideStart(to);
+        if (strideEnd - from >= geometry.strideBytes() && to - strideEnd < (long) BLOCKS_WORTH_A_COPY * blockBytes) {
+            to = strideEnd;
+        }
         long backlogEnd = geometry.strideStart(Math.min(end, committed.get()));
         if (backlogEnd >= to) {
             // A node that is behind must outrun its peers, even on a disk that they keep busy. Whole strides need no

@@ -4,6 +4,7 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.TailCopy;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
@@ -119,6 +120,7 @@ class RecoveryScenarioTest {
         leader.kill();
 
         stage.damage.flipBit(first, acknowledged);
+        first.drive.folder().lose(TailCopy.FILE);
         first.start();
         second.start();
 
