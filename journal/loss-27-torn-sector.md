@@ -17,7 +17,7 @@ write and sync in a C probe, from 88 to 175 µs.
 **Test.** `TornSectorTest`, which fails in all of its ten seeds without the copy, and passed 200 with it.
 
 Two older tests failed with it. `RecoveryScenarioTest.damagedTailIsNotMistakenForATornWrite` now removes the copy too, which would mend its damage. `BusyDiskScenarioTest` found a full disk down to 89% of its bandwidth, with its small strides.
-So a write that is over a stride long leaves a remainder of under four blocks to the next, and needs no copy.
+So a write of a stride or more now ends with a stride, and needs no copy. The rest waits for the next write.
 
 **Cost.** One more thread and file, and twice as many syncs. With three nodes on one disk at 100,000 messages a second, the p50 of an acknowledgment rose from 330 and 318 µs to 425 and 412, in two pairs of short runs, and by 13 to 50% in three pairs
 on a crowded host. The cost at peak is not known: the host was too busy for either version to keep up.

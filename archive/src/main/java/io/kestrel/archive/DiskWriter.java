@@ -26,11 +26,6 @@ public final class DiskWriter implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskWriter.class);
     private static final long NOTHING = -1;
-    /**
-     * A write that ends within a stride costs two blocks more: its last is copied, and then written again. So a disk that is over
-     * a stride behind leaves a shorter remainder than this to the next write.
-     */
-    private static final int BLOCKS_WORTH_A_COPY = 4;
 
     /** Whoever shares out the rest of the disk. It is called on the writer's thread, and must not block. */
     public interface Listener {
@@ -217,9 +212,9 @@ public final class DiskWriter implements AutoCloseable {
         long end = Math.min(available, segment + geometry.segmentBytes());
         long maxBytes = (long) listener.onWrite(startedNs) * geometry.strideBytes();
         long to = Math.min(end, geometry.strideStart(from) + maxBytes);
-        long strideEnd = geometry.strideStart(to);
-        if (strideEnd - from >= geometry.strideBytes() && to - strideEnd < (long) BLOCKS_WORTH_A_COPY * blockBytes) {
-            to = strideEnd;
+        if (geometry.strideStart(to) - from >= geometry.strideBytes()) {
+            // The disk is the limit, and a write that ends with a stride spares it a copy and a block written twice.
+            to = geometry.strideStart(to);
         }
         long backlogEnd = geometry.strideStart(Math.min(end, committed.get()));
         if (backlogEnd >= to) {
