@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Subscriber;
 import io.kestrel.consensus.Canvass;
 import io.kestrel.log.From;
+import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.CanvassDecoder;
 import java.util.ArrayList;
@@ -48,13 +49,26 @@ class WrongClockTest {
     }
 
     @Test
-    @KnownIssue("wrong-29")
     void slowClockAfterAQuietSpellDoesNotMakeTheStampsTrail() {
         sender.publish(1);
         rig.world.runFor(20 * SECOND);
         rig.hosts.get((first + 1) % Rig.NODES).jumpWallClock(-HOUR_NS);
 
         rig.programs[first].kill();
+
+        assertThat(errorOfNextStampNs()).isBetween(-3 * SECOND, 0L);
+    }
+
+    @Test
+    @KnownIssue("wrong-29")
+    void norDoesItIfTheOthersWereRestartedInThatSpell() {
+        sender.publish(1);
+        rig.world.runFor(20 * SECOND);
+        rig.hosts.get((first + 1) % Rig.NODES).jumpWallClock(-HOUR_NS);
+
+        List.of(rig.programs).forEach(Program::kill);
+        rig.start((first + 1) % Rig.NODES);
+        rig.start((first + 2) % Rig.NODES);
 
         assertThat(errorOfNextStampNs()).isBetween(-3 * SECOND, 0L);
     }

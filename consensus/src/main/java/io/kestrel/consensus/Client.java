@@ -52,9 +52,7 @@ public final class Client {
     /** Before the line is used, so that a node whose memory has changed stops, and writes that into no checkpoint. */
     Client requireIntact() {
         if (parity != computeParity()) {
-            throw new IllegalStateException(
-                    "The line of client " + id + " has changed in this node's memory; start the node"
-                            + " again, and test the host's memory if that recurs.");
+            throw Ledger.changedInMemory("The line of client " + id);
         }
         return this;
     }

@@ -50,6 +50,10 @@ public final class EpochTable {
         return new EpochTable(allEpochs, allStarts);
     }
 
+    boolean has(int[] sameEpochs, long[] sameStarts) {
+        return Arrays.equals(epochs, sameEpochs) && Arrays.equals(starts, sameStarts);
+    }
+
     private int countBefore(long position) {
         int found = Arrays.binarySearch(starts, position);
         return found >= 0 ? found : -found - 1;

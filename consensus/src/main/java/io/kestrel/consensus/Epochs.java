@@ -78,7 +78,11 @@ public final class Epochs {
         return Math.min(epochs.size(), maxEntries);
     }
 
+    /** The published table is a second copy, so a bit that has flipped in either is not passed on to other nodes. */
     int write(MutableDirectBuffer buffer, int offset) {
+        if (!table.has(epochs.toIntArray(), starts.toLongArray())) {
+            throw Ledger.changedInMemory("The table of epochs");
+        }
         int at = offset;
         for (int index = epochs.size() - checkpointEntries(); index < epochs.size(); index++, at += ENTRY_BYTES) {
             buffer.putInt(at, epochs.getInt(index));

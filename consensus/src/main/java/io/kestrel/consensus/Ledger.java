@@ -71,6 +71,9 @@ public final class Ledger implements Appender.Checkpoints {
 
     private final LongArrayList revoked = new LongArrayList();
 
+    /** Of {@link #revoked}, which goes into every checkpoint, and from there to other nodes. */
+    private long revokedParity;
+
     /** By key, the positions of the revocations that a new leader might yet cut from the log. */
     private final Long2LongHashMap uncommittedRevocations = new Long2LongHashMap(-1);
 
@@ -184,6 +187,7 @@ public final class Ledger implements Appender.Checkpoints {
         freed.clear();
         freeable = 0;
         revoked.clear();
+        revokedParity = 0;
         uncommittedRevocations.clear();
         epochs.clear();
         lastFound = null;
@@ -311,6 +315,7 @@ public final class Ledger implements Appender.Checkpoints {
 
     public void onRevocation(long keyId, long position) {
         revoked.addLong(keyId);
+        revokedParity ^= keyId;
         revokedKeys.onLogged(keyId);
         if (position >= commit) {
             uncommittedRevocations.put(keyId, position);
@@ -336,7 +341,7 @@ public final class Ledger implements Appender.Checkpoints {
             } else if (batch.type() == Frame.FENCE && client != null && batch.seq() <= client.generation) {
                 undoFence(batch);
             } else if (batch.type() == Frame.REVOCATION) {
-                revoked.removeLong(batch.seq());
+                revokedParity ^= revoked.removeLong(batch.seq()) ? batch.seq() : 0;
                 uncommittedRevocations.remove(batch.seq());
                 revokedKeys.onDropped(batch.seq());
             }
@@ -370,8 +375,13 @@ public final class Ledger implements Appender.Checkpoints {
             buffer.putLong(at + 16, client.lastSeq);
         }
         at = epochs.write(buffer, at);
+        long parity = 0;
         for (int i = 0; i < revoked.size(); i++, at += Long.BYTES) {
             buffer.putLong(at, revoked.getLong(i));
+            parity ^= revoked.getLong(i);
+        }
+        if (parity != revokedParity) {
+            throw changedInMemory("The list of revoked keys");
         }
         int end = offset + checkpointBytes();
         buffer.setMemory(at, end - at, (byte) 0);
@@ -428,6 +438,7 @@ public final class Ledger implements Appender.Checkpoints {
         at = epochs.read(buffer, at, buffer.getInt(counts + 4));
         for (int left = buffer.getInt(counts + 8); left > 0; left--, at += Long.BYTES) {
             revoked.addLong(buffer.getLong(at));
+            revokedParity ^= buffer.getLong(at);
         }
         int end = offset + batch.payloadBytes();
         long now = batch.timeNs() >> BEGAN_SHIFT;
@@ -445,6 +456,11 @@ public final class Ledger implements Appender.Checkpoints {
         }
         revokedKeys.onLogged(revoked.toLongArray());
         revokedKeys.onCommitted(revoked.toLongArray());
+    }
+
+    static IllegalStateException changedInMemory(String what) {
+        return new IllegalStateException(what
+                + " has changed in this node's memory; start the node again, and test the host's memory if that recurs.");
     }
 
     private void commitRevocations() {

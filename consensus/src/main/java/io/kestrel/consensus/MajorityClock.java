@@ -11,8 +11,8 @@ import org.agrona.concurrent.NanoClock;
  * later ones. A clock that is not known counts as the earliest, so while a node is down one slow clock holds the stamps back.
  * Ages are therefore counted from {@link #latestNs}, for which it counts as the latest.
  *
- * <p>Such a clock does not stop them, though. While a known clock is later, they go on from the log's last stamp at the pace of
- * the monotonic clock, which takes them to no time that a majority's clocks would not have reached.
+ * <p>Such a clock does not stop them, though. While a known clock is later, they go on from the log's last stamp, and from
+ * when this node first saw that, at the pace of the monotonic clock, which takes them to no time that a majority's clocks would not have reached.
  *
  * <p>Votes carry the voters' clocks, so a majority's are known before the first batch. Reports keep them fresh.
  */
@@ -32,6 +32,9 @@ public final class MajorityClock implements EpochNanoClock {
     private long latestOffset;
     /** The least that the majority's offset can have been when the log's stamps were made. */
     private long stampedOffset;
+
+    private long seenStampNs = UNKNOWN;
+    private long seenAtNs;
 
     public MajorityClock(int id, int size, EpochNanoClock own, NanoClock monotonic) {
         this.monotonic = monotonic;
@@ -58,6 +61,14 @@ public final class MajorityClock implements EpochNanoClock {
         offsets[node] = Math.max(wallTimeNs - nowNs, Math.min(wallTimeNs - notBeforeNs, estimate));
     }
 
+    /** The log's last stamp, as a follower has it. The sooner that is seen, the more it says of the time after a quiet spell. */
+    public void onStamp(long lastStampNs) {
+        if (lastStampNs != seenStampNs) {
+            seenStampNs = lastStampNs;
+            seenAtNs = monotonic.nanoTime();
+        }
+    }
+
     /** Takes the median afresh, and returns how far this node's own clock is ahead of it. */
     public long compare(long lastStampNs) {
         long nowNs = monotonic.nanoTime();
@@ -70,7 +81,8 @@ public final class MajorityClock implements EpochNanoClock {
             unknown++;
         }
         latestOffset = sorted[Math.min(sorted.length / 2 + unknown, sorted.length - 1)];
-        stampedOffset = Math.max(stampedOffset, lastStampNs - TOLERANCE_NS - nowNs);
+        onStamp(lastStampNs);
+        stampedOffset = Math.max(stampedOffset, lastStampNs - TOLERANCE_NS - seenAtNs);
         majorityOffset = Math.max(median, Math.min(stampedOffset, latestOffset));
         return offsets[id] - median;
     }

@@ -401,6 +401,7 @@ final class Core implements Worker, Election.Member {
                 follower = new Follower(node, parts, peers, election, catchUp);
             }
             lossAcceptance.onLeader(heartbeat.commit());
+            clock.onStamp(replica.chain.timeNs());
             follower.onHeartbeat(heartbeat, nowNs);
         } else if (follower == null || sender != election.leader()) {
             return true;
