@@ -6,8 +6,10 @@
 
 **Cause.** `Handover` wanted to hear of two segments' room from a majority. With a budget of six segments, no node ever has that much. And a follower that the leader cannot hear counted as having none.
 
-**Fix.** A leader that has been full for 3 s, while a follower has not, hands over to that one, unless so many others are known to be full or recovering that it would have no majority. The successor is not full, so it does not hand back.
+**Fix.** A leader that has been full for 3 s, while a follower has not, hands over to that one, if it would have a majority of nodes that are not known to be full. For that, each report says which peers its sender hears. The successor is not full, so it does not hand back.
+
+A first attempt counted every silent follower as having room. A leader then gave way though that follower was dead, and `SlowStoreScenarioTest` failed.
 
 **Test.** `FullLeaderTest`, with three and five nodes: three kinds of stuck leader, and two troubles that must not move the lead about.
 
-**Cost.** If the silent follower is dead, there is one election in vain, while publishes are refused anyway.
+**Cost.** A byte after each `Report`, which earlier builds ignore. If the follower that is cut off is full too, there is one election in vain, while publishes are refused anyway.

@@ -53,6 +53,9 @@
 #ifndef EMPTY_ONLY
 #define EMPTY_ONLY 1     /* Without an invitation, only a node that loses nothing joins. */
 #endif
+#ifndef SHARED_END
+#define SHARED_END 1     /* A longer log of a later epoch is not taken to hold a node's own, unless it was founded from that. */
+#endif
 #ifndef FOUNDING_LOG
 #define FOUNDING_LOG 1   /* Only a log that is not behind the founder's stands. */
 #endif
@@ -84,12 +87,12 @@ typedef Node {
 /* Histories are numbered in the order in which they were founded, which is that of their IDs. */
 typedef History {
     byte log[LOG], length;    /* the founder's */
-    byte lossesBefore;
+    byte parent, lossesBefore;
     byte start;               /* stands for the position at which it starts */
     byte shiftedBy[LOG];      /* for each offset, the start of the history that gave it its position */
     byte invited;             /* a bit for each node whose present nonce it names */
     byte epochsLed;           /* a bit for each epoch that has had a leader */
-    bit overtaken             /* another history has committed something since this one was founded */
+    bit overtaken             /* since it was founded, a later history has committed anything, or an earlier one what it lacks */
 }
 
 /* What clients have been given at the positions that follow one start. */
@@ -154,8 +157,7 @@ inline hearLeader(j, i) {
 /* ---- Within one history ---- */
 
 #define REFUSES(i, j) (IS_STRANGER(i, j) || IS_AHEAD(i, j) || node[j].epoch > node[i].epoch)
-#define WINS(i) (IN(chosen, i) && node[i].epoch % RANGE < EPOCHS && node[i].length < LOG && MAY_STAND(i, i) \
-        && COUNT(REFUSES, i) == 0 && CAN_ELECT(i) && (node[i].standing || chosen == EVERYONE))
+#define WINS(i) (IN(chosen, i) && COUNT(REFUSES, i) == 0 && CAN_ELECT(i) && (node[i].standing || chosen == EVERYONE))
 
 inline append(i) {
     node[i].log[node[i].length] = ENTRY(node[i].history, node[i].epoch);
@@ -206,13 +208,15 @@ inline lead(i) {
 
 inline commitNext(i) {
     REQUIRE(!OWN(i).overtaken, "VIOLATION: two histories go on side by side");
-    for (h : 0 .. latest) { WHEN(h != node[i].history, history[h].overtaken = 1) }
     do
     :: node[i].commit++;
        h = OWN(i).shiftedBy[node[i].commit - 1];
        p = node[i].commit - 1;
        REQUIRE(given[h].entry[p] == 0 || given[h].entry[p] == node[i].log[p], "VIOLATION: two entries at one position");
        given[h].entry[p] = node[i].log[p];
+       for (h : 0 .. latest) {
+           WHEN(h < node[i].history || (h > node[i].history && history[h].log[p] != node[i].log[p]), history[h].overtaken = 1)
+       }
        WHEN(EPOCH_OF(node[i].log[p]) == node[i].epoch, break)
     od
 }
@@ -228,7 +232,7 @@ inline commitNext(i) {
         (node[j].commit <= node[i].length -> !HOLDS(node[i], node[j], node[j].commit) \
                 : LAST_EPOCH(node[i]) > EPOCH_BEFORE(node[j], node[j].commit)))
 #define IS_CONTRADICTED(i) (CONTRADICTION && COUNT(CONTRADICTS, i) > 0)
-#define FOUNDS(i) (latest < ACCEPTS && ARE_STUCK(i) && !IS_CONTRADICTED(i) && (!LONGEST || COUNT(IS_AHEAD, i) == 0))
+#define FOUNDS(i) (ARE_STUCK(i) && !IS_CONTRADICTED(i) && (!LONGEST || COUNT(IS_AHEAD, i) == 0))
 
 inline requireKept(j, next) {
     EACH_ENTRY(p) {
@@ -248,6 +252,7 @@ inline found(i) {
     latest++;
     history[latest].start = (BY_CLOCK -> latest : OWN(i).start + 1);
     history[latest].lossesBefore = LAST_EPOCH(node[i]) / RANGE + 1;
+    history[latest].parent = node[i].history;
     history[latest].invited = chosen;
     history[latest].length = node[i].length;
     jump = (JUMP_AT_COMMIT -> 0 : node[i].length);
@@ -261,10 +266,13 @@ inline found(i) {
 }
 
 /* An announcement may be of any age, so a history that has ever had a leader may seem to have one. */
-#define MAY_TURN_TO(j, next) (next <= latest && next != node[j].history && !node[j].leads \
-        && (next > node[j].history || history[next].epochsLed != 0))
+#define MAY_TURN_TO(j, next) (next <= latest && next != node[j].history && (next > node[j].history || history[next].epochsLed != 0))
 #define IS_INVITED(j, next) (IN(history[next].invited, j) && node[j].commit <= history[next].length)
-#define ENDS_SPLIT(j, next) (!IS_BEHIND(history[next], node[j]) && node[j].commit <= history[next].length)
+#define SHARES_COMMIT(j, next) ((history[next].parent == node[j].history && LAST_EPOCH(history[next]) == LAST_EPOCH(node[j])) \
+        || node[j].commit == 0 || history[next].shiftedBy[node[j].commit - 1] == 0 \
+        || history[next].shiftedBy[node[j].commit - 1] == OWN(j).shiftedBy[node[j].commit - 1])
+#define ENDS_SPLIT(j, next) (!IS_BEHIND(history[next], node[j]) && node[j].commit <= history[next].length \
+        && (!SHARED_END || SHARES_COMMIT(j, next)))
 
 /* ---- Faults ---- */
 
@@ -292,11 +300,11 @@ inline endStep() {
 #define STEP(guard, text, action) d_step { (guard) -> printf(text, I); printf("\n"); action; endStep() }
 
 /* For every value of `chosen` up to that one. A trace shows a set of nodes as the sum of their bits. */
-#define CHOICE(last, guard, text, action) atomic { \
-        select (chosen : 0 .. last); \
+#define CHOICE(applies, last, guard, text, action) atomic { \
+        (applies) -> select (chosen : 0 .. last); \
         if :: d_step { (guard) -> printf(text, I, chosen); printf("\n"); action; endStep() } :: else -> chosen = 0 fi }
 
-#define REACHES(i, j) (node[i].leads && j != i && !IS_STRANGER(i, j) && node[j].epoch <= node[i].epoch)
+#define REACHES(i, j) (j != i && !IS_STRANGER(i, j) && node[j].epoch <= node[i].epoch)
 #if N == 3
 #define IS_CONFIRMED(i) (FOLLOWS(i, 0) + FOLLOWS(i, 1) + FOLLOWS(i, 2) >= MAJORITY)
 #else
@@ -316,22 +324,22 @@ init {
 proctype Member() {
 end:
     do
-    :: CHOICE(EVERYONE, WINS(I), "node %d is elected by set %d", lead(I))
+    :: CHOICE(node[I].epoch % RANGE < EPOCHS && node[I].length < LOG && MAY_STAND(I, I), EVERYONE, WINS(I), "node %d is elected by set %d", lead(I))
     :: STEP(node[I].leads && node[I].length < LOG, "node %d appends", append(I))
-    :: CHOICE(N - 1, REACHES(I, chosen), "node %d replicates to node %d", replicate(chosen, I))
-    :: CHOICE(EVERYONE, node[I].leads && COUNT(HAS_NEXT, I) >= MAJORITY, "node %d commits with set %d", commitNext(I))
-    :: CHOICE(N - 1, REACHES(I, chosen) && node[chosen].commit < node[I].commit && HOLDS(node[chosen], node[I], node[chosen].commit + 1),
+    :: CHOICE(node[I].leads, N - 1, REACHES(I, chosen), "node %d replicates to node %d", replicate(chosen, I))
+    :: CHOICE(node[I].leads, EVERYONE, COUNT(HAS_NEXT, I) >= MAJORITY, "node %d commits with set %d", commitNext(I))
+    :: CHOICE(node[I].leads, N - 1, REACHES(I, chosen) && node[chosen].commit < node[I].commit && HOLDS(node[chosen], node[I], node[chosen].commit + 1),
             "node %d tells node %d of a commit", hearLeader(chosen, I); node[chosen].commit++)
-    :: CHOICE(N - 1, REACHES(I, chosen) && !node[chosen].standing && node[I].commit == node[I].length && IS_CONFIRMED(I),
+    :: CHOICE(node[I].leads, N - 1, REACHES(I, chosen) && !node[chosen].standing && node[I].commit == node[I].length && IS_CONFIRMED(I),
             "node %d admits node %d", hearLeader(chosen, I); admit(chosen, I))
     :: STEP(node[I].leads, "node %d resigns", node[I].leads = 0)
 
-    :: CHOICE(EVERYONE, ARE_STUCK(I) && IS_CONTRADICTED(I), "node %d cuts off a tail that set %d contradicts",
+    :: CHOICE(!node[I].leads && node[I].commit < node[I].length, EVERYONE, ARE_STUCK(I) && IS_CONTRADICTED(I), "node %d cuts off a tail that set %d contradicts",
             cutLog(I, node[I].commit))
-    :: CHOICE(EVERYONE, FOUNDS(I), "node %d founds a history, and invites set %d", found(I))
-    :: CHOICE(ACCEPTS, MAY_TURN_TO(I, chosen) && IS_INVITED(I, chosen), "node %d takes its invitation to history %d",
+    :: CHOICE(!node[I].leads && latest < ACCEPTS, EVERYONE, FOUNDS(I), "node %d founds a history, and invites set %d", found(I))
+    :: CHOICE(!node[I].leads && latest > 0, ACCEPTS, MAY_TURN_TO(I, chosen) && IS_INVITED(I, chosen), "node %d takes its invitation to history %d",
             join(I, chosen, 1))
-    :: CHOICE(ACCEPTS, MAY_TURN_TO(I, chosen) && (!EMPTY_ONLY || node[I].length == 0 || ENDS_SPLIT(I, chosen)),
+    :: CHOICE(!node[I].leads && latest > 0, ACCEPTS, MAY_TURN_TO(I, chosen) && (!EMPTY_ONLY || node[I].length == 0 || ENDS_SPLIT(I, chosen)),
             "node %d joins history %d with nothing", join(I, chosen, 0))
 
     :: STEP(losses > 0, "node %d is wiped", losses--; wipe(I))

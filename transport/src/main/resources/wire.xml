@@ -192,7 +192,7 @@
     <field name="end" id="30" type="int64" description="Of the sender's log"/>
     <field name="keysInTouch" id="31" type="int32" description="About how many publishers' keys get through to the sender, and hear it"/>
   </sbe:message>
-  <sbe:message name="Report" id="32" description="To the core: what is synced">
+  <sbe:message name="Report" id="32" description="To the core: what is synced. It may be followed by a byte with a bit for each peer in good standing that the sender hears">
     <field name="sender" id="1" type="int32"/>
     <field name="epoch" id="2" type="int32"/>
     <field name="incarnation" id="3" type="int64"/>

@@ -7,6 +7,7 @@ import io.kestrel.archive.Segments;
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.log.DiskState;
 import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Folder;
@@ -85,6 +86,68 @@ class AcceptLossMishapTest extends LossScenario {
         assertThat(cluster.world.runUntil(cluster::hasLeader, 25 * SECOND))
                 .as(describe())
                 .isTrue();
+    }
+
+    /** The second history's log is longer, and of a later epoch, but has none of the absent node's last messages. */
+    @Test
+    void flagDoesNotTakeAnAbsentNodesMessagesIntoAHistoryThatLacksThem() {
+        begin(1, false);
+        Folder old = site(1).backUp();
+        writer.publish(100);
+        cluster.world.runFor(SECOND / 10);
+        site(0).kill();
+        site(1).comeBackWith(old);
+        site(2).wipe();
+        site(2).start();
+        flag(1);
+        cluster.awaitHealthy();
+        cluster.writer(2).publish(300);
+        long first = site(1).state().history();
+        site(1).kill();
+        site(2).wipe();
+        site(2).start();
+        site(1).start(cluster.cluster, StartMode.acceptLossIn(first));
+        cluster.await("a second history is founded", () -> site(1).state().history() > first);
+        site(2).kill();
+
+        flag(0);
+        cluster.world.runFor(15 * SECOND);
+
+        assertThat(site(0).state().history()).as(describe()).isZero();
+    }
+
+    /** The founder is empty, so the old leader draws it back, and it forgets the new history's ballot. */
+    @Test
+    void founderThatHasLeftItsHistoryIsNotInGoodStandingThereAgainUnadmitted() {
+        begin(1, false);
+        Site old = leader();
+        Site empty = site((old.id + 1) % 3);
+        Site survivor = site((old.id + 2) % 3);
+        old.pause();
+        empty.wipe();
+        flag(empty.id);
+        cluster.await(
+                "both have joined, and neither leads yet",
+                () -> cluster.trace.stream()
+                                .filter(line -> line.contains("The loss is accepted"))
+                                .count()
+                        == 2);
+        cluster.fabric.cut(survivor.host, empty.host);
+        cluster.fabric.cut(survivor.host, old.host);
+        old.resume();
+        cluster.world.runFor(60 * World.MS);
+        old.pause();
+        cluster.world.runFor(SECOND);
+        old.resume();
+        cluster.world.runFor(World.MS);
+        old.kill();
+        cluster.await("it has gone back", () -> empty.state().history() == 0);
+        cluster.world.runFor(SECOND);
+
+        cluster.fabric.mend(survivor.host, empty.host);
+        cluster.await("it has joined again", () -> empty.state().history() != 0);
+
+        assertThat(empty.state().disk()).isEqualTo(DiskState.LOST);
     }
 
     /** Two accepted losses; the clock of the first one's founder was an hour fast. */

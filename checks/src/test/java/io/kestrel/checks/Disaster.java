@@ -158,6 +158,14 @@ final class Disaster {
             }
         }
 
+        void pause() {
+            program.pause();
+        }
+
+        void resume() {
+            program.resume();
+        }
+
         /** After a reboot, with that folder. */
         void comeBackWith(Folder folder) {
             host.losePower();

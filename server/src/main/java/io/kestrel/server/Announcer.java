@@ -151,6 +151,19 @@ final class Announcer {
                         && peer.announcement.history().id() == history.id());
     }
 
+    int inStanding(History history, long nowNs) {
+        int bits = 0;
+        for (int id = 0; id < heard.length; id++) {
+            Heard peer = heard[id];
+            if (isRecent(peer, nowNs)
+                    && peer.announcement.standing()
+                    && peer.announcement.history().id() == history.id()) {
+                bits |= 1 << id;
+            }
+        }
+        return bits;
+    }
+
     /** This node, and the peers of its history that have lately echoed its nonce, by ID. */
     List<Announcement> present(Announcement own, long nowNs) {
         List<Announcement> present = new ArrayList<>();

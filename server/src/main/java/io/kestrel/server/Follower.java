@@ -19,6 +19,7 @@ import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.ReportEncoder;
 import io.kestrel.transport.wire.WantEncoder;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,7 @@ final class Follower {
     private final Election election;
     private final Matching matching;
     private final CatchUp catchUp;
+    private final IntSupplier peersHeard;
     private final Handoff[] handoffs;
     private final LeaderWatch watch;
     private final int leader;
@@ -101,7 +103,7 @@ final class Follower {
     private long toldReceived;
     private long toldNs;
 
-    Follower(Context node, Core.Parts parts, Peers peers, Election election, CatchUp catchUp) {
+    Follower(Context node, Core.Parts parts, Peers peers, Election election, CatchUp catchUp, IntSupplier peersHeard) {
         this.node = node;
         this.replica = parts.replica();
         this.retention = parts.retention();
@@ -111,6 +113,7 @@ final class Follower {
         this.peers = peers;
         this.election = election;
         this.catchUp = catchUp;
+        this.peersHeard = peersHeard;
         this.handoffs = parts.handoffs();
         this.watch = new LeaderWatch(node.settings().electionTimeoutNs());
         this.leader = election.leader();
@@ -416,6 +419,7 @@ final class Follower {
                 .heartbeatQueueNs(heartbeatQueueNs)
                 .vouching((byte) replica.vouching().ordinal())
                 .waivesComparison(Wire.flag(coldTierCheck.clearsForLeader(replica.end())));
+        peers.wire.out().putByte(peers.wire.extend(Byte.BYTES), (byte) peersHeard.getAsInt());
         heartbeatQueueNs = -1;
         peers.send(leader);
     }

@@ -29,6 +29,8 @@ final class Handover {
     private final Retention retention;
     private final boolean hasColdTier;
     private final long[] roomEnds;
+    /** For each follower, a bit for each peer in good standing that it hears. */
+    private final int[] peersHeardBy;
     /** How often each node has not taken over. One whose disk hangs still answers, so the others get their turn first. */
     private final int[] failures;
 
@@ -57,6 +59,7 @@ final class Handover {
         this.retention = parts.retention();
         this.hasColdTier = parts.custody().heldEnd() >= 0;
         this.roomEnds = new long[node.cluster().size()];
+        this.peersHeardBy = new int[roomEnds.length];
         this.failures = new int[roomEnds.length];
         this.peers = peers;
         this.quorum = quorum;
@@ -89,6 +92,10 @@ final class Handover {
 
     void onRoom(int follower, long roomEnd) {
         roomEnds[follower] = roomEnd;
+    }
+
+    void onPeersHeard(int follower, int bits) {
+        peersHeardBy[follower] = bits;
     }
 
     void poll(long nowNs) {
@@ -136,7 +143,7 @@ final class Handover {
 
     /**
      * A leader that stays full has nothing to lose, so it asks only that its successor is not full. Small budgets never leave
-     * much more room than that, and a node that this one cannot hear may still follow the successor. The lead comes back only
+     * much more room than that, and the room of a node that only the successor hears is not known. The lead comes back only
      * if that one stays full in its turn.
      */
     private void makeWayIfStuck(long nowNs) {
@@ -155,18 +162,24 @@ final class Handover {
     }
 
     /** Only if a majority without this node may have that much room, as the successor would otherwise wait too. */
-    private int successorWithRoom(long enough, boolean silentMayHaveRoom, long nowNs) {
+    private int successorWithRoom(long enough, boolean unheardMayHaveRoom, long nowNs) {
         int withRoom = 0;
-        int best = Ballot.NOBODY;
+        int unheard = 0;
         for (int peer = 0; peer < roomEnds.length; peer++) {
             if (roomEnds[peer] >= enough && quorum.isFit(peer, nowNs - timeoutNs)) {
-                withRoom++;
-                best = best == Ballot.NOBODY || isBetter(peer, best, roomEnds[peer] > roomEnds[best]) ? peer : best;
-            } else if (silentMayHaveRoom && peer != node.id() && !quorum.isHeardSince(peer, nowNs - timeoutNs)) {
-                withRoom++;
+                withRoom |= 1 << peer;
+            } else if (unheardMayHaveRoom && peer != node.id() && !quorum.isHeardSince(peer, nowNs - timeoutNs)) {
+                unheard |= 1 << peer;
             }
         }
-        return withRoom > roomEnds.length / 2 ? best : Ballot.NOBODY;
+        int best = Ballot.NOBODY;
+        for (int peer = 0; peer < roomEnds.length; peer++) {
+            boolean hasMajority = Integer.bitCount(withRoom | (unheard & peersHeardBy[peer])) > roomEnds.length / 2;
+            if ((withRoom & 1 << peer) != 0 && hasMajority) {
+                best = best == Ballot.NOBODY || isBetter(peer, best, roomEnds[peer] > roomEnds[best]) ? peer : best;
+            }
+        }
+        return best;
     }
 
     /** The fit follower that has synced most. */

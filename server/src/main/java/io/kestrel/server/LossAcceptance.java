@@ -130,6 +130,11 @@ final class LossAcceptance {
         knownEnd = Math.max(knownEnd, commit);
     }
 
+    /** A bit for each peer that has lately announced that it is in good standing in this history. */
+    int peersInStanding(long nowNs) {
+        return announcer.inStanding(replica.history(), nowNs);
+    }
+
     void poll(long nowNs) {
         hasHadLeader |= election.phase() == Election.Phase.LEADER;
         if (!replica.isSettled()) {
@@ -236,7 +241,9 @@ final class LossAcceptance {
         }
         boolean losesNothing = other.log().equals(LogEnd.founding(other.history()))
                 && !other.log().isBehind(replica.logEnd())
-                && replica.commit() <= other.history().end();
+                && replica.commit()
+                        <= other.history()
+                                .sharedEnd(replica.history(), replica.logEnd().epoch());
         boolean joins = accepts && losesNothing && nowNs - splitSinceNs >= WAIT_FOR_ABSENT_NS;
         if (joins) {
             isCompletingFounding = true;
@@ -349,6 +356,8 @@ final class LossAcceptance {
         }
         election.startOver(election.state().in(next, isFounder ? DiskState.INTACT : DiskState.LOST), nowNs);
         peers.enter(next);
+        // The node forgets its votes in the history that it leaves, so it must not take that invitation again.
+        hasHadLeader |= founding.founder(node.id()) == nonce;
         founding = how;
         awaitsStanding = isFounder;
         stored = LogEnd.EMPTY;

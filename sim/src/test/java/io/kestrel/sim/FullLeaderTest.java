@@ -52,7 +52,7 @@ class FullLeaderTest {
     }
 
     @Test
-    void leadDoesNotGoBackAndForthIfThoseFollowersAreDead() {
+    void leaderStaysIfThoseFollowersAreDead() {
         Stage stage = new Stage(Plan.plain(nodes, SEGMENT));
         int epochs = stage.venue.elections.count();
 
@@ -60,7 +60,7 @@ class FullLeaderTest {
         stage.faults.fillDisk(stage.leader(), 4L * SEGMENT, UNTIL_HEALED);
         stage.world.runFor(20 * SECOND);
 
-        assertThat(stage.venue.elections.count()).isLessThanOrEqualTo(epochs + 1);
+        assertThat(stage.venue.elections.count()).isEqualTo(epochs);
         assertThat(stage.leader().state().commit())
                 .isEqualTo(stage.leader().state().durable());
     }
