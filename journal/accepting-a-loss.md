@@ -82,5 +82,5 @@ A short third reading found that we had left readers a way round: after 2 s with
 needs a leader. It also refused to let us drop the test of a reader at a lost cold object, which we had first called a limit. That reader now gets an error. Our first form of it remembered a miss for ever, and a fourth
 reader had it raised falsely in three ways; `MissingObjectTest` has them.
 
-Three readings found twenty faults in a feature that had passed its own test. It is the least proven part of the system. We would
-put it in the model before changing it again. What we left is in [the limits](../docs/promises.md#beyond-a-minority).
+Three readings found twenty faults in a feature that had passed its own test. It is the least proven part of the system. It has since
+been put in the model, which [found two more](loss-36-two-holes-that-the-model-found.md). What we left is in [the limits](../docs/promises.md#beyond-a-minority).

@@ -9,7 +9,9 @@
 **Fix.** While a known clock is later, stamps go on from the log's last at the pace of the monotonic clock. That stamp was within a second of a majority's clocks, so no new one is further ahead of them. A vote that is read
 after a pause of over a second is dropped, and asked for again.
 
-**What is left.** The stamps trail by the age of the last one at the election, which on a quiet stream may be long. A slow clock with a right one looks the same as a right one with a fast one, and the log
+A follower also notes when it first saw the last stamp, so a quiet spell before the election counts too.
+
+**What is left.** If the new leader was restarted after the last stamp, the stamps trail by that stamp's age at the restart. No monotonic clock spans that time. A slow clock with a right one looks the same as a right one with a fast one, and the log
 rules out only what is before its last stamp.
 
-**Test.** `WrongClockTest`; its test of a quiet spell is expected to fail. **Cost.** None.
+**Test.** `WrongClockTest`; its test of a restart in a quiet spell is expected to fail. **Cost.** None.

@@ -35,9 +35,6 @@
 #ifndef LONGEST
 #define LONGEST 1        /* The founder has the most up-to-date log of those present. */
 #endif
-#ifndef CONTRADICTION
-#define CONTRADICTION 1  /* A tail that contradicts what a survivor knows to be committed is cut off first. */
-#endif
 #ifndef JUMP_AT_COMMIT
 #define JUMP_AT_COMMIT 1 /* Positions jump at the last known commit, not at the log's end. */
 #endif
@@ -231,7 +228,7 @@ inline commitNext(i) {
 #define CONTRADICTS(i, j) (node[i].commit < node[i].length && node[i].commit < node[j].commit && \
         (node[j].commit <= node[i].length -> !HOLDS(node[i], node[j], node[j].commit) \
                 : LAST_EPOCH(node[i]) > EPOCH_BEFORE(node[j], node[j].commit)))
-#define IS_CONTRADICTED(i) (CONTRADICTION && COUNT(CONTRADICTS, i) > 0)
+#define IS_CONTRADICTED(i) (COUNT(CONTRADICTS, i) > 0)
 #define FOUNDS(i) (ARE_STUCK(i) && !IS_CONTRADICTED(i) && (!LONGEST || COUNT(IS_AHEAD, i) == 0))
 
 inline requireKept(j, next) {

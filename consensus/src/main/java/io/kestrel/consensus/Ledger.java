@@ -459,8 +459,9 @@ public final class Ledger implements Appender.Checkpoints {
     }
 
     static IllegalStateException changedInMemory(String what) {
-        return new IllegalStateException(what
-                + " has changed in this node's memory; start the node again, and test the host's memory if that recurs.");
+        return new IllegalStateException(
+                what
+                        + " has changed in this node's memory; start the node again, and test the host's memory if that recurs.");
     }
 
     private void commitRevocations() {

@@ -398,7 +398,8 @@ final class Core implements Worker, Election.Member {
                     return true;
                 }
                 election.onLeader(sender, nowNs);
-                follower = new Follower(node, parts, peers, election, catchUp, () -> lossAcceptance.peersInStanding(nowNs));
+                follower = new Follower(
+                        node, parts, peers, election, catchUp, () -> lossAcceptance.peersInStanding(nowNs));
             }
             lossAcceptance.onLeader(heartbeat.commit());
             clock.onStamp(replica.chain.timeNs());

@@ -231,7 +231,7 @@ final class Follower {
     void onMatch(MatchDecoder match, long nowNs) {
         if (stage == Stage.CATCHING_UP && matching.isOvertaken(match, nowNs)) {
             enter(Stage.MATCHING, nowNs);
-        } else if (stage == Stage.MATCHING && matching.cutTo(match, nowNs)) {
+        } else if (stage == Stage.MATCHING && matching.cutTo(match, coldTierCheck.isOwed(), nowNs)) {
             leaderIsAnchored = match.anchored() != 0;
             enter(Stage.LIVE, nowNs);
         }

@@ -187,7 +187,8 @@ final class Leader {
             coldTierCheck.setOwed(false);
         }
         handover.onRoom(sender, report.roomEnd());
-        handover.onPeersHeard(sender, peers.wire.restBytes() > 0 ? peers.wire.in().getByte(peers.wire.restOffset()) : 0);
+        handover.onPeersHeard(
+                sender, peers.wire.restBytes() > 0 ? peers.wire.in().getByte(peers.wire.restOffset()) : 0);
         room.onReport(sender, report.roomEnd(), replica.end(), nowNs);
         clock.onPeerTime(sender, report.wallTimeNs(), Math.max(leadsSinceNs, report.echoNs()));
         if (report.heartbeatQueueNs() >= 0) {

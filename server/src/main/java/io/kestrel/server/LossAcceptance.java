@@ -61,6 +61,7 @@ final class LossAcceptance {
     private boolean offersToAccept;
 
     private boolean hasAskedForHistory;
+    private boolean hasToldOfLaterHistory;
     /** Its ballot file was missing or damaged, so nothing says which history its log is of. */
     private boolean hasLostBallot;
 
@@ -277,7 +278,7 @@ final class LossAcceptance {
             }
         }
         offersToAccept = accepts && !awaitsRollCall.getAsBoolean() && mayGiveUpAbsent(survivors);
-        if (canGoOn || !survivors.anyAcceptsLoss() || !survivors.areAMajority()) {
+        if (canGoOn || !survivors.anyAcceptsLoss() || !survivors.areAMajority() || hearsOfLaterHistory(nowNs)) {
             stuckSinceNs = NOT_YET;
             return;
         }
@@ -320,6 +321,23 @@ final class LossAcceptance {
         }
     }
 
+    /** A node that runs in a later history is not absent, and has more than any log of this one. */
+    private boolean hearsOfLaterHistory(long nowNs) {
+        List<Integer> later = announcer.ofOtherHistories(replica.history(), nowNs).stream()
+                .filter(other -> other.history().id() > replica.history().id()
+                        && other.history().isBegunBy(other.commit().position()))
+                .map(Announcement::node)
+                .toList();
+        if (!later.isEmpty() && !hasToldOfLaterHistory) {
+            hasToldOfLaterHistory = true;
+            LOG.warn(
+                    "Nodes {} have a later history than this folder, so no loss is accepted from it; keep it aside, and start"
+                            + " this node on an empty one. To give those nodes up instead, stop them",
+                    later);
+        }
+        return !later.isEmpty();
+    }
+
     private boolean mayGiveUpAbsent(Survivors survivors) {
         boolean may = survivors.areEveryone()
                 || isCompletingFounding
@@ -348,7 +366,10 @@ final class LossAcceptance {
         }
         boolean hasTheCopy =
                 log.equals(LogEnd.founding(next)) && election.state().disk() == DiskState.RESTORED;
-        boolean keepsLog = isFounder && (!how.fromStore() || hasTheCopy);
+        // An old copy that has held an election would outrank the founder's log.
+        boolean keepsLog = isFounder
+                && (!how.fromStore() || hasTheCopy)
+                && !LogEnd.founding(next).isBehind(log);
         replica.loseStanding();
         replica.eraseSealsFrom(next.startAfter(replica.history()));
         if (!keepsLog && !holdsNothing()) {

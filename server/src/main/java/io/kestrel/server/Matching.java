@@ -3,9 +3,13 @@ package io.kestrel.server;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.transport.wire.MatchDecoder;
 import io.kestrel.transport.wire.ProbeEncoder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes a follower's log a prefix of its leader's, by asking where the two part. Only the latest answer counts. */
 final class Matching {
+    private static final Logger LOG = LoggerFactory.getLogger(Matching.class);
+
     private final Context node;
     private final Replica replica;
     private final Peers peers;
@@ -19,6 +23,7 @@ final class Matching {
     private long assumedEnd = -1;
 
     private long refutedEnd = -1;
+    private boolean hasWarned;
 
     Matching(Context node, Replica replica, Peers peers, CatchUp catchUp, int leader, int epoch) {
         this.catchUp = catchUp;
@@ -48,8 +53,12 @@ final class Matching {
         }
     }
 
-    /** Each round drops the epochs that the leader lacks. Returns true once both logs end in one that they share. */
-    boolean cutTo(MatchDecoder match, long nowNs) {
+    /**
+     * Each round drops the epochs that the leader lacks. Returns true once both logs end in one that they share.
+     *
+     * @param leaderMayBeOld its log has yet to be compared with the cold tier, so nothing committed is given up on its word
+     */
+    boolean cutTo(MatchDecoder match, boolean leaderMayBeOld, long nowNs) {
         if (!replica.isSettled() || match.token() != token) {
             return false;
         }
@@ -63,6 +72,16 @@ final class Matching {
                 && replica.end() != refutedEnd;
         own = isForgotten ? replica.committedEnd() : own;
         long shared = Math.min(own.position(), match.sharedEnd());
+        if (leaderMayBeOld && shared < replica.commit() && replica.commit() > replica.oldest()) {
+            if (!hasWarned) {
+                LOG.warn(
+                        "Node {} has more committed than its leader shows, which may be an old copy; it keeps its log, and"
+                                + " waits until the leader's has been compared with the cold tier",
+                        node.id());
+            }
+            hasWarned = true;
+            return false;
+        }
         boolean empty = replica.logEnd().equals(LogEnd.EMPTY);
         // Recovery believes its first segment to be committed, which is wrong if the disk lost the writes to it.
         boolean wasMisled = !replica.hasStanding() && shared < replica.commit();

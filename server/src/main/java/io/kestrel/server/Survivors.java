@@ -60,6 +60,7 @@ record Survivors(List<Announcement> present, int clusterSize) {
         return count(Announcement::hasLeader) > 0
                 || ((byMajority || unanimously)
                         && !areBehindTheStore()
+                        && !wouldElectAnOldCopy()
                         && cutBeyondEveryLog().findAny().isEmpty()
                         && count(it -> !it.log().isBehind(start)) > 0);
     }
@@ -71,12 +72,18 @@ record Survivors(List<Announcement> present, int clusterSize) {
 
     /**
      * The node with the most up-to-date log, by Raft's rule; or a longer one from the cold tier. That holds only what
-     * was committed, so a shorter log with a later epoch can only have come from a leader that was itself behind.
+     * was committed, so a shorter log with a later epoch can only have come from a leader that was itself behind. The same goes for
+     * a log that ends before what another node knows to be committed.
      */
     Announcement longest() {
-        Announcement best = present.getFirst();
+        long committedEnd = present.stream()
+                .mapToLong(it -> Math.min(it.commit().position(), it.log().position()))
+                .max()
+                .orElseThrow();
+        Announcement best = null;
         for (Announcement other : present) {
-            best = best.log().isBehind(other.log()) ? other : best;
+            boolean isBetter = best == null || best.log().isBehind(other.log());
+            best = isBetter && other.log().position() >= committedEnd ? other : best;
         }
         for (Announcement other : present) {
             boolean isLonger = other.log().position() > best.log().position();
@@ -117,6 +124,12 @@ record Survivors(List<Announcement> present, int clusterSize) {
                                 && it.log().position() >= one.log().position())
                         > 0;
         return one.disk() == DiskState.RESTORED && !wasOnlyBehind;
+    }
+
+    /** Whether the log that would win an election ends before what another node knows to be committed. */
+    private boolean wouldElectAnOldCopy() {
+        LogEnd longest = longest().log();
+        return longest().disk() != DiskState.RESTORED && count(it -> longest.isBehind(it.log())) > 0;
     }
 
     private Stream<Announcement> cutBeyondEveryLog() {

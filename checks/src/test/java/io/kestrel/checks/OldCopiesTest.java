@@ -1,0 +1,98 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.Folder;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Old backups run beside disks that are current, and must cost those nothing. All times are virtual. */
+class OldCopiesTest extends LossScenario {
+    private List<Folder> current;
+
+    @Test
+    void runningSurvivorOfALaterHistoryIsNotGivenUpAsAbsent() {
+        begin(1, false);
+        List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
+        List.of(site(1), site(2)).forEach(Site::wipe);
+        site(2).start();
+        flag(1);
+        cluster.awaitHealthy();
+        Writer later = cluster.writer(2).publish(200);
+        cluster.world.runFor(SECOND / 10);
+        site(1).comeBackWith(old.get(1));
+        site(2).comeBackWith(old.get(2));
+        site(2).start();
+
+        flag(1);
+        cluster.world.runFor(15 * SECOND);
+
+        assertThat(cluster.hasLeader()).as(describe()).isFalse();
+        List.of(site(1), site(2)).forEach(Site::wipe);
+        site(2).start();
+        flag(1);
+        requireKept(later);
+    }
+
+    @Test
+    void currentDisksThatReturnToALeaderOfOldCopiesKeepTheirLogs() {
+        letOldCopiesElectWhileTheStoreIsOut();
+
+        for (int id = 1; id <= 2; id++) {
+            site(id).comeBackWith(current.get(id));
+            site(id).start();
+            cluster.world.runFor(2 * SECOND);
+        }
+
+        acceptTheLossOn(0);
+        requireKept(writer);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void oldCopiesThatHaveHeldElectionsDoNotPassForTheLongest(int flagged) {
+        letOldCopiesElectWhileTheStoreIsOut();
+        cluster.sites.forEach(Site::kill);
+        site(2).comeBackWith(current.get(2));
+        cluster.bucket.heal();
+
+        acceptTheLossOn(flagged);
+
+        requireKept(writer);
+    }
+
+    private void letOldCopiesElectWhileTheStoreIsOut() {
+        begin(1, true);
+        List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
+        writer.publish(400);
+        cluster.world.runFor(SECOND);
+        writer.program.kill();
+        current = cluster.sites.stream().map(Site::backUp).toList();
+        cluster.bucket.trouble(_ -> true, 1, 0);
+        cluster.sites.forEach(site -> site.comeBackWith(old.get(site.id)));
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
+    }
+
+    private void acceptTheLossOn(int flagged) {
+        cluster.sites.forEach(Site::kill);
+        cluster.bucket.heal();
+        cluster.sites.stream().filter(site -> site.id != flagged).forEach(Site::start);
+        flag(flagged);
+    }
+
+    private void requireKept(Writer acknowledged) {
+        cluster.world.runFor(15 * SECOND);
+        assertThat(cluster.hasLeader()).as(describe()).isTrue();
+        long end = cluster.writer(9).publish(1).acknowledged.lastKey();
+        assertThat(cluster.reader(From.START).awaitOrError(end).delivered.values())
+                .containsAll(acknowledged.acknowledged.values());
+    }
+}
