@@ -22,11 +22,13 @@ public final class Drive {
     long writeSlownessNs;
     long writeDelayNs;
     long capacityBytes = ROOMY_BYTES;
+    boolean copiesOnWrite;
     double syncFailures;
     double otherFailures;
     double readFailures;
 
     private final List<Watcher> watchers = new ArrayList<>();
+    private Drive device = this;
     private long bytesPerSecond;
     private long busyUntilNs;
     private int stepsUntilCrash;
@@ -96,8 +98,16 @@ public final class Drive {
         bytesPerSecond = newBytesPerSecond;
     }
 
+    /** Its transfers then wait in that drive's queue, as for several folders on one disk. */
+    public void shareDeviceOf(Drive other) {
+        device = other;
+    }
+
     /** Queues a transfer, and returns how long it is until the device has finished it. */
     long queue(int bytes) {
+        if (device != this) {
+            return device.queue(bytes);
+        }
         if (bytesPerSecond == 0) {
             return 0;
         }
@@ -108,6 +118,11 @@ public final class Drive {
     /** Something else takes all the free space but this much. */
     public void fill(long leftBytes) {
         capacityBytes = folder.usedBytes() + leftBytes;
+    }
+
+    /** From now on even a write within a file needs free space. */
+    public void copyOnWrite() {
+        copiesOnWrite = true;
     }
 
     public void makeRoom() {
