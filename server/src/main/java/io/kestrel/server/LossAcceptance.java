@@ -61,6 +61,7 @@ final class LossAcceptance {
     private boolean offersToAccept;
 
     private boolean hasAskedForHistory;
+    private boolean hasToldOfLaterHistory;
     /** Its ballot file was missing or damaged, so nothing says which history its log is of. */
     private boolean hasLostBallot;
 
@@ -128,6 +129,11 @@ final class LossAcceptance {
         hasLostBallot = false;
         hasHadLeader = true;
         knownEnd = Math.max(knownEnd, commit);
+    }
+
+    /** A bit for each peer that has lately announced that it is in good standing in this history. */
+    int peersInStanding(long nowNs) {
+        return announcer.inStanding(replica.history(), nowNs);
     }
 
     void poll(long nowNs) {
@@ -236,7 +242,9 @@ final class LossAcceptance {
         }
         boolean losesNothing = other.log().equals(LogEnd.founding(other.history()))
                 && !other.log().isBehind(replica.logEnd())
-                && replica.commit() <= other.history().end();
+                && replica.commit()
+                        <= other.history()
+                                .sharedEnd(replica.history(), replica.logEnd().epoch());
         boolean joins = accepts && losesNothing && nowNs - splitSinceNs >= WAIT_FOR_ABSENT_NS;
         if (joins) {
             isCompletingFounding = true;
@@ -270,7 +278,7 @@ final class LossAcceptance {
             }
         }
         offersToAccept = accepts && !awaitsRollCall.getAsBoolean() && mayGiveUpAbsent(survivors);
-        if (canGoOn || !survivors.anyAcceptsLoss() || !survivors.areAMajority()) {
+        if (canGoOn || !survivors.anyAcceptsLoss() || !survivors.areAMajority() || hearsOfLaterHistory(nowNs)) {
             stuckSinceNs = NOT_YET;
             return;
         }
@@ -313,6 +321,23 @@ final class LossAcceptance {
         }
     }
 
+    /** A node that runs in a later history is not absent, and has more than any log of this one. */
+    private boolean hearsOfLaterHistory(long nowNs) {
+        List<Integer> later = announcer.ofOtherHistories(replica.history(), nowNs).stream()
+                .filter(other -> other.history().id() > replica.history().id()
+                        && other.history().isBegunBy(other.commit().position()))
+                .map(Announcement::node)
+                .toList();
+        if (!later.isEmpty() && !hasToldOfLaterHistory) {
+            hasToldOfLaterHistory = true;
+            LOG.warn(
+                    "Nodes {} have a later history than this folder, so no loss is accepted from it; keep it aside, and start"
+                            + " this node on an empty one. To give those nodes up instead, stop them",
+                    later);
+        }
+        return !later.isEmpty();
+    }
+
     private boolean mayGiveUpAbsent(Survivors survivors) {
         boolean may = survivors.areEveryone()
                 || isCompletingFounding
@@ -341,7 +366,10 @@ final class LossAcceptance {
         }
         boolean hasTheCopy =
                 log.equals(LogEnd.founding(next)) && election.state().disk() == DiskState.RESTORED;
-        boolean keepsLog = isFounder && (!how.fromStore() || hasTheCopy);
+        // An old copy that has held an election would outrank the founder's log.
+        boolean keepsLog = isFounder
+                && (!how.fromStore() || hasTheCopy)
+                && !LogEnd.founding(next).isBehind(log);
         replica.loseStanding();
         replica.eraseSealsFrom(next.startAfter(replica.history()));
         if (!keepsLog && !holdsNothing()) {
@@ -349,6 +377,8 @@ final class LossAcceptance {
         }
         election.startOver(election.state().in(next, isFounder ? DiskState.INTACT : DiskState.LOST), nowNs);
         peers.enter(next);
+        // The node forgets its votes in the history that it leaves, so it must not take that invitation again.
+        hasHadLeader |= founding.founder(node.id()) == nonce;
         founding = how;
         awaitsStanding = isFounder;
         stored = LogEnd.EMPTY;
