@@ -13,6 +13,9 @@ would outrun all the holder's. So every change is for the better, and the lease 
 Then letting each follower hold it once when the pace halved: an independent check found that the last to try kept it even if it did worse, and that two slow followers, or a slow stream, were never relieved.
 Trials of a whole segment, whose node counted on all its streams, cost the slowest shared store a twentieth of its pace and moved the lease for nothing.
 
+An independent check then found that scaling a trial to a whole segment multiplied the store's latency by eight as well, so a holder twelve times as slow kept the lease. A trial now times one byte first, and scales only the rest
+(`SlowStoreScenarioTest.leaseLeavesASlowHolderThoughEveryUploadHasALatency`).
+
 **Tests.** `UploadLeaseTest`, and `SlowStoreScenarioTest.leaseEndsUpWithANodeWhosePathIsSound`.
 
 **Cost.** While room is short, each other node uploads a quarter of a percent of the stream in vain. A holder keeps the lease while its streams together match one stream of another node: with four, its calls may be up to five times as slow.

@@ -25,5 +25,7 @@ A lease that the running cluster renews was not chosen: it writes for ever, whic
 **Cost.** Each node reads one small object twice a second, and on a mount the identity too. After a total power loss or an upgrade, uploads and expiry in the store wait about 3.5 s; publishing does not. Accepting a loss takes that much longer, and twice that if the store must be copied. The witness has one more word.
 While a majority of the old hosts runs and reaches the store, a true restore waits, and says why.
 
-**What cannot be fixed.** If the real cluster has no leader, or is cut off from the store, for the whole of the call, the drill sees exactly what a restore sees, and a restore must go ahead. A store that takes no writes cannot be asked, and counts as silent, as expiry
-must be able to make room in it.
+**What cannot be fixed.** If the real cluster has no leader, or is cut off from the store, for the whole of the call, the drill sees exactly what a restore sees, and a restore must go ahead.
+
+**A call that could not be written** counted as silence at first, so that expiry could make room in a full store. An independent check made a drill's mounts read-only for 15 s, after which it wrote `history` to the real store.
+Now only a call that stands in the store clears a node. One that cannot write its call, and was never answered, may expire objects and nothing else. Test: `drillThatCannotWriteForAWhileDoesNotTakeThatForSilence`.

@@ -277,6 +277,23 @@ class StoreIdentityTest {
         assertThat(drill.trace).anyMatch(line -> line.contains("give a drill a copy of the store"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void drillThatCannotWriteForAWhileDoesNotTakeThatForSilence(int afterSeconds) {
+        publish(3000);
+        Map<String, byte[]> before = Map.copyOf(visible);
+        Disaster drill = startDrill();
+        runBeside(drill, afterSeconds);
+
+        drill.bucket.fill();
+        runBeside(drill, 30);
+        drill.bucket.heal();
+        runBeside(drill, 20);
+
+        assertThat(drill.hasLeader()).isFalse();
+        assertThat(withoutRollCall()).isEqualTo(before);
+    }
+
     @Test
     void drillOutwaitsAShortOutageButNotTheEndOfTheRealCluster() {
         publish(3000);

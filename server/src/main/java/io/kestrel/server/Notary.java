@@ -107,7 +107,7 @@ final class Notary implements Worker {
         socket.flush();
         accounts.poll();
         if (parts.tier != null) {
-            long storedEnd = parts.storage.guard.mayWrite() ? parts.tier.storedEnd() : -1;
+            long storedEnd = parts.storage.guard.mayExpire() ? parts.tier.storedEnd() : -1;
             parts.lease.review(parts.leads.getAsBoolean(), parts.agreedEnd(), storedEnd);
         }
         // Readers are not told of this node's new start until the peers have said that they keep no more.

@@ -159,6 +159,18 @@ class SlowStoreScenarioTest {
         finish();
     }
 
+    @Test
+    void leaseLeavesASlowHolderThoughEveryUploadHasALatency() {
+        start();
+        stage.awaitSegments(4);
+        Member uploader = leaseHolder();
+        stage.venue.bucket.slowUploads(host -> host == uploader.machine ? 7 * SECOND : 800 * MS);
+        stage.world.runFor(40 * SECOND);
+
+        assertThat(leaseHolder()).isNotSameAs(uploader);
+        finish();
+    }
+
     /** The followers find the room first, as the leader's calls are answered last. */
     @Test
     void storeThatHangsBringsRefusalsAndItsReturnNoChangeOfLeader() {

@@ -8,12 +8,13 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Does what a {@link Packer} does, but to a scratch object and for a part of a segment, so that it can be timed at little cost. */
 public final class Rehearsal {
     /** A segment is this many times the part. */
-    public static final int SCALE = 8;
+    private static final int SCALE = 8;
 
     private final Store store;
     private final Geometry geometry;
     private final Memory memory;
     private final Codec codec = new Codec();
+    private final UnsafeBuffer oneByte;
 
     private UnsafeBuffer stride;
     private UnsafeBuffer object;
@@ -22,6 +23,17 @@ public final class Rehearsal {
         this.store = store;
         this.geometry = geometry;
         this.memory = memory;
+        this.oneByte = memory.allocate(Long.BYTES);
+    }
+
+    /** What a whole segment would take, from the durations of {@link #upload} and {@link #uploadAByte}. */
+    public static long segmentNs(long partNs, long byteNs) {
+        return partNs + (SCALE - 1) * Math.max(0, partNs - byteNs);
+    }
+
+    /** Returns false if the object does not come back. */
+    public boolean uploadAByte(String name) {
+        return putAndGet(name, oneByte, 1);
     }
 
     /** Returns false if the segment cannot be read, or the object does not come back whole. */
@@ -42,7 +54,11 @@ public final class Rehearsal {
         }
         // The part may be less than a stride.
         length = (int) ((long) length * partBytes / ((long) strides * stride.capacity()));
-        store.put(name, object, length);
-        return store.get(name, 0, object, length) == length;
+        return putAndGet(name, object, length);
+    }
+
+    private boolean putAndGet(String name, UnsafeBuffer bytes, int length) {
+        store.put(name, bytes, length);
+        return store.get(name, 0, bytes, length) == length;
     }
 }

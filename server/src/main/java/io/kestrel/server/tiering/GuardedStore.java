@@ -128,9 +128,14 @@ public final class GuardedStore implements Store {
         return identity;
     }
 
-    /** For any thread. Only such a node is fit to upload. */
+    /** For any thread. */
     public boolean mayWrite() {
         return rollCall.isCleared();
+    }
+
+    /** For any thread. Only such a node is fit for the upload lease. */
+    public boolean mayExpire() {
+        return rollCall.mayExpire();
     }
 
     /** The node's last process on this host, with this folder and this store, was cleared to write. */
@@ -216,7 +221,7 @@ public final class GuardedStore implements Store {
 
     @Override
     public void put(String name, UnsafeBuffer from, int length) {
-        requireClearance(name);
+        requireClearance(name, mayWrite());
         if (store.isMounted() || !passedLastCheck || !expectsIdentity) {
             requireIdentity();
         }
@@ -255,7 +260,7 @@ public final class GuardedStore implements Store {
 
     @Override
     public void delete(String name) {
-        requireClearance(name);
+        requireClearance(name, mayExpire());
         if (!check()) {
             requireOwnSeal();
             adoptBySealIfRoom();
@@ -263,8 +268,8 @@ public final class GuardedStore implements Store {
         store.delete(name);
     }
 
-    private void requireClearance(String name) {
-        if (isRunning && !mayWrite() && !name.equals(RollCall.NAME)) {
+    private void requireClearance(String name, boolean isCleared) {
+        if (isRunning && !isCleared && !name.equals(RollCall.NAME)) {
             String message =
                     "this node only reads the cold store until it knows that no other copy of the cluster uses it";
             throw new UncheckedIOException(message, new IOException(message));

@@ -34,6 +34,7 @@ public final class RollCall {
     private final UnsafeBuffer buffer;
 
     private volatile boolean isCleared;
+    private volatile boolean mayExpire;
     private long dueNs = Long.MIN_VALUE;
     /** The number of the call that this node is watching, which may be a peer's. */
     private long call = NONE;
@@ -55,6 +56,14 @@ public final class RollCall {
     /** For any thread. */
     public boolean isCleared() {
         return isCleared;
+    }
+
+    /**
+     * For any thread. A store that is full takes no call, and only expiry can make room for one. So a node that has never been
+     * answered may expire objects, and do nothing else, for as long as its call cannot be written.
+     */
+    boolean mayExpire() {
+        return isCleared || mayExpire;
     }
 
     /** For any thread. */
@@ -80,7 +89,7 @@ public final class RollCall {
         dueNs = node.nowNs() + gapNs;
     }
 
-    /** Returns how long to pause. A store that is full takes no call, and counts as silent, as only expiry can make room in it. */
+    /** Returns how long to pause. */
     private long listen() {
         long found = read();
         boolean isAnswered = found == NONE && call != NONE;
@@ -90,7 +99,9 @@ public final class RollCall {
             onAnswer();
             return answeredForNs / 2;
         }
-        if (silenceNs >= Math.max(LEAST_SILENCE_NS, answeredForNs)) {
+        boolean isSilent = silenceNs >= Math.max(LEAST_SILENCE_NS, answeredForNs);
+        mayExpire = isSilent && firstAnswerNs == NEVER;
+        if (isSilent && found != NONE) {
             clear();
         } else if (found == NONE) {
             long number = node.host().random().nextLong() | 1;

@@ -25,6 +25,8 @@ public final class UploadTrial {
 
     private long startedNs = NOT_STARTED;
     private boolean succeeded;
+    /** How long the calls take with next to no bytes, which a larger object does not multiply. */
+    private long latencyNs = NOT_STARTED;
 
     public UploadTrial(Context node, Network network, Tiering parts) {
         this.node = node;
@@ -36,18 +38,25 @@ public final class UploadTrial {
         this.name = PREFIX + node.id() + ".zst";
     }
 
-    /** Takes a step, and returns whether there was one. One step uploads, and the next reads the clock and clears up. */
+    /** Takes a step, and returns whether there was one. The first uploads a byte, the second the part, and the third clears up. */
     public boolean advance() {
         try {
-            if (startedNs != NOT_STARTED) {
-                parts.lease().onTrial(succeeded ? Rehearsal.SCALE * (node.nowNs() - startedNs) : UploadLease.FAILED);
-                startedNs = NOT_STARTED;
-                succeeded = false;
-                parts.store().delete(name);
-            } else if (parts.lease().wantsTrial()) {
+            if (startedNs == NOT_STARTED && parts.lease().wantsTrial()) {
                 startedNs = node.nowNs();
+                succeeded = rehearsal.uploadAByte(name);
+            } else if (succeeded && latencyNs == NOT_STARTED) {
+                latencyNs = node.nowNs() - startedNs;
+                startedNs = node.nowNs();
+                succeeded = false;
                 long segment = parts.agreedEnd().getAsLong() - node.geometry().segmentBytes();
                 succeeded = rehearsal.upload(name, segment, reader, network::giveWay);
+            } else if (startedNs != NOT_STARTED) {
+                long partNs = node.nowNs() - startedNs;
+                parts.lease().onTrial(succeeded ? Rehearsal.segmentNs(partNs, latencyNs) : UploadLease.FAILED);
+                startedNs = NOT_STARTED;
+                latencyNs = NOT_STARTED;
+                succeeded = false;
+                parts.store().delete(name);
             }
         } catch (UncheckedIOException e) {
             parts.tier().onFailure(e.getMessage());

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The cold tier's store. It can be down or slow, a failed write may still land, and an upload may arrive damaged. */
@@ -40,8 +41,7 @@ public final class Bucket {
     private Predicate<Machine> affected = machine -> false;
     private Predicate<Machine> isUnmounted = machine -> false;
     private Predicate<String> isHeld = name -> false;
-    private Predicate<Machine> hasSlowUploads = machine -> false;
-    private long uploadNs;
+    private ToLongFunction<Machine> uploadNs = machine -> 0;
     private long deleteNs;
     private double failures;
     private long slownessNs;
@@ -92,7 +92,7 @@ public final class Bucket {
         isUnmounted = hosts;
     }
 
-    /** From now on it takes no writes, as at its quota. */
+    /** Until it heals, it takes no writes, as at its quota. */
     public void fill() {
         isFull = true;
     }
@@ -109,7 +109,10 @@ public final class Bucket {
 
     /** From now on each segment that those hosts upload takes that much longer. */
     public void slowUploads(Predicate<Machine> hosts, long eachNs) {
-        hasSlowUploads = hosts;
+        slowUploads(host -> hosts.test(host) ? eachNs : 0);
+    }
+
+    public void slowUploads(ToLongFunction<Machine> eachNs) {
         uploadNs = eachNs;
     }
 
@@ -117,6 +120,7 @@ public final class Bucket {
         affected = machine -> false;
         isUnmounted = machine -> false;
         damagedUploads = 0;
+        isFull = false;
     }
 
     /** Ends the calls that are under way. Otherwise they stay as slow as they began, though the store has healed. */
@@ -156,8 +160,8 @@ public final class Bucket {
                 world.mark(Mark.UPLOAD_DAMAGED);
                 bytes[world.random().nextInt(length)] ^= 1;
             }
-            if (name.endsWith(".zst") && hasSlowUploads.test(program.machine) && world.running != null) {
-                world.running.blockUntil(world.nowNs() + uploadNs);
+            if (name.endsWith(".zst") && uploadNs.applyAsLong(program.machine) > 0 && world.running != null) {
+                world.running.blockUntil(world.nowNs() + uploadNs.applyAsLong(program.machine));
             }
             transfer(length, true);
             seen().put(name, bytes);
