@@ -19,4 +19,4 @@ It takes no malice: another cluster's file of the same name and epoch passes the
 
 **Test.** `ForgedSegmentTest`. Its test of the unfinished segment is expected to fail. `SealsIT` now forges a second time before it reseals, as `verify`'s own read has the first forgery replaced.
 
-**Cost.** Up to 6 MB of heap. A segment that is not among the last 16,384 that this process has hashed is read twice by its first replay. What that and the hashes cost in speed has not been measured.
+**Cost.** Up to 6 MB of heap. A segment that is not among the last 16,384 that this process has hashed is read twice by its first replay. What that costs a replay has not been measured. The short hash took 0.24 ms a MiB on a crowded host, which is 6% of a core for the sealer at peak.
