@@ -212,7 +212,7 @@ public final class DiskWriter implements AutoCloseable {
         long end = Math.min(available, segment + geometry.segmentBytes());
         long maxBytes = (long) listener.onWrite(startedNs) * geometry.strideBytes();
         long to = Math.min(end, geometry.strideStart(from) + maxBytes);
-        if (geometry.strideStart(to) - from >= geometry.strideBytes()) {
+        if (to - from >= geometry.strideBytes()) {
             // The disk is the limit, and a write that ends with a stride spares it a copy and a block written twice.
             to = geometry.strideStart(to);
         }
