@@ -74,8 +74,6 @@ class IdleLinkTest implements Subscriber.Handler {
     @Test
     void soDoThoseOfTheLeader() {
         jitterBetweenNodes();
-        // The leader holds publishers back until it has measured its commits again.
-        rig.world.runFor(5 * SECOND);
         subscribe(leader, 3);
 
         requireAllKeepUp(8);

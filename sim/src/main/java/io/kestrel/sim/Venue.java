@@ -80,7 +80,7 @@ final class Venue {
                 new Clocks(members.stream().map(member -> member.machine).toList()),
                 plan.settings().segmentBytes(),
                 plan::keptFrom);
-        this.commits = new CommitHistory(world, chronicle);
+        this.commits = new CommitHistory(world, chronicle, plan.nodes());
         this.history = new History(world, chronicle);
         this.wiretap = new Wiretap(this);
         TraceLogging.sendTo(world);

@@ -149,6 +149,12 @@ public final class Chronicle {
         return position >= 0 && position < end() ? batches.get(firstBatchFrom(position + 1) - 1) : null;
     }
 
+    /** Where the first batch of a later epoch starts; there must be one. */
+    long endOfEpochAt(long position) {
+        int epoch = batchAt(position).epoch();
+        return batches.get(first(batches, batch -> batch.epoch() > epoch)).position();
+    }
+
     private int firstBatchFrom(long position) {
         return first(batches, batch -> batch.position() >= position);
     }

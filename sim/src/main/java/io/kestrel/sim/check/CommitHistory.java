@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 public final class CommitHistory {
     private final World world;
     private final Chronicle chronicle;
+    private final int nodes;
     /** From a commit position to the time at which any node first published it. */
     private final NavigableMap<Long, Long> first = new TreeMap<>();
     /** The same for each life of each node. */
@@ -26,7 +27,8 @@ public final class CommitHistory {
     private long highestFloor;
     private long lastStartNs;
 
-    public CommitHistory(World world, Chronicle chronicle) {
+    public CommitHistory(World world, Chronicle chronicle, int nodes) {
+        this.nodes = nodes;
         this.chronicle = chronicle;
         this.world = world;
     }
@@ -65,8 +67,8 @@ public final class CommitHistory {
     }
 
     /**
-     * The most that a subscriber may be told. That is its true age, unless a later leader has inherited it. That leader cannot know when
-     * it was committed, and counts from when it was appended; or by the timestamps, if its process has started since.
+     * The most that a subscriber may be told. That is its true age, unless a later leader may have inherited it without having heard of its
+     * commit. That leader counts from when it was appended; or by the timestamps, if its process has started since.
      */
     long greatestAgeNs(long position) {
         chronicle.claim(first.isEmpty() ? 0 : first.lastKey(), this);
@@ -77,7 +79,14 @@ public final class CommitHistory {
         }
         long sinceAppendedNs = ageNs(appended, position, 0);
         long byStampsNs = last.timeNs() - own.timeNs() + ageNs(appended, last.position(), 0);
-        return world.nowNs() - sinceAppendedNs < lastStartNs ? Math.max(sinceAppendedNs, byStampsNs) : sinceAppendedNs;
+        if (world.nowNs() - sinceAppendedNs < lastStartNs) {
+            return Math.max(sinceAppendedNs, byStampsNs);
+        }
+        long sinceInheritedNs = ageNs(appended, chronicle.endOfEpochAt(position), 0);
+        long knewOfIt = lives.stream()
+                .filter(life -> ageNs(life, position, 0) > sinceInheritedNs)
+                .count();
+        return knewOfIt == nodes ? ageNs(position) : sinceAppendedNs;
     }
 
     /** Since the last node did, of those that have. A reader cannot know of more, as that node may be its source. */
