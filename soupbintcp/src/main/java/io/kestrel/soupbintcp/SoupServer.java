@@ -4,6 +4,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.TurnedAwayException;
+import io.kestrel.client.UnsettledOpeningException;
 import io.kestrel.client.Via;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Key;
@@ -189,18 +190,22 @@ public final class SoupServer implements AutoCloseable {
                     NOT_AUTHORIZED,
                     "This key may not " + (reads ? "subscribe." : "publish as client " + name.client() + "."));
         } else if (!reads && link.isAbandoned()) {
-            // It may have waited here while the relay was paused, and would fence the session that its client opened
-            // elsewhere.
+            // It may have waited in the network, or here while the relay was paused, and would fence a live publisher.
             reject(link, SESSION_NOT_AVAILABLE, "The connection was closed before its login could be carried out.");
         } else {
             try (Kestrel kestrel = Kestrel.connect(cluster, key, OPTIONS)) {
                 cluster.relays().forEach(kestrel::trustOwnRelay);
+                kestrel.dateGatewaysFrom(link.acceptedNs);
                 Service service = reads
                         ? new Reading(kestrel, streamName, login.next())
-                        : new Publishing(kestrel, name, login.next());
+                        : new Publishing(kestrel, name, login.next(), link.isLate());
                 new Conversation(link, service)
                         .run()
                         .ifPresent(error -> LOG.info("Ended the session of {} at {}: {}", login.user(), link, error));
+            } catch (UnsettledOpeningException e) {
+                // Login Rejected would say that nobody has been fenced.
+                link.send(Link.DEBUG, "unknown " + login.next() + ": " + e.getMessage());
+                link.finishSending();
             } catch (KestrelException e) {
                 boolean revoked = e instanceof TurnedAwayException away && away.rejection() == Rejection.REVOKED;
                 reject(link, revoked ? NOT_AUTHORIZED : SESSION_NOT_AVAILABLE, e.getMessage());
