@@ -14,9 +14,12 @@ An independent check showed the fix on real processes, and found four ways round
 and setting slow clocks right expired what had been written meanwhile, as dates had stood still. Three had one cause: only steps ahead were followed up. Now every step either way moves the doubt by its size, each step ahead
 starts the wait again, and the wait is timed by the clock that is believed. A confirmation is deleted within a second.
 
+A second check found that the warning and the runbook advised a confirmation just when it does harm, after slow clocks are set right; they now say to confirm only time that has really passed. It also found that looking for the file
+listed the whole folder every second, and stopped a node that had no descriptor to spare. The look is now one `stat`, and may fail. And a shortened `retention` ended the doubt at once; that now goes by the retention in force.
+
 **Still open.** A node believes the clock that it starts with. If a majority is stopped, and started with clocks a year ahead, its disks and clocks are just those of a cluster that was down for a year, which must expire
 what it has. The monotonic clock does not outlast a reboot, and the store's clock cannot be had from a folder. Not counting the time for which a node was down would keep every archive beyond its retention after any outage.
 
 **Tests.** `ClockGraceTest`, of which `stepWhileTheNodesAreStoppedExpiresNothing` is expected to fail. The simulator's scenarios that use a step to let days pass now confirm it, as an operator would.
 
-**Cost.** A file, `clock`, once there has been a step. If a majority's slow clocks are set right, messages are kept that much longer, for one retention at most, unless the operator confirms the step.
+**Cost.** A clock that is set right while its node is stopped cannot be told from one that is only partly set back, so the time since the step stays in doubt. A file, `clock`, once there has been a step. If a majority's slow clocks are set right, messages are kept that much longer, for one retention at most, unless the operator confirms the step.

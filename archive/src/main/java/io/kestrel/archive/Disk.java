@@ -16,6 +16,11 @@ public interface Disk {
 
     List<String> list();
 
+    /** Whether {@link #list} would name it. */
+    default boolean has(String name) {
+        return list().contains(name);
+    }
+
     /** Returns null if there is no such file. */
     File open(String name);
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
+import io.kestrel.client.Cluster;
+import io.kestrel.server.StartMode;
 import io.kestrel.server.tiering.ClockGrace;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,31 @@ class ClockGraceTest {
     }
 
     @Test
+    void lookForAConfirmationThatFailsStopsNoNode() {
+        cluster.world.runFor(10 * SECOND);
+        cluster.sites.forEach(site -> site.drive.failLists());
+        cluster.world.runFor(3 * SECOND);
+
+        assertThat(cluster.sites).allMatch(Site::runs);
+    }
+
+    @Test
+    void shortenedRetentionDoesNotEndTheDoubtBeforeItIsInForce() {
+        stepAllClocks(YEAR_NS);
+        cluster.world.runFor(2 * SECOND);
+        Cluster shorter = new Cluster(
+                cluster.cluster.id(),
+                cluster.cluster.nodes(),
+                cluster.cluster.relays(),
+                Disaster.settings(true, SECOND, Disaster.SEGMENT_BYTES));
+        cluster.sites.forEach(Site::kill);
+
+        cluster.sites.forEach(site -> site.start(shorter, StartMode.NORMAL));
+
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+    }
+
+    @Test
     void stepThatIsPartlyUndoneIsStillDoubtedAfterARestart() {
         stepAllClocks(YEAR_NS);
         cluster.world.runFor(2 * SECOND);
@@ -105,6 +132,7 @@ class ClockGraceTest {
 
         cluster.world.runFor(15 * SECOND);
         assertThat(cluster.bucket.objects()).containsKey(young);
+        assertThat(cluster.trace).anyMatch(line -> line.contains("If it has put a slow clock right, do nothing"));
     }
 
     /** The nodes see just what they would after a year's outage. */

@@ -91,6 +91,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public boolean has(String name) {
+        return FileKind.of(folder.resolve(name)) == FileKind.FILE;
+    }
+
+    @Override
     public File open(String name) {
         Path path = folder.resolve(name);
         int descriptor = openDirect(path, access);

@@ -36,6 +36,11 @@ public final class SlowDisk implements Disk {
     }
 
     @Override
+    public boolean has(String name) {
+        return disk.has(name);
+    }
+
+    @Override
     public File open(String name) {
         File file = disk.open(name);
         return file == null ? null : new SlowFile(file, this);

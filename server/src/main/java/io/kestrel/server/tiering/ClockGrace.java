@@ -4,6 +4,7 @@ import io.kestrel.archive.Bookmark;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
 import io.kestrel.server.Context;
+import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,7 +79,7 @@ public final class ClockGrace {
         if (nowNs >= nextLookNs) {
             nextLookNs = nowNs + LOOK_INTERVAL_NS;
             long doubtedForNs = nowNs + offsetNs - stepNs - sinceNs;
-            if (takeConfirmation() || doubtedForNs >= node.settings().retentionNs()) {
+            if (takeConfirmation() || doubtedForNs >= peers.retentionInForceNs()) {
                 doubt(0);
             }
         }
@@ -93,7 +94,8 @@ public final class ClockGrace {
             stepNs = byNs;
             LOG.warn(
                     "The wall clock has stepped {} s ahead; in case that is a mistake, this node keeps messages that much longer."
-                            + " If the clock is right, touch {} in the data folder",
+                            + " If it has put a slow clock right, do nothing, as what that clock dated is younger than it looks."
+                            + " If the time has really passed, as in a suspension, touch {} in the data folder",
                     TimeUnit.NANOSECONDS.toSeconds(byNs),
                     CONFIRMATION);
         } else if (stepNs > 0) {
@@ -103,12 +105,17 @@ public final class ClockGrace {
     }
 
     private boolean takeConfirmation() {
-        boolean isConfirmed = disk.list().contains(CONFIRMATION);
-        if (isConfirmed) {
+        try {
+            if (!disk.has(CONFIRMATION)) {
+                return false;
+            }
             disk.delete(CONFIRMATION);
-            disk.syncFolder();
+        } catch (UncheckedIOException e) {
+            LOG.debug("The file {} will be looked for again: {}", CONFIRMATION, e.getMessage());
+            return false;
         }
-        return isConfirmed;
+        disk.syncFolder();
+        return true;
     }
 
     private long wallNs() {

@@ -107,6 +107,10 @@ public final class PeerArchives {
         agedEnd = position;
     }
 
+    long retentionInForceNs() {
+        return retentionInForceNs;
+    }
+
     void setRetentionInForce(long retentionNs) {
         retentionInForceNs = retentionNs;
     }

@@ -26,6 +26,7 @@ public final class Drive {
     double syncFailures;
     double otherFailures;
     double readFailures;
+    boolean failsLists;
 
     private final List<Watcher> watchers = new ArrayList<>();
     private Drive device = this;
@@ -133,6 +134,11 @@ public final class Drive {
     public void fail(double syncs, double others) {
         syncFailures = syncs;
         otherFailures = others;
+    }
+
+    /** From now on its folder cannot be listed, and nothing else fails. */
+    public void failLists() {
+        failsLists = true;
     }
 
     /** That share of the reads fails, and nothing else does. */

@@ -31,6 +31,9 @@ final class SimDisk implements Disk {
     @Override
     public List<String> list() {
         begin("list");
+        if (drive.failsLists) {
+            throw failure("Too many open files");
+        }
         return folder.names();
     }
 
