@@ -25,6 +25,7 @@ import io.kestrel.sim.world.TraceLogging;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,6 +145,53 @@ class StoreIdentityTest {
         long middle = acknowledged.higherKey(acknowledged.lastKey() / 2);
         assertThat(cluster.reader(From.START).awaitOrError(middle).delivered)
                 .containsAllEntriesOf(acknowledged.headMap(middle));
+    }
+
+    @Test
+    void lossThatWasAcceptedOnAGivenUpStoreHidesNothingInThePresentOne() {
+        Map<String, byte[]> present = acceptTheLossOnAGivenUpStore();
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
+
+        mount(present);
+
+        cluster.await("all stop", () -> cluster.sites.stream().noneMatch(Site::runs));
+        assertThat(cluster.sites).allMatch(site -> site.lastWords.contains("accept the loss again on empty ones"));
+        acceptTheLossOfEveryDisk();
+        cluster.awaitHealthy();
+        long stored = acknowledged.lowerKey(acknowledged.lastKey() - 2 * Disaster.SEGMENT_BYTES);
+        assertThat(cluster.reader(From.START).awaitOrError(stored).delivered)
+                .containsAllEntriesOf(acknowledged.headMap(stored));
+    }
+
+    /** Only the lost disks knew of the move. */
+    @KnownIssue("loss-45")
+    @Test
+    void lossIsNotAcceptedOnAGivenUpStore() {
+        acceptTheLossOnAGivenUpStore();
+
+        assertThat(cluster.world.runUntil(cluster::hasLeader, 20 * SECOND)).isFalse();
+    }
+
+    @Test
+    void claimFromAFastClockIsOutrankedAsTheLogSays() {
+        Program fast = cluster.outside.start("claim-store a year ahead");
+        long aheadNs = fast.host().wallClock().nanoTime() + TimeUnit.DAYS.toNanos(365);
+        new StoreIdentity(cluster.cluster.id(), cluster.cluster.membersChecksum(), aheadNs, true)
+                .writeTo(cluster.bucket.connect(fast), fast.host().memory().allocate(StoreIdentity.BYTES));
+        publish(200);
+        cluster.world.runFor(11 * SECOND);
+        Map<String, byte[]> givenUp = unmount();
+        claim(cluster.cluster, true);
+        cluster.world.runFor(11 * SECOND);
+        assertThat(cluster.trace).anyMatch(line -> line.contains("claim-store --after " + aheadNs));
+
+        claim(cluster.cluster, false, aheadNs);
+
+        requireWholeStream();
+        mount(givenUp);
+        publish(200);
+        assertThat(visible).isEqualTo(givenUp);
     }
 
     @Test
@@ -440,6 +488,25 @@ class StoreIdentityTest {
         acknowledged.putAll(writer.acknowledged);
     }
 
+    /** Returns the present store, which is not mounted. */
+    private Map<String, byte[]> acceptTheLossOnAGivenUpStore() {
+        publish(300);
+        Map<String, byte[]> underneath = Map.copyOf(visible);
+        claim(cluster.cluster, false);
+        publish(2000);
+        cluster.sites.forEach(Site::kill);
+        Map<String, byte[]> present = unmount();
+        mount(underneath);
+        acceptTheLossOfEveryDisk();
+        return present;
+    }
+
+    private void acceptTheLossOfEveryDisk() {
+        wipeAll();
+        cluster.sites.forEach(
+                site -> site.start(cluster.cluster, site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL));
+    }
+
     private Disaster startDrill() {
         Disaster drill = new Disaster(2, 3, true);
         drill.sites.forEach(Site::wipe);
@@ -501,8 +568,12 @@ class StoreIdentityTest {
     }
 
     private void claim(Cluster file, boolean mayBeEmpty) {
+        claim(file, mayBeEmpty, 0);
+    }
+
+    private void claim(Cluster file, boolean mayBeEmpty, long afterNs) {
         Program tool = cluster.outside.start("claim-store");
-        Node.claimStore(file, cluster.bucket.connect(tool), tool.host(), mayBeEmpty);
+        Node.claimStore(file, cluster.bucket.connect(tool), tool.host(), mayBeEmpty, afterNs);
     }
 
     private void forgetIdentity() {

@@ -31,17 +31,28 @@ final class ClaimStoreCommand implements Runnable {
                     "Claim it though it has nothing of this cluster's. What only the old store has is then missing.")
     boolean mayBeEmpty;
 
+    @Option(
+            names = "--after",
+            paramLabel = "CLAIM",
+            description =
+                    "Outrank the claim that the nodes' logs name. Claims are ordered by the clocks of the machines"
+                            + " that made them, so this is needed only if one of those was wrong.")
+    long afterNs;
+
     @Mixin
     Output output;
 
     @Override
     public void run() {
+        if (afterNs < 0 || afterNs > Long.MAX_VALUE - Integer.MAX_VALUE) {
+            throw new UsageException("Give --after the number that a node's log names.");
+        }
         Cluster cluster = options.cluster();
         try (Store store = ColdStores.open(cluster, -1)) {
             if (store == null) {
                 throw new KestrelException("The cluster file names no cold_store; set one first.");
             }
-            Node.claimStore(cluster, store, Hosts.of(cluster), mayBeEmpty);
+            Node.claimStore(cluster, store, Hosts.of(cluster), mayBeEmpty, afterNs);
         }
         String store = cluster.settings().cold().store();
         output.print(

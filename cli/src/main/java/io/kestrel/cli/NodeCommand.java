@@ -66,6 +66,13 @@ final class NodeCommand implements Runnable {
     boolean trustDisk;
 
     @Option(
+            names = "--from-backup",
+            description =
+                    "The folder was put back from a backup. Give it to each such node, at its first start: after a"
+                            + " reboot, backups on a majority would pass for current disks, even with --accept-loss.")
+    boolean isFromBackup;
+
+    @Option(
             names = "--accept-loss",
             arity = "0..1",
             fallbackValue = "0",
@@ -88,6 +95,7 @@ final class NodeCommand implements Runnable {
     @Override
     public void run() {
         StartMode mode = skipColdCheck ? mode().skippingColdCheck() : mode();
+        mode = isFromBackup ? mode.fromBackup() : mode;
         Cluster cluster = ClusterFile.forNode(options.cluster(), options.node("--id", id));
         HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         Key key = options.nodeKey(keyFile);
@@ -145,6 +153,9 @@ final class NodeCommand implements Runnable {
         if (trustDisk && lostHistory != null) {
             throw new UsageException(
                     "Give --trust-disk if nothing was lost, or --accept-loss if something was, but not both.");
+        }
+        if (trustDisk && isFromBackup) {
+            throw new UsageException("A backup is not as the node last wrote it; leave out --trust-disk.");
         }
         return trustDisk
                 ? StartMode.TRUST_DISK

@@ -3,8 +3,10 @@ package io.kestrel.server;
 import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.client.KestrelException;
 import io.kestrel.log.History;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
@@ -131,6 +133,7 @@ final class ColdTierCheck {
             // This may be another store than the last look saw, as when the cluster was formatted before it was
             // mounted.
             lookFrom(storage.terms.commit());
+            historyDueNs = Long.MIN_VALUE;
         }
         long from = wantedFrom.get();
         if (node.nowNs() < dueNs) {
@@ -138,6 +141,7 @@ final class ColdTierCheck {
         }
         try {
             storage.guard.review();
+            recordHistoryIfDue();
             Comparison asked = comparison;
             // A store without an identity may be a bare mount point, whose being empty shows nothing.
             if (asked != null && !asked.isDone && storage.guard.identity() != null) {
@@ -145,26 +149,38 @@ final class ColdTierCheck {
                 asked.sawSegments = cold.first() != Long.MAX_VALUE;
                 asked.isDone = true;
             }
-            recordHistoryIfDue();
             if (from != NOT_WANTED) {
                 look(from);
                 wantedFrom.set(NOT_WANTED);
             }
             return from != NOT_WANTED;
         } catch (UncheckedIOException e) {
-            dueNs = node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
+            dueNs = retryNs();
             return false;
         }
     }
 
-    /** Again and again, as the store may lose the object, and without it nobody could find this history's segments. */
+    private long retryNs() {
+        return node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
+    }
+
+    /**
+     * Again and again, as the store may lose or damage the object, and without it nobody could find this history's segments. A
+     * store that takes no writes must still be compared.
+     */
     private void recordHistoryIfDue() {
         History history = storage.history();
         boolean isDue = history.id() != recordedHistory || node.nowNs() >= historyDueNs;
         if (isDue && history.isBegunBy(storage.terms.commit())) {
-            storage.store.recordHistory();
             recordedHistory = history.id();
-            historyDueNs = node.nowNs() + HISTORY_GAP_NS;
+            try {
+                storage.store.recordHistory();
+                historyDueNs = node.nowNs() + HISTORY_GAP_NS;
+            } catch (HistoryStore.OverlookedStream e) {
+                throw new KestrelException(e.getMessage());
+            } catch (UncheckedIOException _) {
+                historyDueNs = retryNs();
+            }
         }
     }
 

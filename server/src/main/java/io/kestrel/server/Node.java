@@ -103,14 +103,19 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    /** The operator's word that the store is this cluster's, and belongs to the members that the cluster file now lists. */
-    public static void claimStore(Cluster cluster, Store store, Host host, boolean mayBeEmpty) {
+    /**
+     * The operator's word that the store is this cluster's, and belongs to the members that the cluster file now lists.
+     *
+     * @param afterNs a claim that this one must outrank whatever the clock says, as the nodes name it; or 0
+     */
+    public static void claimStore(Cluster cluster, Store store, Host host, boolean mayBeEmpty, long afterNs) {
         StoreIdentity found = identityOf(store, host.memory());
         if (!mayBeEmpty && found == null && !StoreIdentity.holdsStream(store)) {
             throw new KestrelException("The cold store has nothing of this cluster's; mount it or correct cold_store,"
                     + " and only if it is meant to be empty, add --empty.");
         }
-        long claimedNs = Math.max(host.wallClock().nanoTime(), found == null ? 0 : found.claimedNs() + 1);
+        long claimedNs =
+                Math.max(host.wallClock().nanoTime(), Math.max(afterNs, found == null ? 0 : found.claimedNs()) + 1);
         new StoreIdentity(cluster.id(), cluster.membersChecksum(), claimedNs, true)
                 .writeTo(store, host.memory().allocate(StoreIdentity.BYTES));
     }

@@ -258,7 +258,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         }
     }
 
-    /** Marks the disk as lost if the witness, or the disk itself, shows that it once held more. */
+    /** Marks the disk as lost if the witness, the disk itself or the operator says that it once held more. */
     private void weighEvidence(Witness.Testimony testimony, Recovery recovery) {
         cut = recovery.findCut(history.id());
         knownEnd = cut.statedCommit();
@@ -276,7 +276,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                     knownEnd,
                     testimony.history() == history.id() ? testimony.durable().position() : 0);
         }
-        state = isContradicted || cut.isDamage() ? state.with(DiskState.LOST) : state;
+        // The mark of a copy from the cold tier says more, and outlasts a restart.
+        boolean isBackup = mode.isFromBackup() && state.disk() != DiskState.RESTORED;
+        state = isContradicted || cut.isDamage() || isBackup ? state.with(DiskState.LOST) : state;
     }
 
     /** The log's own markers may say less, and a log is sometimes cut back to what it knows to be committed. */

@@ -35,24 +35,35 @@ public final class HistoryStore implements Store {
         this.history = history;
     }
 
+    /** The store holds more of the stream than the loss was accepted on, and has not been told of that loss. */
+    public static final class OverlookedStream extends UncheckedIOException {
+        private static final long serialVersionUID = 1;
+
+        private OverlookedStream(String message) {
+            super(message, new IOException(message));
+        }
+    }
+
     /** The latest history that the store has been told of. */
     public History readHistory() {
-        UnsafeBuffer buffer = memory.allocate(History.MAX_BYTES);
-        History found = History.read(buffer, 0, store.get(HISTORY, 0, buffer, History.MAX_BYTES));
+        History found = readObject().history();
         if (found == null) {
-            String message = "the cold tier's object named " + HISTORY + " is damaged";
-            throw new UncheckedIOException(message, new IOException(message));
+            throw damaged();
         }
         return found;
     }
 
-    /** Tells the store of this history, unless it knows of it or of a later one. It may have been told before, and lost it. */
+    /**
+     * Tells the store of this history, unless it has a sound record of it, or knows of a later one. It may have been told before,
+     * and lost or damaged that.
+     *
+     * @throws OverlookedStream in place of hiding what the store holds
+     */
     public void recordHistory() {
         History own = history.get();
-        if (own.id() != 0 && own.id() > readHistory().id()) {
-            UnsafeBuffer buffer = memory.allocate(History.MAX_BYTES);
-            own.write(buffer, 0);
-            store.put(HISTORY, buffer, own.bytes());
+        if (own.id() != 0 && mustRecord(own, readObject())) {
+            UnsafeBuffer buffer = memory.allocate(HistoryObject.MAX_BYTES);
+            store.put(HISTORY, buffer, HistoryObject.write(own, buffer));
         }
         recordedId = own.id();
     }
@@ -104,6 +115,45 @@ public final class HistoryStore implements Store {
     @Override
     public void delete(String name) {
         store.delete(storedName(name));
+    }
+
+    private HistoryObject readObject() {
+        UnsafeBuffer buffer = memory.allocate(HistoryObject.MAX_BYTES);
+        int length = store.get(HISTORY, 0, buffer, HistoryObject.MAX_BYTES);
+        return length == MISSING ? new HistoryObject(History.ORIGINAL, true) : HistoryObject.read(buffer, length);
+    }
+
+    private boolean mustRecord(History own, HistoryObject found) {
+        History stored = found.history();
+        if (stored == null) {
+            if (firstOfLaterHistory(geometry.segmentStart(own.start())) != null) {
+                throw damaged();
+            }
+            return true;
+        }
+        if (stored.id() < own.id()) {
+            requireNothingBeyond(own.end(), stored);
+            return true;
+        }
+        return stored.id() == own.id() && !found.isSound();
+    }
+
+    /** A loss is accepted on all that the store has, so one with more is not the store in which the founders looked. */
+    private void requireNothingBeyond(long end, History stored) {
+        HistoryStore view = new HistoryStore(store, geometry, memory, () -> stored);
+        Index beyond = new ColdReader(view, geometry, memory).nextFrom(geometry.segmentStart(end));
+        if (beyond != null) {
+            throw new OverlookedStream("The cold tier holds more of the stream than the loss was accepted on, from "
+                    + view.storedName(Index.name(beyond.imprint().segment()))
+                    + " on, as when another store was mounted then; to keep that, keep every data folder aside, and accept"
+                    + " the loss again on empty ones. To keep what has been published since instead, move aside that object"
+                    + " and the later ones with the same ID, or with none, in their names.");
+        }
+    }
+
+    private static UncheckedIOException damaged() {
+        String message = "the cold tier's object named " + HISTORY + " is damaged; put back a sound copy, or remove it";
+        return new UncheckedIOException(message, new IOException(message));
     }
 
     private String storedName(String name) {

@@ -363,7 +363,8 @@ public final class GuardedStore implements Store {
             if (found.claimedNs() < knownClaimNs) {
                 throw refusal(
                         "has an identity from before the last `kestrel claim-store`, so it is a store that was given up;"
-                                + " mount the present one");
+                                + " mount the present one. If this is the present one, a clock was wrong at a claim; run `kestrel"
+                                + " claim-store --after " + knownClaimNs + "`");
             }
             latestClaimNs.accumulateAndGet(found.claimedNs(), Math::max);
             if (identity == null && probe != StoreProbe.NONE) {

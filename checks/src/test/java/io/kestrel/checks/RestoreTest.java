@@ -1,0 +1,149 @@
+package io.kestrel.checks;
+
+import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.cold.HistoryStore;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.log.From;
+import io.kestrel.server.StartMode;
+import io.kestrel.sim.world.Folder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a restore starts from: backups of data folders, and the store's record of the latest history. */
+class RestoreTest extends LossScenario {
+    /** In the record of one jump. */
+    private static final int WORDS_BYTES = 40;
+
+    private static final int BYTE_OF_OFFSET = 17;
+    private static final int TOP_BYTE_OF_ID = 39;
+
+    /** As in the runbook, every node runs for a while before one is given the flag. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "3, false", "2, true", "3, true"})
+    void backupsOnAMajorityUseNoLostPositionAgain(int backups, boolean hasColdTier) {
+        begin(1, hasColdTier);
+        List<Folder> folders = cluster.sites.stream().map(Site::backUp).toList();
+        SortedMap<Long, String> kept = new TreeMap<>(writer.acknowledged);
+        writer.publish(1).program.kill();
+        cluster.sites.forEach(Site::wipe);
+        for (Site site : cluster.sites) {
+            if (site.id < backups) {
+                site.comeBackWith(folders.get(site.id));
+            }
+            site.start(cluster.cluster, site.id < backups ? StartMode.NORMAL.fromBackup() : StartMode.NORMAL);
+        }
+        cluster.requireNoLeaderForAWhile();
+        site(1).start();
+        cluster.requireNoLeaderForAWhile();
+
+        flag(0);
+
+        requireKept(kept);
+        assertThat(cluster.writer(2).publish(1).acknowledged.firstKey()).isGreaterThan(writer.acknowledged.lastKey());
+    }
+
+    @Test
+    void backupThatIsBehindTheColdTierMayHaveBothFlags() {
+        begin(1, true);
+        Folder backup = site(0).backUp();
+        writer.publish(400).program.kill();
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(Site::wipe);
+        site(0).comeBackWith(backup);
+        site(1).start();
+        site(2).start();
+
+        site(0).start(cluster.cluster, StartMode.ACCEPT_LOSS.fromBackup());
+
+        requireKept(writer.acknowledged.headMap(writer.acknowledged.lastKey() - 2 * SEGMENT_BYTES));
+    }
+
+    @Test
+    void wordOfABackupThatIsLeftInCostsNoNodeItsStanding() {
+        begin(1, false);
+
+        cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.NORMAL.fromBackup()));
+
+        requireKept(writer.acknowledged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedRecordOfTheHistoryCondemnsNoDiskAndIsMended(boolean isInBothCopies) {
+        beginALaterHistory();
+        byte[] sound = record().clone();
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        record()[TOP_BYTE_OF_ID] ^= 0x40;
+        if (isInBothCopies) {
+            record()[sound.length - 1] ^= 1;
+        }
+
+        cluster.sites.forEach(Site::start);
+
+        assertThat(cluster.writer(3).publish(1).failures).isEmpty();
+        cluster.await("it is mended", () -> Arrays.equals(record(), sound));
+        assertThat(cluster.sites).allMatch(Site::runs);
+    }
+
+    @Test
+    void flippedBitInTheRecordOfTheHistoryMovesNoMessage() {
+        SortedMap<Long, String> stored = beginALaterHistory();
+        cluster.sites.forEach(Site::kill);
+        record()[BYTE_OF_OFFSET] ^= 4;
+
+        acceptTheLossOfEveryDisk();
+
+        requireKept(stored);
+    }
+
+    @Test
+    void recordOfAnEarlierBuildIsRead() {
+        SortedMap<Long, String> stored = beginALaterHistory();
+        cluster.sites.forEach(Site::kill);
+        cluster.bucket.objects().put(HistoryStore.HISTORY, Arrays.copyOf(record(), WORDS_BYTES));
+
+        acceptTheLossOfEveryDisk();
+
+        requireKept(stored);
+    }
+
+    @Test
+    void recordOfAnEarlierBuildIsGivenItsChecksums() {
+        beginALaterHistory();
+        byte[] sound = record();
+
+        cluster.bucket.objects().put(HistoryStore.HISTORY, Arrays.copyOf(sound, WORDS_BYTES));
+
+        cluster.await("it is written again", () -> record().length > WORDS_BYTES && Arrays.equals(record(), sound));
+    }
+
+    /** Returns messages of it that are in the store. */
+    private SortedMap<Long, String> beginALaterHistory() {
+        begin(1, true);
+        writer.program.kill();
+        acceptTheLossOfEveryDisk();
+        writer = cluster.writer(2).publish(400);
+        writer.program.kill();
+        cluster.world.runFor(SECOND);
+        return writer.acknowledged.headMap(writer.acknowledged.firstKey() + 4 * SEGMENT_BYTES);
+    }
+
+    private byte[] record() {
+        return cluster.bucket.objects().get(HistoryStore.HISTORY);
+    }
+
+    private void requireKept(SortedMap<Long, String> messages) {
+        cluster.awaitHealthy();
+        assertThat(cluster.reader(From.START).awaitOrError(messages.lastKey()).delivered)
+                .containsAllEntriesOf(messages);
+    }
+}
