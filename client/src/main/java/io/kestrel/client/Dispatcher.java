@@ -97,9 +97,9 @@ final class Dispatcher implements Worker {
         this.movedNs = clock.nanoTime();
     }
 
-    /** Any thread. The client ID is left alone if {@code firstSeq} would skip ahead. */
-    Dispatch open(int client, boolean twin, long firstSeq, int resumeCode) {
-        Dispatch dispatch = new Dispatch(client, twin, new Opening(clock.nanoTime(), firstSeq, resumeCode), overdue);
+    /** Any thread. */
+    Dispatch open(int client, boolean twin, Opening terms) {
+        Dispatch dispatch = new Dispatch(client, twin, terms, overdue);
         var _ = wishOpen(dispatch);
         return dispatch;
     }
@@ -119,6 +119,9 @@ final class Dispatcher implements Worker {
             Rejection claimed = timedOut ? rejection : null;
             String reason = timedOut ? Objects.requireNonNullElse(cause, obstacle) : obstacle;
             String message = "Cannot publish as client " + dispatch.client + ": " + reason + ".";
+            if (dispatch.mayFence()) {
+                throw new UnsettledOpeningException(message + " Whoever had the client ID may have been fenced.");
+            }
             throw claimed == null ? new KestrelException(message) : new TurnedAwayException(message, claimed);
         }
     }
