@@ -9,4 +9,9 @@
 **No fix is possible in the nodes.** Take a cluster that lost power at the moment of the backup, and stayed off until now. It has the same disks, memory, store and clocks, and promise 1 requires it to carry on unaided.
 Only clients know better, and a cluster cannot wait for clients that may never come.
 
+**The runbook led there**, as an independent check found. It said to give each node its best folder. With backups on two of three, `--accept-loss` found that the cluster could go on, changed nothing, and 199 lost positions were used again.
+The flag cannot be taken as the word that the folders are old: it must change nothing after a power loss ([loss-14](loss-14-a-left-over-flag.md)), and the backups may have elected a leader before it is given.
+So that word is now an option of its own, `--from-backup`, which the runbook prescribes for every backup. It marks the disk as lost, just as its witness would have without a reboot, and the mark outlasts restarts. A disk that its witness bears out is left alone.
+`RestoreTest.backupsOnAMajorityUseNoLostPositionAgain` shows it. The cost is one option; if it is left in on a majority, the next power loss needs `--accept-loss`.
+
 **Test.** `DiskEvidenceTest.backupsThatArePutBackOnRebootedHostsAreFoundOut`, expected to fail.

@@ -297,6 +297,17 @@ public final class Segments implements Shelf {
         }
     }
 
+    /**
+     * For the start of a node without a cold tier. Expiry is recorded before the log's start moves, so an unexpired file before
+     * that start has been put there by an operator, and may be the last copy.
+     */
+    public synchronized void setUnexpiredAside() {
+        NavigableSet<Long> unexpired = files.subSet(Math.min(expiry.end(), oldest), true, oldest, false);
+        if (expiry.hasFile() && !unexpired.isEmpty()) {
+            setAside(unexpired);
+        }
+    }
+
     private void moveStartTo(long segment) {
         oldest = segment;
         damaged.removeBefore(segment);

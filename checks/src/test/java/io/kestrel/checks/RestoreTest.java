@@ -4,15 +4,19 @@ import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Program;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +77,41 @@ class RestoreTest extends LossScenario {
 
         cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.NORMAL.fromBackup()));
 
+        requireKept(writer.acknowledged);
+    }
+
+    @Test
+    void firstFileThatIsPutBackOnAReplacedNodeIsTakenIntoTheLog() {
+        begin(1, false);
+        writer.publish(500);
+        cluster.world.runFor(SECOND);
+        String first = Segments.name(0);
+        byte[] backup = site(0).drive.folder().syncedBytes(first);
+        cluster.sites.forEach(Site::kill);
+        cluster.sites.forEach(site -> site.drive.folder().lose(first));
+        cluster.sites.forEach(Site::start);
+        cluster.world.runFor(5 * SECOND);
+        site(0).wipe();
+        site(0).start();
+        cluster.world.runFor(5 * SECOND);
+        site(0).kill();
+        Program operator = site(0).host.start("cp");
+        Disk disk = site(0).drive.mount(operator);
+        UnsafeBuffer bytes = operator.host().memory().allocate(backup.length);
+        bytes.putBytes(0, backup);
+        try (Disk.File file = disk.create(first, backup.length)) {
+            file.write(0, bytes, 0, backup.length);
+            file.sync();
+        }
+        operator.kill();
+
+        site(0).start();
+
+        cluster.await(
+                "every node has it",
+                () -> cluster.sites.stream()
+                        .allMatch(site -> Arrays.equals(site.drive.folder().syncedBytes(first), backup)
+                                && site.state().oldest() == 0));
         requireKept(writer.acknowledged);
     }
 

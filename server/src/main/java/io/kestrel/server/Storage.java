@@ -219,6 +219,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     }
 
     private void open() {
+        if (store == null) {
+            segments.setUnexpiredAside();
+        }
         Recovery recovery = recover();
         HardState found = identity.found();
         state = found != null ? found : HardState.blank(DiskState.LOST);
