@@ -128,7 +128,7 @@ public final class Catalog {
     private void copyBlock() {
         try (Disk.File existing = disk.open(COPY);
                 Disk.File created =
-                        existing != null || disk.freeBytes() < fileBytes ? null : disk.create(COPY, block.capacity())) {
+                        existing != null || !disk.canCreate(fileBytes) ? null : disk.create(COPY, block.capacity())) {
             Disk.File copy = existing != null ? existing : created;
             if (copy != null) {
                 copy.write(0, block, 0, block.capacity());

@@ -46,6 +46,11 @@ public interface Disk {
 
     long freeBytes();
 
+    /** Whether a new file of that size can be made. It needs an inode as well as the bytes. */
+    default boolean canCreate(long bytes) {
+        return freeBytes() >= bytes;
+    }
+
     /** An open file, used by one thread at a time, with buffers from {@link io.kestrel.log.Memory#allocate}. */
     interface File extends AutoCloseable {
         /** Returns how many bytes were read, which is fewer than asked only at the end of the file. */

@@ -341,7 +341,7 @@ public final class Segments implements Shelf {
 
     /** A file to be filled with the segment before the log's start, or null if the disk has no space for one. */
     public Disk.File createEarlier() {
-        return disk.freeBytes() < geometry.segmentBytes() ? null : disk.create(EARLIER, geometry.segmentBytes());
+        return disk.canCreate(geometry.segmentBytes()) ? disk.create(EARLIER, geometry.segmentBytes()) : null;
     }
 
     public void dropEarlier() {
@@ -371,7 +371,7 @@ public final class Segments implements Shelf {
         }
         noteGivenUp(segment, files.isEmpty() ? oldest : Math.max(oldest, files.last()));
         // The start moves before the older files do, so that a crash leaves no log with holes in it. That takes a note.
-        boolean hasRoomForNote = disk.freeBytes() >= 2L * disk.blockBytes();
+        boolean hasRoomForNote = disk.canCreate(2L * disk.blockBytes());
         setAside(files.tailSet(hasRoomForNote ? segment : 0, true));
         if (!files.isEmpty()) {
             disk.create(SETTING_ASIDE, disk.blockBytes()).close();
@@ -426,9 +426,7 @@ public final class Segments implements Shelf {
 
     /** Whether the segment has a file, which may just have been recycled for it, or the disk has the space for one. */
     synchronized boolean hasRoomFor(long segment) {
-        return (exists(segment) && isOnDisk(segment))
-                || recycleAs(segment)
-                || disk.freeBytes() >= geometry.segmentBytes();
+        return (exists(segment) && isOnDisk(segment)) || recycleAs(segment) || disk.canCreate(geometry.segmentBytes());
     }
 
     /** As {@link #openOrCreate}, but null if the disk is full. */
@@ -440,7 +438,7 @@ public final class Segments implements Shelf {
             return openOrCreate(segment);
         } catch (UncheckedIOException e) {
             // Something else may have taken the space, and a file takes a little more than its length.
-            if (disk.freeBytes() < geometry.segmentBytes() + geometry.segmentBytes() / 8 && !isOnDisk(segment)) {
+            if (!disk.canCreate(geometry.segmentBytes() + geometry.segmentBytes() / 8) && !isOnDisk(segment)) {
                 return null;
             }
             throw e;

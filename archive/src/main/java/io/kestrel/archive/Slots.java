@@ -94,7 +94,7 @@ public final class Slots {
      * release may lack any file but the ballot and the start, and only a running node frees room. So those are written by this.
      */
     public boolean writeIfRoom(long... values) {
-        boolean fits = serial > 0 || disk.freeBytes() >= 2L * block.capacity();
+        boolean fits = serial > 0 || disk.canCreate(2L * block.capacity());
         if (fits) {
             write(values);
         }

@@ -127,7 +127,7 @@ public final class Spares implements AutoCloseable {
 
     private boolean isAffordable() {
         return segments.fileBytes() + segmentBytes <= policy.budgetBytes()
-                && (filling != null || disk.freeBytes() >= 2L * segmentBytes);
+                && (filling != null || disk.canCreate(2L * segmentBytes));
     }
 
     private void fill(long segment) {

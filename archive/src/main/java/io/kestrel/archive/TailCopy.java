@@ -110,7 +110,7 @@ public final class TailCopy implements AutoCloseable {
         if (file == null || !file.hasItsName()) {
             close();
             file = disk.open(FILE);
-            if (file == null && disk.freeBytes() >= (long) SLOTS * blockBytes) {
+            if (file == null && disk.canCreate((long) SLOTS * blockBytes)) {
                 file = disk.create(FILE, (long) SLOTS * blockBytes);
             }
             if (file != null) {

@@ -33,12 +33,12 @@ public final class FolderDisk implements Disk, AutoCloseable {
     private static final LibcFunction FLOCK = LibcFunction.named("flock");
     private static final LibcFunction FSYNC = LibcFunction.named("fsync");
     private static final LibcFunction STATVFS = LibcFunction.named("statvfs");
-    // The layout of struct statvfs on 64-bit Linux.
+    // The layout of struct statvfs on 64-bit Linux: its size, and the indexes of its words.
     private static final int STATVFS_BYTES = 112;
-    private static final int FRAGMENT_BYTES = 8;
-    private static final int FRAGMENTS_AVAILABLE = 32;
-    private static final int INODES = 40;
-    private static final int INODES_AVAILABLE = 56;
+    private static final int FRAGMENT_BYTES = 1;
+    private static final int FRAGMENTS_AVAILABLE = 4;
+    private static final int INODES = 5;
+    private static final int INODES_AVAILABLE = 7;
 
     /** Several threads may each make a file after one measurement. */
     private static final int SPARE_INODES = 8;
@@ -141,21 +141,33 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
     @Override
     public long freeBytes() {
+        return freeBytes(measure());
+    }
+
+    @Override
+    public boolean canCreate(long bytes) {
+        return canCreate(measure(), bytes);
+    }
+
+    /** A file system that has no limit on files reports no inodes at all. */
+    static boolean canCreate(long[] statvfs, long bytes) {
+        boolean hasInodes = statvfs[INODES] == 0 || Long.compareUnsigned(statvfs[INODES_AVAILABLE], SPARE_INODES) >= 0;
+        return hasInodes && freeBytes(statvfs) >= bytes;
+    }
+
+    private static long freeBytes(long[] statvfs) {
+        return statvfs[FRAGMENT_BYTES] * statvfs[FRAGMENTS_AVAILABLE];
+    }
+
+    private long[] measure() {
         // File.getUsableSpace answers 0 when it fails, which would pass for a full disk.
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment statvfs = arena.allocate(STATVFS_BYTES);
             require(
                     STATVFS.attempt(arena.allocateFrom(folder.toString()).address(), statvfs.address()),
                     "measure " + folder);
-            return freeBytes(statvfs);
+            return statvfs.toArray(JAVA_LONG);
         }
-    }
-
-    /** Space that no new file can have is not free. A file system that has no limit on files reports no inodes at all. */
-    static long freeBytes(MemorySegment statvfs) {
-        boolean lacksInodes = statvfs.get(JAVA_LONG, INODES) != 0
-                && Long.compareUnsigned(statvfs.get(JAVA_LONG, INODES_AVAILABLE), SPARE_INODES) < 0;
-        return lacksInodes ? 0 : statvfs.get(JAVA_LONG, FRAGMENT_BYTES) * statvfs.get(JAVA_LONG, FRAGMENTS_AVAILABLE);
     }
 
     /** Releases the folder. Open files are their owners' to close. */

@@ -68,6 +68,11 @@ public final class SlowDisk implements Disk {
     }
 
     @Override
+    public boolean canCreate(long bytes) {
+        return disk.canCreate(bytes);
+    }
+
+    @Override
     public long freeBytes() {
         return disk.freeBytes();
     }

@@ -8,7 +8,6 @@ import io.kestrel.archive.Disk;
 import io.kestrel.log.os.HostMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +34,8 @@ class FolderDiskTest {
     void spaceIsFreeOnlyIfANewFileCanHaveIt(long inodes, long freeInodes, long freeBlocks) {
         long[] statvfs = {BLOCK, BLOCK, 1000, 500, 500, inodes, freeInodes, freeInodes};
 
-        assertThat(FolderDisk.freeBytes(MemorySegment.ofArray(statvfs))).isEqualTo(freeBlocks * BLOCK);
+        assertThat(FolderDisk.canCreate(statvfs, 500L * BLOCK)).isEqualTo(freeBlocks == 500);
+        assertThat(FolderDisk.canCreate(statvfs, freeBlocks * BLOCK + 1)).isFalse();
     }
 
     @Test

@@ -27,6 +27,7 @@ public final class Drive {
     double otherFailures;
     double readFailures;
     boolean failsLists;
+    boolean lacksInodes;
 
     private final List<Watcher> watchers = new ArrayList<>();
     private Drive device = this;
@@ -134,6 +135,11 @@ public final class Drive {
     public void fail(double syncs, double others) {
         syncFailures = syncs;
         otherFailures = others;
+    }
+
+    /** From now on other files take every inode that is or comes free. */
+    public void takeInodes() {
+        lacksInodes = true;
     }
 
     /** From now on its folder cannot be listed, and nothing else fails. */

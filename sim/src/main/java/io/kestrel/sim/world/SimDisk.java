@@ -48,7 +48,7 @@ final class SimDisk implements Disk {
     @Override
     public File create(String name, long bytes) {
         delete(name);
-        if (bytes > freeBytes()) {
+        if (!canCreate(bytes)) {
             // A node may stop for a failure of its drive, but a drive that has no space for a segment has not failed.
             throw name.endsWith(".segment")
                     ? new UncheckedIOException(new IOException("No space left on device"))
@@ -92,6 +92,11 @@ final class SimDisk implements Disk {
     @Override
     public long freeBytes() {
         return Math.max(0, drive.capacityBytes - folder.usedBytes());
+    }
+
+    @Override
+    public boolean canCreate(long bytes) {
+        return !drive.lacksInodes && Disk.super.canCreate(bytes);
     }
 
     private void begin(String call) {
