@@ -11,6 +11,6 @@ They do so before they compare their logs with the store, which a failure of tha
 
 **Elsewhere.** `identity`, `revoked-N` and the data folder's small files have a CRC32C, and `start` has its complement. `probe` and `roll-call` are random numbers that are only compared.
 
-**Tests.** The last four of `RestoreTest`.
+**Tests.** The four of `RestoreTest` that have "record" in their names.
 
 **Cost.** A change of format: 88 bytes in place of 40 after one loss. Both are read.
