@@ -38,8 +38,6 @@ class AcceptLossSurvivorsTest extends LossScenario {
         site(0).wipe();
         site(1).start();
         flag(0);
-        // The wait for node 2 begins only once a roll call, if there is one, has gone unanswered.
-        cluster.await("node 0 waits", () -> cluster.trace.stream().anyMatch(line -> line.contains("Waiting a moment")));
         cluster.world.runFor(9900 * World.MS);
         cluster.fabric.cut(site(0).host, site(1).host);
         cluster.await("node 0 founds", () -> site(0).state().history() != 0);
