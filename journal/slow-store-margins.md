@@ -11,3 +11,7 @@ them in 1 run of 20, and the fixed code in 8 of 23; no cause for that difference
 With both, none of 23 runs missed. The slowest second on the slowest stores still has little margin, as one large message is much of a second's bytes there.
 
 **Cost.** The throttle sets in up to a third of the watermark earlier while room is being freed.
+
+**The floor on the slowest second is still missed by chance.** When [tickets began to wait for a majority](wrong-37-a-rejected-login-fenced-later.md), the draws shifted, and the slowest store gave 10,024 bytes in one second against a
+floor of 10,080. It missed on 6 of 18 seeds. A low second seems to need both a sag of the rate before room is freed, and the debt of a large message. Three changes to `RoomThrottle` were tried, and none was kept, as each still missed:
+paying what exceeds 100 ms of debt in instalments (7 of 24 seeds), putting off half of every charge (5 of 24, and it breaks `RoomThrottleTest`), and smoothing the room over 6 s instead of 3 (2 of 18, for about 1% of the store's speed).
