@@ -361,6 +361,25 @@ class SoupBinTcpIT {
         }
     }
 
+    /** The gateway stands for a login at a relay that was cut off from the nodes. */
+    @Test
+    void aLoginOnASpareConnectionIsNotFencedByAnOpeningThatBeganBeforeIt() throws IOException {
+        addUser("spare", "--role=publish", "--client=78");
+        try (Socket spare = new Socket(InetAddress.getLoopbackAddress(), port + 1);
+                Kestrel kestrel = cluster.connect(Via.UDP)) {
+            // A reader's login shows that the relay has accepted the connection before it.
+            logIn("feed", "", 0).close();
+            long beganNs = System.nanoTime();
+            kestrel.dateGateways(beganNs, beganNs);
+            cluster.status();
+            cluster.status();
+            spare.getOutputStream().write(loginRequest("spare", "78"));
+            assertThat(nextPacket(new DataInputStream(spare.getInputStream()))).startsWith("A");
+
+            assertThat(kestrel.gateway(78).publish(new byte[1])).isInstanceOf(Outcome.Refused.class);
+        }
+    }
+
     @Test
     void aUserWhoseKeyFileIsDamagedIsRejectedAndNotJustDropped() throws IOException {
         Files.writeString(users.resolve("torn.key"), "role = ");

@@ -56,6 +56,7 @@ public final class Kestrel implements AutoCloseable {
     private final Set<Thread> owners = ConcurrentHashMap.newKeySet();
     private long ownRelay;
     private long beganNs = Long.MAX_VALUE;
+    private long doubtNs;
     private boolean closed;
 
     private Kestrel(Cluster cluster, Key key, Options options) {
@@ -127,11 +128,12 @@ public final class Kestrel implements AutoCloseable {
     }
 
     /**
-     * For a relay, which opens a gateway for a request that may be old: later gateways count as having begun to open at that
-     * {@link System#nanoTime}, and so fence no publisher that began since.
+     * For a relay, which opens a gateway for a request that was made between those two values of {@link System#nanoTime}. Later gateways
+     * fence no publisher that began after the first, and are fenced by none that began before the second.
      */
-    public synchronized void dateGatewaysFrom(long timeNs) {
-        beganNs = timeNs;
+    public synchronized void dateGateways(long earliestNs, long latestNs) {
+        beganNs = latestNs;
+        doubtNs = latestNs - earliestNs;
     }
 
     /**
@@ -200,6 +202,7 @@ public final class Kestrel implements AutoCloseable {
         Requests.requireMayPublish(key.grant(), client);
         Dispatcher dispatcher = byTwinship.computeIfAbsent(twin, _ -> start()).dispatcher;
         Opening opening = new Opening(Math.min(beganNs, host.clock().nanoTime()), firstSeq, resumeCode);
+        opening.doubtNs = doubtNs;
         return new Gateway(dispatcher, dispatcher.open(client, twin, opening));
     }
 

@@ -22,6 +22,8 @@ final class Opening {
 
     /** The number of the first message that is to follow, or 0. */
     long firstSeq;
+    /** As {@link Open#doubtNs}. */
+    long doubtNs;
     /** Nobody waits for the ID after this, so it is not asked for. */
     long deadlineNs = Long.MAX_VALUE;
     /** Whether a request is in the outbox. */
@@ -85,6 +87,7 @@ final class Opening {
         long ticketNs = TICKET_NS + (isAsking ? 2 * (nowNs - askedNs) : 0);
         Open.putTerms(
                 ring, request, nowNs - beganNs, Math.min(nowNs + ticketNs, deadlineNs) - nowNs, firstSeq, options);
+        Open.putDoubt(ring, request, doubtNs);
         isAsking = true;
         askedNs = nowNs;
     }

@@ -248,7 +248,7 @@ final class Registrar {
         // The holder may be this very resumption, under the token of an earlier ticket whose answer was lost.
         long ownNs = Open.resumedNs(token, timeNs);
         boolean beganTogether = isResumed && ownNs != 0 && ownNs == Open.resumedNs(client.token(), timeNs);
-        boolean isOlder = !beganTogether && rivalBeganNs > 0 && timeNs - waitedNs < rivalBeganNs;
+        boolean isOlder = !beganTogether && rivalBeganNs > 0 && timeNs - waitedNs - Open.doubtNs(in, at) < rivalBeganNs;
         boolean onlyRejoins = token > 0 && token <= generation;
         if (!holds && (isOlder || onlyRejoins)) {
             return Answer.FENCED;

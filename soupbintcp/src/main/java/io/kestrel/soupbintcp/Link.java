@@ -87,6 +87,11 @@ final class Link implements AutoCloseable {
         return packet;
     }
 
+    /** When the last packet came. */
+    long heardNs() {
+        return heardNs;
+    }
+
     /** Whether the last packet came well after the connection was made. */
     boolean isLate() {
         return heardNs - acceptedNs > ROUND_TRIP_NS;

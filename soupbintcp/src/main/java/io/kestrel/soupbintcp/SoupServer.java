@@ -195,7 +195,7 @@ public final class SoupServer implements AutoCloseable {
         } else {
             try (Kestrel kestrel = Kestrel.connect(cluster, key, OPTIONS)) {
                 cluster.relays().forEach(kestrel::trustOwnRelay);
-                kestrel.dateGatewaysFrom(link.acceptedNs);
+                kestrel.dateGateways(link.acceptedNs, link.heardNs());
                 Service service = reads
                         ? new Reading(kestrel, streamName, login.next())
                         : new Publishing(kestrel, name, login.next(), link.isLate());
