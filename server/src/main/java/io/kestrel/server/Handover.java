@@ -21,12 +21,16 @@ final class Handover {
     private static final long REPEAT_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int TIMEOUTS_TO_LEARN_OF_ROOM = 20;
+    /** Longer than nodes usually differ in freeing a segment, and shorter than a publisher's timeout. */
+    private static final long FULL_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final Context node;
     private final Replica replica;
     private final Retention retention;
     private final boolean hasColdTier;
     private final long[] roomEnds;
+    /** For each follower, a bit for each peer in good standing that it hears. */
+    private final int[] peersHeardBy;
     /** How often each node has not taken over. One whose disk hangs still answers, so the others get their turn first. */
     private final int[] failures;
 
@@ -43,6 +47,8 @@ final class Handover {
     private long sampleDueNs = Long.MIN_VALUE;
     /** When the others last had no room to go on without it. */
     private long othersShortNs;
+    /** When it was last not full, or no successor could have done better. */
+    private long wasNoWorseNs;
 
     private long sampledCommit;
     private int slowSamples;
@@ -53,12 +59,14 @@ final class Handover {
         this.retention = parts.retention();
         this.hasColdTier = parts.custody().heldEnd() >= 0;
         this.roomEnds = new long[node.cluster().size()];
+        this.peersHeardBy = new int[roomEnds.length];
         this.failures = new int[roomEnds.length];
         this.peers = peers;
         this.quorum = quorum;
 
         this.epoch = epoch;
         this.othersShortNs = node.nowNs();
+        this.wasNoWorseNs = node.nowNs();
         this.timeoutNs = node.settings().electionTimeoutNs();
     }
 
@@ -86,11 +94,16 @@ final class Handover {
         roomEnds[follower] = roomEnd;
     }
 
+    void onPeersHeard(int follower, int bits) {
+        peersHeardBy[follower] = bits;
+    }
+
     void poll(long nowNs) {
         if (diskIsSlow(nowNs) && nowNs >= retryDueNs) {
             start(Ballot.NOBODY, "its disk is the slowest", nowNs);
         }
         makeWayForRoom(nowNs);
+        makeWayIfStuck(nowNs);
         if (!isUnderWay()) {
             return;
         }
@@ -115,10 +128,10 @@ final class Handover {
      */
     private void makeWayForRoom(long nowNs) {
         Retention.Room room = retention.room();
-        boolean isFull = room.end() - replica.end() < node.geometry().segmentBytes() / 2;
+        boolean isFull = room.end() < fullBefore();
         boolean isThrottled = room.isBeingFreed() && room.isShortAt(replica.end());
         long neededEnd = isThrottled && !isFull ? room.expectedEnd() : replica.end();
-        int roomier = successorWithRoom(neededEnd, nowNs);
+        int roomier = successorWithRoom(neededEnd + 2L * node.geometry().segmentBytes(), false, nowNs);
         if (roomier == Ballot.NOBODY) {
             othersShortNs = nowNs;
         } else if ((isFull || isThrottled)
@@ -128,18 +141,45 @@ final class Handover {
         }
     }
 
-    /** Only if a majority can go on without this node: otherwise refusing is better than filling their disks too. */
-    private int successorWithRoom(long neededEnd, long nowNs) {
-        long enough = neededEnd + 2L * node.geometry().segmentBytes();
+    /**
+     * A leader that stays full has nothing to lose, so it asks only that its successor is not full. Small budgets never leave
+     * much more room than that, and the room of a node that only the successor hears is not known. The lead comes back only
+     * if that one stays full in its turn.
+     */
+    private void makeWayIfStuck(long nowNs) {
+        boolean isFull = retention.room().end() < fullBefore();
+        int notFull = isFull ? successorWithRoom(fullBefore(), true, nowNs) : Ballot.NOBODY;
+        if (notFull == Ballot.NOBODY) {
+            wasNoWorseNs = nowNs;
+        } else if (nowNs - wasNoWorseNs > FULL_PATIENCE_NS && nowNs >= retryDueNs) {
+            start(notFull, "its archive stays full", nowNs);
+        }
+    }
+
+    /** A node whose room ends before this is full. */
+    private long fullBefore() {
+        return replica.end() + node.geometry().segmentBytes() / 2;
+    }
+
+    /** Only if a majority without this node may have that much room, as the successor would otherwise wait too. */
+    private int successorWithRoom(long enough, boolean unheardMayHaveRoom, long nowNs) {
         int withRoom = 0;
-        int best = Ballot.NOBODY;
+        int unheard = 0;
         for (int peer = 0; peer < roomEnds.length; peer++) {
             if (roomEnds[peer] >= enough && quorum.isFit(peer, nowNs - timeoutNs)) {
-                withRoom++;
+                withRoom |= 1 << peer;
+            } else if (unheardMayHaveRoom && peer != node.id() && !quorum.isHeardSince(peer, nowNs - timeoutNs)) {
+                unheard |= 1 << peer;
+            }
+        }
+        int best = Ballot.NOBODY;
+        for (int peer = 0; peer < roomEnds.length; peer++) {
+            boolean hasMajority = Integer.bitCount(withRoom | (unheard & peersHeardBy[peer])) > roomEnds.length / 2;
+            if ((withRoom & 1 << peer) != 0 && hasMajority) {
                 best = best == Ballot.NOBODY || isBetter(peer, best, roomEnds[peer] > roomEnds[best]) ? peer : best;
             }
         }
-        return withRoom > roomEnds.length / 2 ? best : Ballot.NOBODY;
+        return best;
     }
 
     /** The fit follower that has synced most. */
