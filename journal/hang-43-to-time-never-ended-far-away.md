@@ -10,4 +10,6 @@
 
 **Test.** `VerbsIT.subStopsAtATimeOnAQuietStreamThoughTheLeaderIsFarAway`.
 
+**Nearby.** A further independent check kept the stream moving with fences alone. The leader was asked only while the position stood still, and now is whenever no message comes (`VerbsIT.subStopsAtATimeThoughFencesKeepTheStreamMoving`).
+
 **Cost.** On a quiet stream the command ends about 0.2 s later.

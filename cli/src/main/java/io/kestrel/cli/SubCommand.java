@@ -168,8 +168,8 @@ final class SubCommand implements Runnable {
                     stalled = new Deadline(patience);
                 } else {
                     requireHope(subscriber, stalled.hasPassed());
-                    settleEndTime(host, survey, printer);
                 }
+                settleEndTime(host, survey, printer);
                 lookAround = new Deadline(LOOK_AROUND);
             }
             network.await(subscriber.patienceNs());

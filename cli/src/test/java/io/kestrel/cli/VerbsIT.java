@@ -3,6 +3,8 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Via;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -110,6 +112,26 @@ class VerbsIT {
                         last.position(),
                         "--to",
                         time(last).plusNanos(1)))) {
+            assertThat(Entry.all(sub.succeeds())).containsExactly(last);
+        }
+    }
+
+    @Test
+    void subStopsAtATimeThoughFencesKeepTheStreamMoving() {
+        cluster.pub("last\n", "--client=405").succeeds();
+        Entry last = cluster.replay("--client=405").getFirst();
+        try (Kestrel kestrel = cluster.connect(Via.UDP)) {
+            kestrel.gateway(405).lastSequenced();
+            Run sub = cluster.run(
+                    "sub",
+                    "--json",
+                    "--from",
+                    last.position(),
+                    "--to",
+                    time(last).plusNanos(1));
+
+            Run.until("the end of sub", () -> kestrel.gateway(405).lastSequenced() == 1 && !sub.process.isAlive());
+
             assertThat(Entry.all(sub.succeeds())).containsExactly(last);
         }
     }
