@@ -15,8 +15,6 @@ With both, none of 23 runs missed. The slowest second on the slowest stores stil
 **Other attempts at the floor on the slowest second.** When [tickets began to wait for a majority](wrong-37-a-rejected-login-fenced-later.md), the draws shifted, and the slowest store gave 10,024 bytes in one second against a
 floor of 10,080. It missed on 6 of 18 seeds. A low second seems to need both a sag of the rate before room is freed, and the debt of a large message. Three changes to `RoomThrottle` were tried, and none was kept, as each still missed:
 paying what exceeds 100 ms of debt in instalments (7 of 24 seeds), putting off half of every charge (5 of 24, and it breaks `RoomThrottleTest`), and smoothing the room over 6 s instead of 3 (2 of 18, for about 1% of the store's speed).
-||||||| 78d1a1a4
-
 
 **Later,** the slowest second missed its floor on two seeds of three. The requests after a large message waited until its padding was paid for too, though that costs the store nothing.
 The throttle's debt is now at most one message. No run of 24, over four seeds, then missed; the closest was 0.1% above its floor, and the slowest store's were 16% above.
