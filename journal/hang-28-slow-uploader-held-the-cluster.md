@@ -15,4 +15,4 @@ Trials of a whole segment, whose node counted on all its streams, cost the slowe
 
 **Tests.** `UploadLeaseTest`, and `SlowStoreScenarioTest.leaseEndsUpWithANodeWhosePathIsSound`.
 
-**Cost.** While room is short, each other node uploads a quarter of a percent of the stream in vain. A holder keeps the lease while its streams together match one stream of another node: with four, its calls may be up to five times as slow.
+**Cost.** While room is short, each other node uploads a quarter of a percent of the stream in vain. A holder keeps the lease while its streams together match one stream of another node: with four, its calls may be up to five times as slow. `SlowUploaderTest` shows that, and is expected to fail.

@@ -10,7 +10,9 @@
 The uploaders' threads read, so a node has `cold_streams` reads under way, each of which is less than half the work of an upload.
 
 There is one exception, for a store that publishers already wait for. An object is not read a second time if it was uploaded and read back in the last minute, and either since room became short or at most 6 s before.
-Rot in that time is like [rot after the recycling](loss-31-the-cold-tier-is-one-copy.md). A file that was set aside, and the oldest files of a disk that a restore extends, still go on the short look: the nodes that overtook that disk read those objects.
+Rot in that time is like [rot after the recycling](loss-31-the-cold-tier-is-one-copy.md).
+
+An independent check of the fix found that a node which returned with the last sound copy set it aside, and deleted it on the short look. That object is now read too, on a thread of its own, and so are those for which a restore makes room.
 
 | tried | result |
 |---|---|
@@ -23,4 +25,4 @@ The store's own checksum was not used: S3 reports the one from the upload, and a
 **Tests.** `ColdRotTest`, and `StoreIdentityTest.objectThatRotsWhileTheNodesHaveItsSegmentIsUploadedAgain`.
 
 **Cost.** Once its disk is two thirds full, every node downloads the whole compressed stream once. With three nodes the store carries five times that stream where it carried two. A store that cannot do so falls behind until the exception applies.
-Every node, and not only the lease's holder, may now hold `cold_streams` buffers of a segment's size. A node whose own copy is damaged in the same stride, and has no peer with a sound one, recycles nothing more until the object is restored.
+Files that were set aside go only as fast as one stream downloads. Every node, and not only the lease's holder, may now hold `cold_streams` buffers of a segment's size. A node whose own copy is damaged in the same stride, and has no peer with a sound one, recycles nothing more until the object is restored.

@@ -61,6 +61,20 @@ class ColdRotTest {
     }
 
     @Test
+    void soItIsByANodeThatReturnsWithWhatTheOthersHaveRecycled() {
+        publish(300);
+        Site away = cluster.sites.getFirst();
+        away.kill();
+        publish(2000);
+        rot(0, 4L * Disaster.SEGMENT_BYTES);
+
+        away.start();
+        cluster.world.runFor(5 * SECOND);
+
+        requireWholeStream();
+    }
+
+    @Test
     void nodeThatCannotUploadItAgainKeepsItsCopy() {
         publish(400);
         cluster.world.runFor(6 * SECOND);
@@ -91,11 +105,15 @@ class ColdRotTest {
         cluster.world.runFor(SECOND);
     }
 
-    /** Each object has one bit flipped, some in their first stride and some in their last. */
     private void rotFrom(long position) {
+        rot(position, Long.MAX_VALUE);
+    }
+
+    /** Each object has one bit flipped, some in their first stride and some in their last. */
+    private void rot(long from, long end) {
         objects.replaceAll((name, bytes) -> {
             long segment = Index.segmentOf(name);
-            if (segment < position || Index.isName(name)) {
+            if (segment < from || segment >= end || Index.isName(name)) {
                 return bytes;
             }
             byte[] rotten = bytes.clone();

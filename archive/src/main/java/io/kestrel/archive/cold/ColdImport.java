@@ -147,14 +147,20 @@ public final class ColdImport {
     private void makeRoom() {
         Catalog catalog = segments.catalog(memory);
         long limit = Math.min(segments.oldest() + end - start, committed - bytes(SEGMENTS_COPIED_AFRESH));
+        UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
         long kept = segments.oldest();
         for (; kept < limit; kept += bytes(1)) {
             Index index = cold.stored(kept);
-            if (index == null || !index.imprint().equals(catalog.get(kept))) {
+            if (index == null || !index.imprint().equals(catalog.get(kept)) || !isIntact(kept, stride)) {
                 break;
             }
         }
         segments.expireBefore(kept, segments.resets());
+    }
+
+    private boolean isIntact(long segment, UnsafeBuffer stride) {
+        return LongStream.iterate(segment, at -> at < segment + bytes(1), at -> at + stride.capacity())
+                .allMatch(at -> cold.read(at, stride));
     }
 
     private void read(long stride, UnsafeBuffer into) {

@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The cold tier's upkeep. One thread calls {@link #advance}, to vouch for each segment before its local copy goes and to
- * repair the local disk. Another, with a janitor of its own, calls {@link #advanceExpiry}, so that room never waits for a deletion.
+ * repair the local disk. Two others, each with a janitor of its own, call {@link #advanceExpiry} and {@link #advanceSetAside}, so
+ * that recycling never waits for a deletion or a download.
  */
 public final class ColdTierJanitor {
     private static final Logger LOG = LoggerFactory.getLogger(ColdTierJanitor.class);
@@ -110,14 +111,18 @@ public final class ColdTierJanitor {
     /** Takes a step, and returns whether there was one. */
     public boolean advance() {
         boolean vouched = reader.commit() > 0 && vouching.run();
-        boolean released = releasing.run();
         boolean looked = lookingAhead.run();
-        return repairing.run() || vouched || released || looked;
+        return repairing.run() || vouched || looked;
     }
 
     /** Takes a step in finding where the store starts and in deleting what is too old. Returns whether there was one. */
     public boolean advanceExpiry() {
         return expiring.run();
+    }
+
+    /** Takes a step in letting go of the files that were set aside, and returns whether there was one. */
+    public boolean advanceSetAside() {
+        return releasing.run();
     }
 
     /** A job that backs off by itself when it fails, and so holds up no other. */
@@ -418,7 +423,7 @@ public final class ColdTierJanitor {
         return hasher.finish().equals(digest);
     }
 
-    /** A file that was set aside goes once the store has its segment. If the store lacks that, the file is uploaded. */
+    /** A file that was set aside goes once the store has a sound copy of its segment. Otherwise the file is uploaded. */
     private boolean releaseSetAside() {
         String name = segments.aside().after(lastAside);
         if (name == null) {
@@ -433,13 +438,12 @@ public final class ColdTierJanitor {
         long segment = SetAside.segmentOf(name);
         Imprint ours = catalog.get(segment);
         Index index = cold.index(segment);
-        if (cold.hasObject(index)) {
-            if (ours == null || ours.equals(index.imprint())) {
-                parts.guard().confirm();
-                segments.aside().release(name);
-            } else {
-                parts.sealer().doubt(segment);
-            }
+        boolean isThere = cold.hasObject(index);
+        if (isThere && ours != null && !ours.equals(index.imprint())) {
+            parts.sealer().doubt(segment);
+        } else if (isThere && packer.isIntact(index)) {
+            parts.guard().confirm();
+            segments.aside().release(name);
         } else if (segment < segments.oldest() && segment < parts.agreedEnd().getAsLong()) {
             if (ours == null) {
                 parts.sealer().doubt(segment);
