@@ -110,7 +110,8 @@ final class Keeping implements Retention.Custody {
             workers.add(chore("disk-janitor", network -> new ColdTierJanitor(node, network, tiering)::advance));
             workers.add(
                     chore("disk-cold-expiry", network -> new ColdTierJanitor(node, network, tiering)::advanceExpiry));
-            workers.add(chore("disk-cold-aside", network -> new ColdTierJanitor(node, network, tiering)::advanceSetAside));
+            workers.add(
+                    chore("disk-cold-aside", network -> new ColdTierJanitor(node, network, tiering)::advanceSetAside));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
                 workers.add(chore("disk-cold-" + i, this::addColdReader));
                 workers.add(
