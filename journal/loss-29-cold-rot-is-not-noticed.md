@@ -9,8 +9,11 @@
 **Fix.** That look now reads the whole object against the index's checksums (`ColdScrub`). One that is damaged, missing or unreadable is uploaded again under another name, and the node keeps its copy until that has succeeded.
 The uploaders' threads read, so a node has `cold_streams` reads under way, each of which is less than half the work of an upload.
 
-There is one exception, for a store that publishers already wait for. An object is not read a second time if it was uploaded and read back in the last minute, and either since room became short or at most 6 s before.
+There are two exceptions. The first is for a store that publishers already wait for. An object is not read a second time if it was uploaded and read back in the last minute, and either since room became short or at most 6 s before.
 Rot in that time is like [rot after the recycling](loss-31-the-cold-tier-is-one-copy.md).
+
+The second is for a node whose reading is too slow: an independent check found that two slow paths to the store held publishers to a seventh of their rate, though the uploader's was fast. Once a segment has waited for 3 s, the node for a minute does not
+read what a peer has already recycled. So each object is still read by the first node to let it go. It also found that reads could keep every stream from uploading, so the two now take turns.
 
 An independent check of the fix found that a node which returned with the last sound copy set it aside, and deleted it on the short look. That object is now read too, on a thread of its own, and so are those for which a restore makes room.
 
@@ -22,7 +25,7 @@ An independent check of the fix found that a node which returned with the last s
 
 The store's own checksum was not used: S3 reports the one from the upload, and a folder has none.
 
-**Tests.** `ColdRotTest`, and `StoreIdentityTest.objectThatRotsWhileTheNodesHaveItsSegmentIsUploadedAgain`.
+**Tests.** `ColdRotTest`, `OffloadScenarioTest.majorityWithSlowPaths...` and `uploadsGoOnWhile...`, and `StoreIdentityTest.objectThatRotsWhileTheNodesHaveItsSegmentIsUploadedAgain`.
 
-**Cost.** Once its disk is two thirds full, every node downloads the whole compressed stream once. With three nodes the store carries five times that stream where it carried two. A store that cannot do so falls behind until the exception applies.
+**Cost.** Once its disk is two thirds full, every node downloads the whole compressed stream once. With three nodes the store carries five times that stream where it carried two. A store that cannot do so falls behind until an exception applies.
 Files that were set aside go only as fast as one stream downloads. Every node, and not only the lease's holder, may now hold `cold_streams` buffers of a segment's size. A node whose own copy is damaged in the same stride, and has no peer with a sound one, recycles nothing more until the object is restored.

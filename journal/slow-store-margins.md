@@ -13,4 +13,4 @@ With both, none of 23 runs missed. The slowest second on the slowest stores stil
 **Cost.** The throttle sets in up to a third of the watermark earlier while room is being freed.
 
 **Later,** the slowest second missed its floor on two seeds of three. The requests after a large message waited until its padding was paid for too, though that costs the store nothing.
-The throttle's debt is now at most one message. No run of 24, over four seeds, then missed; the closest was 0.1% above its floor, and the slowest store's were 16% above.
+The throttle's debt is now at most one message. The moving average now takes 6 s, where it took 3, which costs a slow store about 1% of its speed. On the three slowest stores, the closest of 12 runs was then 3% above its floor.

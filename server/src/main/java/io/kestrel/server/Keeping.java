@@ -57,7 +57,7 @@ final class Keeping implements Retention.Custody {
         this.store = storage.store;
         this.coldTierCheck = new ColdTierCheck(node, storage);
         this.headStart = new HeadStart(node.geometry().segmentBytes());
-        this.scrub = new ColdScrub(node);
+        this.scrub = new ColdScrub(node, peers);
         this.notaryNetwork = resources.network();
         ReadGate gate = storage.scheduler.gate(ReadClass.RECLAIM, notaryNetwork);
         StreamReader reader = storage.ownReader(gate);

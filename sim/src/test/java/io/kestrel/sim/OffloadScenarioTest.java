@@ -11,6 +11,7 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.check.Entry;
 import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -177,6 +178,37 @@ class OffloadScenarioTest {
         // A call may take 8 s, which is longer than recovery may once the faults have ended.
         stage.venue.bucket.answerSlowCalls();
         stage.finish();
+    }
+
+    @Test
+    void majorityWithSlowPathsToTheStoreLeavesTheReadingToTheUploader() {
+        fillDisksOf(64);
+        long usualBytes = stage.committedDuring(5 * SECOND);
+        List<Machine> slow = stage.venue.members.stream()
+                .filter(member -> member.count(Counter.UPLOAD_LEASE_HELD) == 0)
+                .map(member -> member.machine)
+                .toList();
+
+        stage.venue.bucket.slowDownloads(slow::contains, 10 * SECOND);
+        stage.world.runFor(10 * SECOND);
+
+        assertThat(stage.committedDuring(20 * SECOND)).isGreaterThan(3 * usualBytes);
+        assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
+    }
+
+    @Test
+    void uploadsGoOnWhileManyObjectsWaitToBeRead() {
+        fillDisksOf(64);
+        stage.gateway.finish();
+        stage.world.runFor(10 * SECOND);
+        stage.venue.bucket.slowDownloads(_ -> true, SECOND);
+        Gateway.start(stage.venue, stage.venue.anyHost(), Gateway.Load.steady(2), Via.UDP);
+        stage.world.runFor(3 * SECOND);
+        long uploads = stage.venue.count(Counter.SEGMENTS_OFFLOADED);
+
+        stage.world.runFor(5 * SECOND);
+
+        assertThat(stage.venue.count(Counter.SEGMENTS_OFFLOADED)).isGreaterThan(uploads);
     }
 
     @Test

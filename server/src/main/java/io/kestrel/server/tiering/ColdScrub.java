@@ -1,6 +1,7 @@
 package io.kestrel.server.tiering;
 
 import io.kestrel.archive.cold.ColdTier;
+import io.kestrel.server.Account;
 import io.kestrel.server.Context;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -10,8 +11,9 @@ import java.util.concurrent.TimeUnit;
  * Has the store's copy of a segment read in full before this node's copy goes, which may be the last chance to mend it. The
  * {@link Uploader}s read, so the reading has as many streams as the uploads have. For any thread.
  *
- * <p>While room is wanting, a segment may go just after its upload, which has read it back. To read it again would only slow
- * a store that publishers already wait for. Such a segment is <i>fresh</i>, and the janitor's look for it is enough.
+ * <p>Publishers should not wait for a second reading of the same object, so two kinds of segment are <i>exempt</i>, and go on the
+ * janitor's look. One is fresh from its upload, which has read it back, while room is wanting. The other has been recycled, and so
+ * read, by a peer, while this node's own reading is too slow.
  */
 public final class ColdScrub {
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
@@ -22,7 +24,13 @@ public final class ColdScrub {
     /** Likewise while room is wanting, as all takes longer on a slow store. */
     private static final long SLOW_FRESH_NS = TimeUnit.SECONDS.toNanos(30);
 
+    /** The reading lags once a segment has been due for this long, and then counts as too slow for {@link #SLOW_SPELL_NS}. */
+    private static final long LAG_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long SLOW_SPELL_NS = TimeUnit.MINUTES.toNanos(1);
+
     private final Context node;
+    private final PeerArchives peers;
     private final int segmentBytes;
     private final NavigableSet<Long> taken = new TreeSet<>();
     private final NavigableSet<Long> sound = new TreeSet<>();
@@ -32,10 +40,17 @@ public final class ColdScrub {
 
     private long nextFreshFrom;
     private long markedNs;
+    /** All before this was due at {@link #timedFromNs}. */
+    private long timedEnd;
+
+    private long timedFromNs;
+    private boolean lags;
+    private long slowUntilNs = Long.MIN_VALUE;
     private long retryDueNs = Long.MIN_VALUE;
 
-    public ColdScrub(Context node) {
+    public ColdScrub(Context node, PeerArchives peers) {
         this.node = node;
+        this.peers = peers;
         this.segmentBytes = node.geometry().segmentBytes();
     }
 
@@ -56,18 +71,30 @@ public final class ColdScrub {
         }
     }
 
-    synchronized boolean isFresh(long segment, boolean isRoomWanting) {
-        return isRoomWanting && segment >= freshFrom;
+    /** The segments in that range are due and in the store, and wait for their second look. */
+    synchronized void onWaiting(long from, long end) {
+        if (from >= Math.min(timedEnd, end)) {
+            timedEnd = end;
+            timedFromNs = node.nowNs();
+        }
+        lags = node.nowNs() - timedFromNs >= LAG_NS;
+        slowUntilNs = lags ? node.nowNs() + SLOW_SPELL_NS : slowUntilNs;
+    }
+
+    synchronized boolean isExempt(long segment, boolean isRoomWanting) {
+        return (isRoomWanting && segment >= freshFrom) || (isTooSlow() && segment < peers.furthest(Account::oldest));
     }
 
     /** Hands one thread a segment in that range to read, or -1. What was found outside the range no longer counts. */
     synchronized long take(long from, long end, boolean isRoomWanting) {
         sound.removeIf(segment -> segment < from || segment >= end);
+        // A node that keeps up only through its peers' reading must leave its path free for the janitor.
+        if (node.nowNs() < retryDueNs || (isTooSlow() && !lags && !taken.isEmpty())) {
+            return -1;
+        }
         long first = soundEnd(from);
-        long limit = node.nowNs() < retryDueNs ? first : first + (long) ColdTier.WINDOW_SEGMENTS * segmentBytes;
-        for (long segment = first;
-                segment < Math.min(end, limit) && !isFresh(segment, isRoomWanting);
-                segment += segmentBytes) {
+        long limit = Math.min(end, first + (long) ColdTier.WINDOW_SEGMENTS * segmentBytes);
+        for (long segment = first; segment < limit && !isExempt(segment, isRoomWanting); segment += segmentBytes) {
             if (!sound.contains(segment) && taken.add(segment)) {
                 return segment;
             }
@@ -87,5 +114,9 @@ public final class ColdScrub {
     /** What was read in one store says nothing of the next. */
     synchronized void forget() {
         sound.clear();
+    }
+
+    private boolean isTooSlow() {
+        return node.nowNs() < slowUntilNs;
     }
 }

@@ -338,7 +338,7 @@ public final class ColdTierJanitor {
 
     /**
      * Each segment is looked for twice: when it arrives, and just before this node's copy goes. The second look is the {@link
-     * ColdScrub}'s, unless the segment is fresh.
+     * ColdScrub}'s, unless the segment is exempt.
      */
     private boolean vouch() {
         int resets = segments.resets();
@@ -355,7 +355,8 @@ public final class ColdTierJanitor {
         parts.scrub().onStored(Math.max(locatedEnd, tier.storedEnd()), isRoomWanting);
         long heldEnd = parts.scrub().soundEnd(Math.max(tier.heldEnd(resets), oldest));
         long rechecked = Math.clamp(Math.min(heldEnd, retention.dueEnd()), oldest, checked);
-        long dueEnd = parts.scrub().isFresh(rechecked, isRoomWanting) ? retention.dueEnd() : rechecked;
+        parts.scrub().onWaiting(rechecked, Math.min(retention.dueEnd(), checked));
+        long dueEnd = parts.scrub().isExempt(rechecked, isRoomWanting) ? retention.dueEnd() : rechecked;
         long segment = rechecked < Math.min(checked, dueEnd) ? rechecked : checked;
         if (segment >= tier.storedEnd()) {
             tier.onChecked(checked, rechecked, resets);

@@ -37,6 +37,7 @@ public final class Uploader {
     private final LongPredicate isWanted;
 
     private long storedByPeers;
+    private boolean hasJustRead;
     private boolean isWriting;
     private boolean isAlone;
     private long startedNs;
@@ -57,19 +58,30 @@ public final class Uploader {
                 segment -> segment < storedByPeers || (parts.lease().mayUpload() && window.mayStart(node.nowNs()));
     }
 
-    /** A node that hears no majority still looks for what its peers have stored, or it could never recycle. */
+    /** Reading and uploading take turns, as room waits for both. */
     public boolean advance() {
         seekAnchor();
-        int resets = parts.segments().resets();
-        long due = parts.scrub()
-                .take(
-                        Math.max(parts.segments().oldest(), tier.heldEnd(resets)),
-                        Math.min(parts.retention().dueEnd(), tier.checkedEnd(resets)),
-                        parts.isRoomWanting());
-        if (due >= 0) {
-            parts.scrub().giveBack(due, scrub(due));
+        if (hasJustRead && storeNext()) {
+            hasJustRead = false;
             return true;
         }
+        hasJustRead = readNext();
+        return hasJustRead || storeNext();
+    }
+
+    private boolean readNext() {
+        int resets = parts.segments().resets();
+        long from = Math.max(parts.segments().oldest(), tier.heldEnd(resets));
+        long end = Math.min(parts.retention().dueEnd(), tier.checkedEnd(resets));
+        long segment = parts.scrub().take(from, end, parts.isRoomWanting());
+        if (segment >= 0) {
+            parts.scrub().giveBack(segment, scrub(segment));
+        }
+        return segment >= 0;
+    }
+
+    /** A node that hears no majority still looks for what its peers have stored, or it could never recycle. */
+    private boolean storeNext() {
         storedByPeers = Math.min(parts.sealer().sealedEnd(), parts.peers().storedEnd());
         long limit = Math.max(parts.agreedEnd().getAsLong(), storedByPeers);
         long segment = node.nowNs() < dueNs ? -1 : tier.take(preferredFrom(), limit, isWanted);

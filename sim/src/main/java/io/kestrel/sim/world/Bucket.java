@@ -41,7 +41,9 @@ public final class Bucket {
     private Predicate<Machine> isUnmounted = machine -> false;
     private Predicate<String> isHeld = name -> false;
     private Predicate<Machine> hasSlowUploads = machine -> false;
+    private Predicate<Machine> hasSlowDownloads = machine -> false;
     private long uploadNs;
+    private long downloadNs;
     private long deleteNs;
     private double failures;
     private long slownessNs;
@@ -113,6 +115,12 @@ public final class Bucket {
         uploadNs = eachNs;
     }
 
+    /** From now on each whole segment that those hosts download takes that much longer. */
+    public void slowDownloads(Predicate<Machine> hosts, long eachNs) {
+        hasSlowDownloads = hosts;
+        downloadNs = eachNs;
+    }
+
     public void heal() {
         affected = machine -> false;
         isUnmounted = machine -> false;
@@ -172,6 +180,10 @@ public final class Bucket {
             int count = bytes == null ? MISSING : Math.clamp(bytes.length - offset, 0, length);
             if (count > 0) {
                 into.putBytes(0, bytes, (int) offset, count);
+            }
+            boolean isWhole = name.endsWith(".zst") && offset == 0 && length > count;
+            if (isWhole && hasSlowDownloads.test(program.machine) && world.running != null) {
+                world.running.blockUntil(world.nowNs() + downloadNs);
             }
             transfer(Math.max(1, count), false);
             step();
