@@ -9,11 +9,14 @@
 **Fix.** That look now reads the whole object against the index's checksums (`ColdScrub`). One that is damaged, missing or unreadable is uploaded again under another name, and the node keeps its copy until that has succeeded.
 The uploaders' threads read, so a node has `cold_streams` reads under way, each of which is less than half the work of an upload.
 
-There are two exceptions. The first is for a store that publishers already wait for. An object is not read a second time if it was uploaded and read back in the last minute, and either since room became short or at most 6 s before.
+The reading gives way in three cases. The first is for a store that publishers already wait for. An object is not read a second time if it was uploaded and read back in the last minute, and either since room became short or at most 6 s before.
 Rot in that time is like [rot after the recycling](loss-31-the-cold-tier-is-one-copy.md).
 
 The second is for a node whose reading is too slow: an independent check found that two slow paths to the store held publishers to a seventh of their rate, though the uploader's was fast. Once a segment has waited for 3 s, the node for a minute does not
-read what a peer has already recycled. So each object is still read by the first node to let it go. It also found that reads could keep every stream from uploading, so the two now take turns.
+read what a peer has already recycled.
+
+**Still open.** The third is for a store that cannot carry the reading at all: there no segment was uploaded for 90 s, and publishers got a third of their rate. Reads and uploads now take turns. And a node whose reading is too slow reads nothing while
+room is short or uploads are over 16 segments behind, as they also are after a long outage. Rot in what it recycles then goes unnoticed, as before. `ColdRotTest.soItIsIfTheStoreIsTooSlowForTheReading` is expected to fail.
 
 An independent check of the fix found that a node which returned with the last sound copy set it aside, and deleted it on the short look. That object is now read too, on a thread of its own, and so are those for which a restore makes room.
 

@@ -13,4 +13,5 @@ With both, none of 23 runs missed. The slowest second on the slowest stores stil
 **Cost.** The throttle sets in up to a third of the watermark earlier while room is being freed.
 
 **Later,** the slowest second missed its floor on two seeds of three. The requests after a large message waited until its padding was paid for too, though that costs the store nothing.
-The throttle's debt is now at most one message. The moving average now takes 6 s, where it took 3, which costs a slow store about 1% of its speed. On the three slowest stores, the closest of 12 runs was then 3% above its floor.
+The throttle's debt is now at most one message. And when the store had just become slow, the holder's first four uploads ended together after about 30 s. It lost the lease to a trial, or as hung, and its successor repeated them.
+A holder's pace now allows for all its streams' uploads, and an object that has been written counts as a sign of life. A moving average of 6 s was tried too, and left a full leader room for too long.

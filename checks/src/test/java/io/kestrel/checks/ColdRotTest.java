@@ -86,6 +86,24 @@ class ColdRotTest {
         assertThat(cluster.sites).allMatch(site -> site.state().oldest() == 0);
     }
 
+    @KnownIssue("loss-29")
+    @Test
+    void soItIsIfTheStoreIsTooSlowForTheReading() {
+        publish(400);
+        cluster.world.runFor(6 * SECOND);
+        rotFrom(0);
+        cluster.bucket.slowDownloads(_ -> true, 2 * SECOND);
+
+        for (int i = 0; i < 60; i++) {
+            writer.send(10, 300);
+            cluster.world.runFor(SECOND / 4);
+        }
+        cluster.bucket.slowDownloads(_ -> false, 0);
+        cluster.world.runFor(10 * SECOND);
+
+        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).error).isNull();
+    }
+
     @KnownIssue("loss-31")
     @Test
     void whatHasLeftEveryDiskOutlivesRotInTheStore() {

@@ -11,9 +11,9 @@ import java.util.concurrent.TimeUnit;
  * Has the store's copy of a segment read in full before this node's copy goes, which may be the last chance to mend it. The
  * {@link Uploader}s read, so the reading has as many streams as the uploads have. For any thread.
  *
- * <p>Publishers should not wait for a second reading of the same object, so two kinds of segment are <i>exempt</i>, and go on the
- * janitor's look. One is fresh from its upload, which has read it back, while room is wanting. The other has been recycled, and so
- * read, by a peer, while this node's own reading is too slow.
+ * <p>The reading must not hold publishers back for long, so some segments are <i>exempt</i>, and go on the janitor's look. While room is
+ * wanting, those are the ones that are fresh from their upload, which has read them back, or all if this node's reading is too slow.
+ * Such a node also passes over what a peer has recycled, and so has read.
  */
 public final class ColdScrub {
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
@@ -82,7 +82,9 @@ public final class ColdScrub {
     }
 
     synchronized boolean isExempt(long segment, boolean isRoomWanting) {
-        return (isRoomWanting && segment >= freshFrom) || (isTooSlow() && segment < peers.furthest(Account::oldest));
+        return isTooSlow()
+                ? isRoomWanting || segment < peers.furthest(Account::oldest)
+                : isRoomWanting && segment >= freshFrom;
     }
 
     /** Hands one thread a segment in that range to read, or -1. What was found outside the range no longer counts. */
@@ -107,6 +109,8 @@ public final class ColdScrub {
         if (isSound) {
             sound.add(segment);
         } else {
+            // A store that fails is not slow, and may come back with damage.
+            timedFromNs = node.nowNs();
             retryDueNs = node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
         }
     }

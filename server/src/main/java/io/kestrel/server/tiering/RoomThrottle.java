@@ -20,7 +20,7 @@ public final class RoomThrottle {
     private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** A longer time would smooth more, but leaves that much of the store's work unused as room. */
-    private static final double SMOOTHING_NS = TimeUnit.SECONDS.toNanos(6);
+    private static final double SMOOTHING_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** Of the watermark, so that a fast store's room is not held back. */
     private static final double MAX_LAG_SHARE = 1.0 / 3;

@@ -32,10 +32,12 @@ public record Tiering(
         UploadLease lease,
         HeadStart headStart,
         ColdScrub scrub) {
-    /** Publishers are held back, or segments fall due before the store has them. */
+    /** Publishers are held back, or will be, as uploads are far behind. */
     boolean isRoomWanting() {
+        long windowBytes = (long) ColdTier.WINDOW_SEGMENTS * segments.geometry().segmentBytes();
+        long storedEnd = Math.max(tier.storedEnd(), peers.storedEnd());
         return retention.isShort()
-                || Math.max(tier.storedEnd(), peers.storedEnd()) < retention.dueEnd()
+                || storedEnd < Math.max(retention.dueEnd(), agreedEnd.getAsLong() - windowBytes)
                 || terms.commit() + segments.geometry().segmentBytes()
                         >= retention.room().end();
     }

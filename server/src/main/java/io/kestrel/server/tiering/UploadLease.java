@@ -63,6 +63,7 @@ public final class UploadLease {
     private volatile boolean isFit;
     private volatile boolean mayUpload;
     private volatile long failedUntilNs = Long.MIN_VALUE;
+    private volatile long writtenNs = Long.MIN_VALUE;
     private long highestNumber;
     private long claimDueNs = Long.MAX_VALUE;
     /** The lease whose holder is being timed. */
@@ -118,6 +119,11 @@ public final class UploadLease {
         trialNs = Math.max(1, durationNs);
     }
 
+    /** An object has been written, so this node's uploads do not hang, though none may have ended yet. */
+    void onWritten() {
+        writtenNs = node.nowNs();
+    }
+
     void onUpload(boolean succeeded) {
         failedUntilNs = succeeded ? Long.MIN_VALUE : node.nowNs() + timeoutsNs(TIMEOUTS_UNFIT_AFTER_FAILURE);
     }
@@ -170,7 +176,9 @@ public final class UploadLease {
         // The nodes' windows differ in length, so that their trials do not begin together, and the leader comes last.
         boolean isLongEnough =
                 elapsedNs >= (leads ? 2 : 1) * PACE_WINDOW_NS + timeoutsNs(node.id() * TIMEOUTS_BEFORE_CLAIM);
-        holderNs = isVoid ? 0 : isLongEnough ? elapsedNs / (segments + 1) : holderNs;
+        // The first uploads of all the holder's streams may be just about to end.
+        long atMost = Math.max(segments + 1, node.settings().cold().streams());
+        holderNs = isVoid ? 0 : isLongEnough ? elapsedNs / atMost : holderNs;
         if (isVoid || (isLongEnough && segments >= PACE_WINDOW_SEGMENTS)) {
             timedNumber = lease;
             windowBeganNs = nowNs;
@@ -204,7 +212,7 @@ public final class UploadLease {
         if (storedEnd != lastStoredEnd || !hasWork || (number == 0 && !isHung)) {
             storedNs = nowNs;
         }
-        isHung = nowNs - storedNs > timeoutsNs(TIMEOUTS_UNTIL_HUNG);
+        isHung = nowNs - Math.max(storedNs, writtenNs) > timeoutsNs(TIMEOUTS_UNTIL_HUNG);
         long behindBytes = peers.furthest(Account::agreedEnd) - agreedEnd;
         boolean isNear =
                 behindBytes <= (long) MAX_SEGMENTS_BEHIND * node.geometry().segmentBytes();

@@ -167,6 +167,7 @@ public final class Uploader {
     private void endWrite() {
         if (isWriting) {
             isWriting = false;
+            parts.lease().onWritten();
             window.onEnded(true, isAlone, node.nowNs() - startedNs);
         }
     }
