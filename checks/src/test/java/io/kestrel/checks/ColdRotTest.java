@@ -101,7 +101,8 @@ class ColdRotTest {
         cluster.bucket.slowDownloads(_ -> false, 0);
         cluster.world.runFor(10 * SECOND);
 
-        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).error).isNull();
+        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).error)
+                .isNull();
     }
 
     @KnownIssue("loss-31")
