@@ -57,7 +57,7 @@ final class Keeping implements Retention.Custody {
         this.store = storage.store;
         this.coldTierCheck = new ColdTierCheck(node, storage);
         this.headStart = new HeadStart(node.geometry().segmentBytes());
-        this.scrub = new ColdScrub(node);
+        this.scrub = new ColdScrub(node, peers);
         this.notaryNetwork = resources.network();
         ReadGate gate = storage.scheduler.gate(ReadClass.RECLAIM, notaryNetwork);
         StreamReader reader = storage.ownReader(gate);
@@ -110,6 +110,8 @@ final class Keeping implements Retention.Custody {
             workers.add(chore("disk-janitor", network -> new ColdTierJanitor(node, network, tiering)::advance));
             workers.add(
                     chore("disk-cold-expiry", network -> new ColdTierJanitor(node, network, tiering)::advanceExpiry));
+            workers.add(
+                    chore("disk-cold-aside", network -> new ColdTierJanitor(node, network, tiering)::advanceSetAside));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
                 workers.add(chore("disk-cold-" + i, this::addColdReader));
                 workers.add(
