@@ -28,4 +28,6 @@ While a majority of the old hosts runs and reaches the store, a true restore wai
 **What cannot be fixed.** If the real cluster has no leader, or is cut off from the store, for the whole of the call, the drill sees exactly what a restore sees, and a restore must go ahead.
 
 **A call that could not be written** counted as silence at first, so that expiry could make room in a full store. An independent check made a drill's mounts read-only for 15 s, after which it wrote `history` to the real store.
-Now only a call that stands in the store clears a node. One that cannot write its call, and was never answered, may expire objects and nothing else. Test: `drillThatCannotWriteForAWhileDoesNotTakeThatForSilence`.
+Now only a call that stands in the store clears a node. One that cannot write its call, and was never answered, may expire objects and change nothing else there.
+A further check found that such a node passed for a cleared one with its peers, and that a restore on a full store waited for ever. It now tells its peers that it is unfit, and may accept a loss, of which the store is told once the node is cleared.
+Tests: `drillThatCannotWrite...`, `drillFromBackupsThatCannotWrite...` and `lossIsAcceptedOnAStoreThatTakesNoWrites`.

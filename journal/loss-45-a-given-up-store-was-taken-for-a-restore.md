@@ -10,6 +10,8 @@ That hid 10,320 of its 11,868 messages for good, with no warning, and `verify` p
 **Fix.** A loss is accepted on all that the store has. So a store that has not been told of the history, and has a segment beyond the log on which that was founded, is not the one in which the founders looked. It is not told,
 nothing of the new history is uploaded to it, and the node stops and names the two ways on. No disk is marked, so either can be taken. The runbook says to empty the old store.
 
+An independent check found that a last index without its object counted as such a segment, and stopped a true restore. Only a segment that could have been imported counts (`AcceptLossMishapTest.lastIndexWithoutItsObject...`).
+
 **Still open.** The loss is still accepted on the old store. That is byte for byte the store of a cluster that lost every disk just before the move, and `claim-store` cannot mark what lies under a mount.
 
 **Tests.** `StoreIdentityTest.lossThatWasAcceptedOnAGivenUpStoreHidesNothingInThePresentOne`, and `lossIsNotAcceptedOnAGivenUpStore`, which is expected to fail.

@@ -190,6 +190,27 @@ class AcceptLossMishapTest extends LossScenario {
         cluster.awaitHealthy();
     }
 
+    /** As in a copy of the store that was taken while it was written. */
+    @Test
+    void lastIndexWithoutItsObjectIsNoStreamThatWasOverlooked() {
+        begin(1, true);
+        writer.publish(3000);
+        cluster.world.runFor(World.SECOND);
+        cluster.sites.forEach(Site::wipe);
+        List<String> objects = cluster.bucket.objects().keySet().stream()
+                .filter(name -> name.endsWith(".zst"))
+                .toList();
+        cluster.bucket.objects().remove(objects.getLast());
+        site(1).start();
+        site(2).start();
+
+        flag(0);
+
+        cluster.awaitHealthy();
+        cluster.world.runFor(15 * World.SECOND);
+        assertThat(cluster.sites).allMatch(Site::runs);
+    }
+
     /** Every disk is gone, and the store lacks one object, that many from its end. */
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 16, 17, 19, 20, 21})

@@ -338,8 +338,42 @@ class StoreIdentityTest {
         drill.bucket.heal();
         runBeside(drill, 20);
 
-        assertThat(drill.hasLeader()).isFalse();
         assertThat(withoutRollCall()).isEqualTo(before);
+    }
+
+    @Test
+    void drillFromBackupsThatCannotWriteAtFirstClearsNoneOfItsNodes() {
+        publish(10);
+        Map<String, byte[]> before = Map.copyOf(visible);
+        Disaster drill = new Disaster(1, 3, true);
+        drill.bucket.shareObjectsOf(cluster.bucket);
+        drill.bucket.fill();
+        for (Site site : drill.sites) {
+            site.comeBackWith(cluster.sites.get(site.id).backUp());
+        }
+        drill.sites.forEach(Site::start);
+        runBeside(drill, 10);
+        drill.bucket.heal();
+
+        Disaster.Writer writer = drill.writer(2);
+        runBeside(drill, 1);
+        writer.send(100, 500);
+        runBeside(drill, 20);
+
+        assertThat(writer.acknowledged).hasSize(100);
+        assertThat(withoutRollCall()).isEqualTo(before);
+    }
+
+    @Test
+    void lossIsAcceptedOnAStoreThatTakesNoWrites() {
+        publish(3000);
+        cluster.sites.forEach(Site::wipe);
+        cluster.bucket.fill();
+
+        cluster.sites.forEach(
+                site -> site.start(cluster.cluster, site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL));
+
+        cluster.awaitHealthy();
     }
 
     @Test

@@ -236,7 +236,7 @@ final class Notary implements Worker {
                 .lastDamaged(parts.storage.segments.lastDamaged())
                 .node(node.id())
                 .leads(Wire.flag(parts.leads.getAsBoolean()))
-                .fitToUpload(Wire.flag(parts.lease.isFit()))
+                .fitToUpload(Wire.flag(parts.lease.isFit() && parts.storage.guard.mayWrite()))
                 .expectsStoreIdentity(Wire.flag(tier != null && parts.storage.guard.expectsIdentity()));
         for (int id = 0; id < AccountEncoder.sizeLimitsLength(); id++) {
             account.sizeLimits(id, id < node.cluster().size() ? parts.peers.sizeLimitBytes(id) : 0);

@@ -141,7 +141,11 @@ public final class HistoryStore implements Store {
     /** A loss is accepted on all that the store has, so one with more is not the store in which the founders looked. */
     private void requireNothingBeyond(long end, History stored) {
         HistoryStore view = new HistoryStore(store, geometry, memory, () -> stored);
-        Index beyond = new ColdReader(view, geometry, memory).nextFrom(geometry.segmentStart(end));
+        ColdReader cold = new ColdReader(view, geometry, memory);
+        Index beyond = cold.nextFrom(geometry.segmentStart(end));
+        while (beyond != null && !cold.hasObject(beyond)) {
+            beyond = cold.nextFrom(beyond.imprint().end());
+        }
         if (beyond != null) {
             throw new OverlookedStream("The cold tier holds more of the stream than the loss was accepted on, from "
                     + view.storedName(Index.name(beyond.imprint().segment()))

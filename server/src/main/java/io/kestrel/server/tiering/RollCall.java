@@ -60,7 +60,7 @@ public final class RollCall {
 
     /**
      * For any thread. A store that is full takes no call, and only expiry can make room for one. So a node that has never been
-     * answered may expire objects, and do nothing else, for as long as its call cannot be written.
+     * answered may expire objects, and change nothing else there, for as long as its call cannot be written.
      */
     boolean mayExpire() {
         return isCleared || mayExpire;
