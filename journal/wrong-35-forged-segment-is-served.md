@@ -7,16 +7,18 @@ It takes no malice: another cluster's file of the same name and epoch passes the
 
 **Cause.** Reads were checked against checksums, which show that a stride is well formed, not that it is the right one. A seal covers a whole segment.
 
-**Fix.** A replay gets nothing of a sealed segment before this process has hashed that segment against its seal. Whoever does so, be it the sealer, the scrub or `Inspections` for a waiting replay, leaves a short keyed hash of each stride in
-`StrideHashes`. Every later read from the disk is held against that, so a change in between is caught too. A mismatch has the segment replaced, as the scrub would.
+**Fix, in part.** The sealer and the scrub leave a short keyed hash of each stride in `StrideHashes`, and every later read from the disk is held against that. A mismatch has the segment replaced, as the scrub would. So a change
+under a running node is not served.
 
-**What is left.**
+**An attempt that was undone.** For a segment without those hashes, as after a restart, a replay first waited until the whole segment had been hashed against its seal. That closed the hole for older segments, but an independent check found that it broke
+plain use. With `replay_per_second` at 16 MiB, the wait was 4 s; readers took that for a stalled node, set off the same wait on each other node, and gave up. That is worse than the bug, which takes a forger or a misplaced file.
 
-- The unfinished segment has no seal, so a change to it while the node is stopped is served. So is a change to a segment whose seal was rewritten or removed with it, until the peers have been asked, which takes about 100 ms from the
-  first read. Whoever does either can write to the node's folder, and so can make the node lie. No check on that node can rule that out; readers would have to compare two nodes.
-- A segment that also has ordinary damage cannot be hashed, and is served on its checksums until that is repaired. To wait instead would let one hole take 63 sound strides with it.
-- Searches and peers' copies are held against the hashes that are there, but wait for none to be made. A search by time would read a gigabyte, and a catch-up would run at half its speed. A peer seals its copy, and is outvoted if that is wrong.
+**Still open.**
 
-**Test.** `ForgedSegmentTest`. Its test of the unfinished segment is expected to fail. `SealsIT` now forges a second time before it reseals, as `verify`'s own read has the first forgery replaced.
+- A change while the node is stopped is served until the scrub comes. Hashes that are kept on the disk would close that without a wait, at the price of a new file; that has not been tried.
+- A start loads the last segments into memory on their checksums, and the unfinished one has no seal at all. Feeds and repairs trust memory, so the same check found a changed segment still served, and written back, after the scrub had condemned it.
+- Whoever can rewrite a segment can rewrite its seal and hashes too, and so make the node lie. No check on that node can rule that out; readers would have to compare two nodes.
 
-**Cost.** Up to 6 MB of heap. A segment that is not among the last 16,384 that this process has hashed is read twice by its first replay. What that costs a replay has not been measured. The short hash took 0.24 ms a MiB on a crowded host, which is 6% of a core for the sealer at peak.
+**Test.** `ForgedSegmentTest`; its two tests of a stopped node are expected to fail. `SealsIT` now forges a second time before it reseals, as `verify`'s own read has the first forgery replaced.
+
+**Cost.** Up to 6 MB of heap. The short hash took 0.24 ms a MiB on a crowded host, in the sealer and in each read from the disk; that is 6% of a core at peak.

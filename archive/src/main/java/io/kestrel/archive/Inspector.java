@@ -5,8 +5,8 @@ import io.kestrel.log.Memory;
 import org.agrona.DirectBuffer;
 
 /**
- * Hashes a segment, for the scrub or before a replay, and so finds what checksums cannot: a segment that is well formed but
- * is not the one that was sealed. One thread at a time may use it.
+ * Hashes the strides that the scrub reads, and so finds what checksums cannot: a segment that is well formed but is not
+ * the one that was sealed. It belongs to the scrub's thread.
  */
 public final class Inspector {
     private final Segments segments;
@@ -26,11 +26,6 @@ public final class Inspector {
         this.sealer = sealer;
         this.strideHashes = segments.strideHashes().newHashes();
         this.catalog = new Catalog(segments.disk(), memory, geometry);
-    }
-
-    /** Whether there is a seal to hold that segment against. */
-    public boolean canJudge(long segment) {
-        return segment < sealer.sealedEnd() && catalog.get(segment) != null;
     }
 
     /** A segment is judged only if all its strides come here, in order. */

@@ -197,13 +197,6 @@ public final class Segments implements Shelf {
         return strideHashes;
     }
 
-    /** Whether that segment is here with no known damage, and {@link #admits} cannot judge it before an {@link Inspector} has. */
-    public boolean awaitsInspection(long segment) {
-        return segment >= oldest
-                && !strideHashes.has(segment)
-                && !damaged.hasAnyIn(segment, segment + geometry.segmentBytes());
-    }
-
     @Override
     public void onDamage(long stride) {
         if (damaged.add(stride)) {

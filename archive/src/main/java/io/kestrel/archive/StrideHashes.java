@@ -29,10 +29,6 @@ public final class StrideHashes {
         key = secret;
     }
 
-    public synchronized boolean has(long segment) {
-        return bySegment.containsKey(segment);
-    }
-
     /** Whether those are known not to be the bytes that were sealed there. */
     boolean contradicts(long stride, DirectBuffer bytes) {
         int[] hashes = get(geometry.segmentStart(stride));

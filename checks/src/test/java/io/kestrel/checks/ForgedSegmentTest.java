@@ -34,22 +34,13 @@ class ForgedSegmentTest extends LossScenario {
     }
 
     @Test
+    @KnownIssue("wrong-35")
     void norIsItIfTheNodeWasStoppedMeanwhile() {
         site(0).kill();
         forge();
         restartWithoutScrub();
 
         requireTrueReplayFrom(From.position(position));
-    }
-
-    @Test
-    void norIsItIfItWasReadBefore() {
-        restartWithoutScrub();
-        requireTrueReplayFrom(From.START);
-        forge();
-        cluster.world.runFor(World.SECOND);
-
-        requireTrueReplayFrom(From.START);
     }
 
     @Test

@@ -29,7 +29,6 @@ import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.replay.ArchiveReader;
-import io.kestrel.server.replay.Inspections;
 import io.kestrel.server.storage.Backfill;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
@@ -211,17 +210,8 @@ public final class Node implements AutoCloseable {
         vitals = new Vitals(node, segments);
         PeerArchives archives = new PeerArchives(node);
         Keeping keeping = new Keeping(node, resources, storage, archives, vitals::leads);
-        Inspections inspections =
-                new Inspections(segments, () -> new Inspector(segments, keeping.sealer, host.memory(), () -> {}));
         ArchiveReader archive = new ArchiveReader(
-                host,
-                terms,
-                segments,
-                node.geometry(),
-                storage.scheduler,
-                inspections,
-                keeping.coldReaders,
-                keeping::expiredEnd);
+                host, terms, segments, node.geometry(), storage.scheduler, keeping.coldReaders, keeping::expiredEnd);
         for (int i = 0; i < DiskScheduler.MAX_READS; i++) {
             workers.add(archive.addThread(resources.network()));
         }

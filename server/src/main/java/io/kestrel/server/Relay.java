@@ -60,7 +60,7 @@ public final class Relay implements AutoCloseable {
             ledger = new Ledger(cluster.id(), settings.geometry());
             DiskScheduler scheduler = new DiskScheduler(clock, settings, terms::commit, counters);
             ArchiveReader archive =
-                    new ArchiveReader(host, terms, Shelf.NONE, settings.geometry(), scheduler, null, null, _ -> -1);
+                    new ArchiveReader(host, terms, Shelf.NONE, settings.geometry(), scheduler, null, _ -> -1);
             List<Long> ofTheNodes = cluster.feeds(0, host.random());
             Feed.Station station = new Feed.Station(
                     key,

@@ -35,7 +35,6 @@ public final class ArchiveReader {
     private final TermBuffers terms;
     private final Shelf shelf;
     private final Geometry geometry;
-    private final Inspections inspections;
     private final ColdReaderPool cold;
     private final LongUnaryOperator expiredEnd;
     /** The lowest class comes first, or its floor would never be asked for while a higher one kept every thread busy. */
@@ -46,7 +45,6 @@ public final class ArchiveReader {
     private volatile ReaderThread retrier;
 
     /**
-     * @param inspections null if nothing is kept on a disk
      * @param cold null if there is no cold tier
      * @param expiredEnd gives {@link #expiredEnd} for this node's {@link #oldest}
      */
@@ -56,14 +54,12 @@ public final class ArchiveReader {
             Shelf shelf,
             Geometry geometry,
             DiskScheduler scheduler,
-            Inspections inspections,
             ColdReaderPool cold,
             LongUnaryOperator expiredEnd) {
         this.host = host;
         this.terms = terms;
         this.shelf = shelf;
         this.geometry = geometry;
-        this.inspections = inspections;
         this.cold = cold;
         this.expiredEnd = expiredEnd;
         for (ReadClass readClass : List.of(ReadClass.REPLAY, ReadClass.LOOKUP, ReadClass.CATCH_UP)) {
@@ -101,18 +97,10 @@ public final class ArchiveReader {
         return submit(ReadClass.LOOKUP, new ReadRequest<>(search, refusal, asker));
     }
 
-    /**
-     * Its result is as {@link StreamReader#read} returns. A peer waits for no inspection, as it seals what it copies, and compares
-     * that with the majority.
-     */
+    /** Its result is as {@link StreamReader#read} returns. */
     ReadRequest<Integer> read(ReadClass readClass, long start, UnsafeBuffer into, Network asker) {
-        ReadRequest<Integer> read =
-                new ReadRequest<>(context -> context.read(start, into), StreamReader.UNREADABLE, asker);
-        if (inspections == null || readClass == ReadClass.CATCH_UP) {
-            return submit(readClass, read);
-        }
-        inspections.submitAfter(start, read, request -> submit(readClass, request));
-        return read;
+        return submit(
+                readClass, new ReadRequest<>(context -> context.read(start, into), StreamReader.UNREADABLE, asker));
     }
 
     private <T> ReadRequest<T> submit(ReadClass readClass, ReadRequest<T> request) {
