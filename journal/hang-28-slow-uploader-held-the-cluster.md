@@ -18,4 +18,4 @@ An independent check then found that scaling a trial to a whole segment multipli
 
 **Tests.** `UploadLeaseTest`, and `SlowStoreScenarioTest.leaseEndsUpWithANodeWhosePathIsSound`.
 
-**Cost.** While room is short, each other node uploads a quarter of a percent of the stream in vain. A holder keeps the lease while its streams together match one stream of another node: with four, its calls may be up to five times as slow.
+**Cost.** While room is short, each other node uploads a quarter of a percent of the stream in vain. A holder keeps the lease while its streams together match one stream of another node: with four, its calls may be up to five times as slow. `SlowUploaderTest` shows that, and is expected to fail.
