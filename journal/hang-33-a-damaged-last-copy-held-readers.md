@@ -18,3 +18,5 @@ An independent check of 3303f0c2 found the second form with real processes, and 
 
 **Damage in every copy** still held readers, as a further check showed: each node took its peers' claims for copies. Without a cold tier, a stride is now missing too once every peer that answers has said that it cannot
 read it. A peer that is merely slow says no such thing (`soIsOneThatComesToDamageInEveryCopy`, `damageIsNotMissingWhileSlowPeersHaveASoundCopy`).
+A wide hole took minutes to ask about, stride by stride, so one such answer stands for its whole run of damage (`wideHoleInEveryCopyHoldsNoReader`). A reader that is tied to one node
+may thus be told "missing" of a stride in that run which a peer has yet to supply.

@@ -49,6 +49,9 @@ public final class Retention {
     /** The majority's time is made of accounts of different ages, and so wavers by less than this. */
     private static final long TIME_JITTER_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Faults that strike reads at random pass each such test at most one time in four. */
+    private static final int READS_TO_CONVICT = 16;
+
     private static final int SIGHTINGS_PER_RETENTION = 16;
 
     private static final long NEVER = Long.MAX_VALUE;
@@ -266,7 +269,7 @@ public final class Retention {
         } else if (isSpoilt
                 && next <= mayGoEnd
                 && (policy.expireBySize() || next <= segments.expiry().end())) {
-            setSpoiltStartAside(next, resets);
+            setSpoiltStartAside(next, settled, resets);
         }
         segments.setLastCopyEnd(custody.heldEnd() < 0 ? custody.peersOldest() : -1);
         while (recycledNs.size() > MAX_HEAD_START_SEGMENTS
@@ -293,24 +296,36 @@ public final class Retention {
      * The peers have let this node's first segment go, and its own copy is damaged. As long as it claimed that segment, the stream
      * would start there, where nobody can read it. Their word is no proof, so the file is kept.
      */
-    private void setSpoiltStartAside(long next, int resets) {
+    private void setSpoiltStartAside(long next, long settled, int resets) {
         long segment = next - geometry.segmentBytes();
         Long damaged = segments.damaged().ceiling(segment);
         if (damaged == null || damaged >= next) {
             return;
         }
-        // A read error may pass, however often it comes. Only bytes that have been read can be known to be wrong.
-        if (!segments.read(damaged, stride, stride.capacity())) {
-            return;
-        }
-        if (!reader.verifies(damaged, stride, stride.capacity())) {
+        if (isRotten(damaged, settled - stride.capacity())) {
             LOG.warn("Setting the segment at position {} aside: it is damaged, and no peer has it", segment);
             segments.expiry().extendTo(next);
             segments.expiry().record();
             segments.setFirstAside(segment, resets);
-        } else if (reader.read(damaged, stride) > 0) {
+        } else if (isSoundOnDisk(damaged) && reader.read(damaged, stride) > 0) {
             segments.damaged().remove(damaged);
         }
+    }
+
+    /** A read may fail or come back garbled though the file is sound. Such a fault does not keep to one stride, time after time. */
+    private boolean isRotten(long suspect, long control) {
+        for (int i = 0; i < READS_TO_CONVICT; i++) {
+            if (!segments.read(suspect, stride, stride.capacity())
+                    || reader.verifies(suspect, stride, stride.capacity())
+                    || !isSoundOnDisk(control)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isSoundOnDisk(long position) {
+        return segments.read(position, stride, stride.capacity()) && reader.verifies(position, stride, stride.capacity());
     }
 
     /** Whether the node would keep the segment that ends at its log's start, were it there. */

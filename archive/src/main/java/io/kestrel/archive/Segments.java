@@ -223,7 +223,9 @@ public final class Segments implements Shelf {
 
     @Override
     public boolean isMissing(long stride) {
-        return damaged.contains(stride) && (stride < lastCopyEnd || damagedEverywhere.contains(stride));
+        // Asking the peers takes seconds a stride, so one answer stands for the whole run of damage.
+        StrideSet.Run run = damaged.runOf(stride);
+        return run != null && (stride < lastCopyEnd || damagedEverywhere.hasAnyIn(run.start(), run.end()));
     }
 
     /** Every peer that answers and claims that damaged stride has said that it cannot read it. */

@@ -39,6 +39,12 @@ public final class StrideSet implements Iterable<Long> {
         return runAt(stride) != null ? Long.valueOf(stride) : runs.higherKey(stride);
     }
 
+    /** Null if that stride is not in the set. */
+    synchronized Run runOf(long stride) {
+        Map.Entry<Long, Long> run = runAt(stride);
+        return run == null ? null : new Run(run.getKey(), run.getValue());
+    }
+
     /** The first run that starts after that position, or else the first of all; null if there is none. */
     public synchronized Run runAfter(long position) {
         Map.Entry<Long, Long> run = runs.higherEntry(position);

@@ -351,6 +351,22 @@ class MissingOrExpiredTest {
     }
 
     @Test
+    void wideHoleInEveryCopyHoldsNoReader() {
+        cluster = new Disaster(1, 3, false);
+        publish();
+        for (Site site : cluster.sites) {
+            site.kill();
+            LongStream.range(4, 20).forEach(index -> site.drive.folder().lose(Segments.name(index * SEGMENT)));
+        }
+        restartAllAsFounded();
+        long after = acknowledged.higherKey(22L * SEGMENT);
+
+        assertThat(read(From.position(acknowledged.higherKey(9L * SEGMENT)), feeds(0, 1, 2)).error)
+                .contains("missing or damaged");
+        assertThat(read(numberAt(after), feeds(0, 1, 2)).delivered).isEqualTo(acknowledged.tailMap(after));
+    }
+
+    @Test
     void damageIsNotMissingWhileSlowPeersHaveASoundCopy() {
         cluster = new Disaster(1, 3, false);
         publish();
@@ -381,6 +397,21 @@ class MissingOrExpiredTest {
         Site keeper = publishWithOneNodeThatKeepsAll();
         restart(keeper, 1000L * SEGMENT, expiresBySize);
         keeper.drive.failReads(0.5);
+
+        requireNothingIsLostToBadReads(keeper);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.5, 1})
+    void norDoReadsThatComeBackGarbled(double share) {
+        Site keeper = publishWithOneNodeThatKeepsAll();
+        restart(keeper, 1000L * SEGMENT, true);
+        keeper.drive.garbleReads(share);
+
+        requireNothingIsLostToBadReads(keeper);
+    }
+
+    private void requireNothingIsLostToBadReads(Site keeper) {
         for (int i = 0; i < 10; i++) {
             Reader reader = cluster.new Reader(cluster.outside, From.START, feeds(2));
             cluster.world.runFor(SECOND);
@@ -388,6 +419,7 @@ class MissingOrExpiredTest {
         }
 
         keeper.drive.failReads(0);
+        keeper.drive.garbleReads(0);
         cluster.world.runFor(3 * SECOND);
 
         assertThat(read(From.START, feeds(0, 1, 2)).delivered).isEqualTo(acknowledged);

@@ -22,9 +22,6 @@ final class ForeignLoss {
     private static final long QUIET_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long LIFETIME_NS = TimeUnit.SECONDS.toNanos(30);
 
-    /** Of the last few spans that were lossy. One alone is too short to tell heavy loss from an overrun. */
-    private double meanShare;
-
     private double share;
     private long toleratedUntilNs = Long.MIN_VALUE;
 
@@ -52,14 +49,13 @@ final class ForeignLoss {
             runStartNs = nowNs;
             spans = 0;
         }
-        meanShare += (lostShare - meanShare) / SPANS;
         lastNs = nowNs;
-        overrunUntilNs = meanShare < MAX_SHARE ? overrunUntilNs : nowNs + OVERRUN_NS;
+        overrunUntilNs = lostShare < MAX_SHARE ? overrunUntilNs : nowNs + OVERRUN_NS;
         topBytesPerNs = nowNs >= overrunUntilNs ? Math.max(topBytesPerNs, bytesPerNs) : 0;
         if (CUT_FACTOR * bytesPerNs > topBytesPerNs || nowNs - runStartNs < REPAIRED_NS || ++spans < SPANS) {
             return false;
         }
-        share = meanShare;
+        share = lostShare;
         toleratedUntilNs = nowNs + LIFETIME_NS;
         topBytesPerNs = 0;
         return true;

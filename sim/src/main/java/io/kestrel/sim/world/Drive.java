@@ -26,6 +26,7 @@ public final class Drive {
     double syncFailures;
     double otherFailures;
     double readFailures;
+    double garbledReads;
 
     private final List<Watcher> watchers = new ArrayList<>();
     private Drive device = this;
@@ -138,6 +139,11 @@ public final class Drive {
     /** That share of the reads fails, and nothing else does. */
     public void failReads(double share) {
         readFailures = share;
+    }
+
+    /** That share of the reads comes back with a flipped bit, though the file is sound. */
+    public void garbleReads(double share) {
+        garbledReads = share;
     }
 
     /** Runs the crash just before or just after the effect of a coming call. A null crash disarms. */

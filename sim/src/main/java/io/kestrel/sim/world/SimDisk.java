@@ -163,6 +163,9 @@ final class SimDisk implements Disk {
             }
             takeTime(0, drive.readSlownessNs, bytes);
             stepUnlocked();
+            if (bytes > 0 && drive.world.chance(drive.garbledReads)) {
+                into.putByte(at + bytes / 2, (byte) (into.getByte(at + bytes / 2) ^ 1));
+            }
             return bytes;
         }
 
