@@ -33,7 +33,9 @@ publishers on a link that really was full, so it is the longest.
 The bound is now also four times that variation (`soDoThoseFarFromSuchALeader`). Publishers that really fill the link keep 98% of their rate, as before (`FullLinkTest.theyKeepItHoweverFewOrFarTheLeadersReadersAre`).
 Distant readers whose own path jitters as well gain nothing from this.
 
-**Heavy loss.** At two datagrams in five, each reader's window sat at its least, which [`PathLoss`](loss-and-congestion.md#cuts-that-do-not-lessen-the-loss) mends. One short span could also pass for a crowd's overrun, and put the node's trial
-off for 5 s, so `ForeignLoss` now goes by the mean of a few. `orEvenTwoInFive` holds on twelve seeds of twelve.
+**Heavy loss.** At two datagrams in five, each reader's window sat at its least, which [`PathLoss`](loss-and-congestion.md#cuts-that-do-not-lessen-the-loss) mends. The node also overstated the loss, as repairs that went out of turn did not count as sent, and took a half for
+a crowd's overrun. That limit is now 0.6. `orEvenTwoInFive` holds on 14 seeds of 16, against 4 with the old controller of the link.
 
-**Open.** At one in two, readers get about two thirds of a stream of 1 MB/s (`orEveryOtherOne`). Each byte then needs one of repair, which is all that a reader earns, and that limit guards against a reader that only ever asks again.
+That costs something: a crowd that no follower can serve overflows its links 15% more often, and gets 2% less. A limit of 0.65 held on all 16, for 29% more overflow. So did going by the mean of a few spans, but that let the crowd overflow 2.4 times as often.
+
+**Open.** At one in two, readers get about two thirds of a stream of 1 MB/s (`orEveryOtherOne`). Each byte then needs one of repair, which is all that a reader earns, and that limit guards against a reader that only ever asks again. At two in five, one unlucky span can still put the trial off until the rate is too low to be cut to a third.

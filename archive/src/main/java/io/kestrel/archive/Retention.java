@@ -325,7 +325,8 @@ public final class Retention {
     }
 
     private boolean isSoundOnDisk(long position) {
-        return segments.read(position, stride, stride.capacity()) && reader.verifies(position, stride, stride.capacity());
+        return segments.read(position, stride, stride.capacity())
+                && reader.verifies(position, stride, stride.capacity());
     }
 
     /** Whether the node would keep the segment that ends at its log's start, were it there. */

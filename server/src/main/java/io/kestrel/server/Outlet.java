@@ -157,7 +157,10 @@ final class Outlet implements Outflow.Source {
                 outflow.onGaps(feed.wire, Integer.MAX_VALUE);
                 // At once, unless the link is short of room: with thousands of readers, its turn may be a long way off.
                 if (!takesLink || !feed.link.isNarrow()) {
-                    repair(REPAIR_TURN_BYTES);
+                    int bytes = repair(REPAIR_TURN_BYTES);
+                    if (takesLink) {
+                        feed.link.onRepairedOutOfTurn(bytes);
+                    }
                 }
             }
         }

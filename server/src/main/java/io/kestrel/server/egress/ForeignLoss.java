@@ -3,11 +3,13 @@ package io.kestrel.server.egress;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The share of datagrams that is lost however few are sent. A link that drops under half of them for want of room drops none at
+ * The share of datagrams that is lost however few are sent. A link that drops under two thirds of them for want of room drops none at
  * a third of that rate. So loss that is still there by then is not this node's doing, and is tolerated for a while.
  */
 final class ForeignLoss {
-    private static final double MAX_SHARE = 1.0 / 2;
+    /** Short of the two thirds that the argument allows, as a crowd's late repairs look like heavy loss. */
+    private static final double MAX_SHARE = 0.6;
+
     private static final int CUT_FACTOR = 3;
     private static final double MARGIN = 1.5;
     /** What was lost before a cut is still being repaired for a while after it. */

@@ -158,6 +158,11 @@ public final class LinkScheduler {
         readers.onLost(path, bytes, nowNs);
     }
 
+    /** That much has gone to a reader without being paced. Losses are a share of all that was sent, paced or not. */
+    public synchronized void onRepairedOutOfTurn(int bytes) {
+        readers.onUnpaced(bytes);
+    }
+
     /** How fast the committed stream is growing. A link that carries one copy in is taken to carry one out. */
     public synchronized void onStreamRate(double bytesPerNs) {
         rate.onStreamRate(bytesPerNs);

@@ -79,6 +79,10 @@ public final class ReaderDelay {
         record(path, true, nowNs);
     }
 
+    void onUnpaced(int bytes) {
+        spanBytes += bytes;
+    }
+
     long latestQueueNs() {
         return latestQueueNs;
     }
