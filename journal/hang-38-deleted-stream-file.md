@@ -12,3 +12,4 @@
 
 **Cost.** A thread for each of the two files, which looks at the folder five times a second. After a sweep, a reader waits up to 10 ms for a writer that is paused, each time that it tries to attach; and
 clients of earlier builds still use UDP.
+An earlier build cannot start where a node was killed after a sweep, until the socket with the stream's name is removed.

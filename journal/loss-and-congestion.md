@@ -64,3 +64,5 @@ standard deviations are tolerated for 256 rounds (`PathLoss`). The test is `Loss
 | **undo after a third** | 10 to 93 | 14, 9, 7 |
 
 **Cost.** The last column. Flows that share a full link may also take each other's overflow for the path's.
+The link's scheduler does not guard against that while the node also has a reader on a clear path. Behind one link of 50 Mbit/s, an independent check then saw 31, 47 and 19% of datagrams dropped,
+against 15, 43 and 14% on 3303f0c2, in single runs on a busy host.
