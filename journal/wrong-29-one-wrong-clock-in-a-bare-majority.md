@@ -9,7 +9,7 @@
 **Fix.** While a known clock is later, stamps go on from the log's last at the pace of the monotonic clock. That stamp was within a second of a majority's clocks, so no new one is further ahead of them. A vote that is read
 after a pause of over a second is dropped, and asked for again.
 
-A follower also notes when it first saw the last stamp, so a quiet spell before the election counts too.
+A follower also notes when it first saw the last stamp, so a quiet spell before the election counts too. An independent check then found the tolerance taken off twice, so that stamps fell 2 s further behind each time the slow node led. They now keep the log's pace.
 
 **What is left.** If the new leader was restarted after the last stamp, the stamps trail by that stamp's age at the restart. No monotonic clock spans that time. A slow clock with a right one looks the same as a right one with a fast one, and the log
 rules out only what is before its last stamp.

@@ -74,6 +74,22 @@ class WrongClockTest {
     }
 
     @Test
+    void stampsFallNoFurtherBehindEachTimeTheSlowNodeLeads() {
+        int slow = (first + 1) % Rig.NODES;
+        int right = (first + 2) % Rig.NODES;
+        rig.hosts.get(slow).jumpWallClock(-HOUR_NS);
+        sender.publish(1);
+        rig.programs[first].kill();
+
+        for (int round = 0; round < 10; round++) {
+            assertThat(errorOfNextStampNs()).isGreaterThan(-3 * SECOND);
+            rig.programs[right].pause();
+            rig.world.runFor(3 * SECOND);
+            rig.programs[right].resume();
+        }
+    }
+
+    @Test
     void fastClockDoesNotCarryTheStampsAheadFromOneElectionToTheNext() {
         int fast = (first + 1) % Rig.NODES;
         int right = (first + 2) % Rig.NODES;

@@ -30,6 +30,8 @@ public final class MajorityClock implements EpochNanoClock {
     private final long[] sorted;
     private long majorityOffset;
     private long latestOffset;
+    /** Of the earliest stamp. The tolerance is not taken off the log's pace again, or each slow leader would trail further. */
+    private long earliestOffset;
     /** The least that the majority's offset can have been when the log's stamps were made. */
     private long stampedOffset;
 
@@ -84,6 +86,8 @@ public final class MajorityClock implements EpochNanoClock {
         onStamp(lastStampNs);
         stampedOffset = Math.max(stampedOffset, lastStampNs - TOLERANCE_NS - seenAtNs);
         majorityOffset = Math.max(median, Math.min(stampedOffset, latestOffset));
+        earliestOffset =
+                Math.max(median - TOLERANCE_NS, Math.min(stampedOffset + TOLERANCE_NS, latestOffset - TOLERANCE_NS));
         return offsets[id] - median;
     }
 
@@ -96,7 +100,7 @@ public final class MajorityClock implements EpochNanoClock {
     @Override
     public long nanoTime() {
         long ownNs = own.nanoTime();
-        long majorityNs = monotonic.nanoTime() + majorityOffset;
-        return Math.max(majorityNs - TOLERANCE_NS, Math.min(majorityNs + TOLERANCE_NS, ownNs));
+        long nowNs = monotonic.nanoTime();
+        return Math.max(nowNs + earliestOffset, Math.min(nowNs + majorityOffset + TOLERANCE_NS, ownNs));
     }
 }
