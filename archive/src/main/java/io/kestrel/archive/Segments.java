@@ -216,7 +216,9 @@ public final class Segments implements Shelf {
 
     @Override
     public boolean isMissing(long stride) {
-        return damaged.contains(stride) && (stride < lastCopyEnd || damagedEverywhere.contains(stride));
+        // Asking the peers takes seconds a stride, so one answer stands for the whole run of damage.
+        StrideSet.Run run = damaged.runOf(stride);
+        return run != null && (stride < lastCopyEnd || damagedEverywhere.hasAnyIn(run.start(), run.end()));
     }
 
     /** Every peer that answers and claims that damaged stride has said that it cannot read it. */
@@ -334,7 +336,7 @@ public final class Segments implements Shelf {
 
     /** A file to be filled with the segment before the log's start, or null if the disk has no space for one. */
     public Disk.File createEarlier() {
-        return disk.freeBytes() < geometry.segmentBytes() ? null : disk.create(EARLIER, geometry.segmentBytes());
+        return disk.canCreate(geometry.segmentBytes()) ? disk.create(EARLIER, geometry.segmentBytes()) : null;
     }
 
     public void dropEarlier() {
@@ -364,7 +366,7 @@ public final class Segments implements Shelf {
         }
         noteGivenUp(segment, files.isEmpty() ? oldest : Math.max(oldest, files.last()));
         // The start moves before the older files do, so that a crash leaves no log with holes in it. That takes a note.
-        boolean hasRoomForNote = disk.freeBytes() >= 2L * disk.blockBytes();
+        boolean hasRoomForNote = disk.canCreate(2L * disk.blockBytes());
         setAside(files.tailSet(hasRoomForNote ? segment : 0, true));
         if (!files.isEmpty()) {
             disk.create(SETTING_ASIDE, disk.blockBytes()).close();
@@ -419,9 +421,7 @@ public final class Segments implements Shelf {
 
     /** Whether the segment has a file, which may just have been recycled for it, or the disk has the space for one. */
     synchronized boolean hasRoomFor(long segment) {
-        return (exists(segment) && isOnDisk(segment))
-                || recycleAs(segment)
-                || disk.freeBytes() >= geometry.segmentBytes();
+        return (exists(segment) && isOnDisk(segment)) || recycleAs(segment) || disk.canCreate(geometry.segmentBytes());
     }
 
     /** As {@link #openOrCreate}, but null if the disk is full. */
@@ -433,7 +433,7 @@ public final class Segments implements Shelf {
             return openOrCreate(segment);
         } catch (UncheckedIOException e) {
             // Something else may have taken the space, and a file takes a little more than its length.
-            if (disk.freeBytes() < geometry.segmentBytes() + geometry.segmentBytes() / 8 && !isOnDisk(segment)) {
+            if (!disk.canCreate(geometry.segmentBytes() + geometry.segmentBytes() / 8) && !isOnDisk(segment)) {
                 return null;
             }
             throw e;

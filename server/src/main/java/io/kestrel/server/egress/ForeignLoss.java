@@ -3,11 +3,13 @@ package io.kestrel.server.egress;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The share of datagrams that is lost however few are sent. A link that drops under half of them for want of room drops none at
+ * The share of datagrams that is lost however few are sent. A link that drops under two thirds of them for want of room drops none at
  * a third of that rate. So loss that is still there by then is not this node's doing, and is tolerated for a while.
  */
 final class ForeignLoss {
-    private static final double MAX_SHARE = 1.0 / 2;
+    /** Short of the two thirds that the argument allows, as a crowd's late repairs look like heavy loss. */
+    private static final double MAX_SHARE = 0.6;
+
     private static final int CUT_FACTOR = 3;
     private static final double MARGIN = 1.5;
     /** What was lost before a cut is still being repaired for a while after it. */
@@ -21,9 +23,6 @@ final class ForeignLoss {
 
     private static final long QUIET_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long LIFETIME_NS = TimeUnit.SECONDS.toNanos(30);
-
-    /** Of the last few spans that were lossy. One alone is too short to tell heavy loss from an overrun. */
-    private double meanShare;
 
     private double share;
     private long toleratedUntilNs = Long.MIN_VALUE;
@@ -52,14 +51,13 @@ final class ForeignLoss {
             runStartNs = nowNs;
             spans = 0;
         }
-        meanShare += (lostShare - meanShare) / SPANS;
         lastNs = nowNs;
-        overrunUntilNs = meanShare < MAX_SHARE ? overrunUntilNs : nowNs + OVERRUN_NS;
+        overrunUntilNs = lostShare < MAX_SHARE ? overrunUntilNs : nowNs + OVERRUN_NS;
         topBytesPerNs = nowNs >= overrunUntilNs ? Math.max(topBytesPerNs, bytesPerNs) : 0;
         if (CUT_FACTOR * bytesPerNs > topBytesPerNs || nowNs - runStartNs < REPAIRED_NS || ++spans < SPANS) {
             return false;
         }
-        share = meanShare;
+        share = lostShare;
         toleratedUntilNs = nowNs + LIFETIME_NS;
         topBytesPerNs = 0;
         return true;

@@ -26,7 +26,9 @@ public final class Drive {
     double syncFailures;
     double otherFailures;
     double readFailures;
+    double garbledReads;
     boolean failsLists;
+    boolean lacksInodes;
 
     private final List<Watcher> watchers = new ArrayList<>();
     private Drive device = this;
@@ -136,6 +138,11 @@ public final class Drive {
         otherFailures = others;
     }
 
+    /** From now on other files take every inode that is or comes free. */
+    public void takeInodes() {
+        lacksInodes = true;
+    }
+
     /** From now on its folder cannot be listed, and nothing else fails. */
     public void failLists() {
         failsLists = true;
@@ -144,6 +151,11 @@ public final class Drive {
     /** That share of the reads fails, and nothing else does. */
     public void failReads(double share) {
         readFailures = share;
+    }
+
+    /** That share of the reads comes back with a flipped bit, though the file is sound. */
+    public void garbleReads(double share) {
+        garbledReads = share;
     }
 
     /** Runs the crash just before or just after the effect of a coming call. A null crash disarms. */
