@@ -104,7 +104,14 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-26: an S3 server that came back empty was taken for the store](loss-26-an-empty-bucket-was-adopted.md)
 - [loss-27: a sector that every disk tore at a power loss took acknowledged messages with it](loss-27-torn-sector.md)
 - [loss-28: under expire_by_size, a passing read error deleted sound segments](loss-28-a-passing-read-error-expired-sound-segments.md)
-- [loss-29: rot in the cold tier is not noticed while a node could mend it](loss-29-cold-rot-is-not-noticed.md)
+- [loss-29: rot in the cold tier was not noticed while a node could mend it](loss-29-cold-rot-is-not-noticed.md)
+- [loss-31: what has left the disks is one copy](loss-31-the-cold-tier-is-one-copy.md)
+- [loss-35: a bit that flips in a node's heap is believed](loss-35-a-flipped-bit-in-the-heap.md)
+- [loss-36: two holes in accepting a loss](loss-36-two-holes-that-the-model-found.md)
+- [loss-37: `--accept-loss` gave up a running node of a later history](loss-37-a-running-survivor-was-given-up.md)
+- [loss-38 and hang-56: old copies that had held an election outranked the current disks](loss-38-old-copies-outranked-current-disks.md)
+- [loss-45: a restore took a store that was given up, and then hid the present one](loss-45-a-given-up-store-was-taken-for-a-restore.md)
+- [loss-46: first files that were put back from a backup were recycled](loss-46-first-files-that-were-put-back-were-recycled.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -140,8 +147,13 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-32: `verify`, `doctor`, `status` and SoupBinTCP logins misled in small ways](wrong-32-tools-misled-in-small-ways.md)
 - [wrong-33: a cut-off follower and the wait for the cold tier raised no alert](wrong-33-trouble-raised-no-alert.md)
 - [wrong-34: a reader with the nodes' key was told that the cold tier had lost the stream](wrong-34-nodes-key-could-not-read-the-cold-tier.md)
-- [wrong-35: a segment that was changed under its checksums is served](wrong-35-forged-segment-is-served.md)
+- [wrong-35: a segment that was changed under its checksums was served](wrong-35-forged-segment-is-served.md)
+- [wrong-36: a leader that had been replaced turned clients down from its stale table](wrong-36-a-cut-off-leader-said-no.md)
+- [wrong-37: a SoupBinTCP login that had been rejected fenced the live publisher afterwards](wrong-37-a-rejected-login-fenced-later.md)
 - [wrong-38: a reader was told "missing" of what a slow node kept](wrong-38-missing-though-a-slow-node-had-it.md)
+- [wrong-39: damage where no seal was yet was reported, and not mended](wrong-39-damage-in-a-blank-seal.md)
+- [wrong-40: a SoupBinTCP login that the network had held back fenced its client's later session](wrong-40-a-late-login-fenced-its-own-client.md)
+- [wrong-45: expired segments were uploaded again, and left a gap](wrong-45-expired-segments-were-uploaded-again.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -156,6 +168,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [crash-12: `--accept-loss` could not start on a full disk that was a little behind the cold tier](crash-12-accept-loss-on-a-full-disk.md)
 - [crash-13: a backlog of deletions starved recycling](crash-13-expiry-starved-recycling.md)
 - [crash-14: the `expire_by_size` remedy stranded the old leader](crash-14-remedy-stranded-the-old-leader.md)
+- [crash-15: a store that was full at the upgrade never had room again](crash-15-a-store-that-was-full-at-the-upgrade.md)
+- [crash-17: a disk that was full in another way stopped its node](crash-17-full-in-other-ways.md)
+- [crash-25: the store's object `history` had no checksum](crash-25-the-stores-history-had-no-checksum.md)
 - [access-1: replayed datagrams between nodes were believed](access-1-replayed-datagrams.md)
 - [access-2: one publish key ran leader after leader out of heap](access-2-client-ids-filled-the-heap.md)
 - [access-3: a publisher over shared memory could stop a node, or rewrite its stream](access-3-publishers-could-write-shared-memory.md)
@@ -203,4 +218,14 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-36: with jumbo frames, a path that lost full datagrams kept its leader and its readers](hang-36-repairs-trickled-under-jumbo-frames.md)
 - [hang-37: a thread that waited in a Subscription could not be interrupted](hang-37-subscription-ignored-interrupts.md)
 - [hang-38: after a cleaner had emptied the shared-memory folder, no new subscriber got shared memory](hang-38-deleted-stream-file.md)
+- [hang-39: a twin that was catching up kept another's old number from being looked up](hang-39-twins-shared-one-look-up.md)
+- [hang-40: the example in Publisher's Javadoc spun for ever once it was fenced](hang-40-an-example-spun-once-fenced.md)
+- [hang-41: a full leader stayed, though a majority had room](hang-41-a-full-leader-stayed.md)
+- [hang-42: a node that heard no peer kept the upload lease](hang-42-a-deaf-node-kept-the-upload-lease.md)
+- [hang-43: `sub --to TIME` never ended for a distant client on a quiet stream](hang-43-to-time-never-ended-far-away.md)
+- [hang-45: a catch-up never ends on a disk that is no faster than the stream](hang-45-a-disk-slower-than-the-stream.md)
+- [hang-46: a torn block of seals ended sealing and expiry for good](hang-46-a-torn-block-of-seals.md)
+- [hang-47: a relay that has seen a loss accepted does not follow a cluster that is formatted again (open)](hang-47-a-relay-kept-a-later-history.md)
+- [hang-65: one claim from a fast clock made every later store unusable](hang-65-a-claim-from-a-fast-clock.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half (open)](slow-1-readers-raise-the-p99.md)
+- [slow-3: on a saturated disk, publishers wait for seconds while a node catches up (open)](slow-3-a-catch-up-on-a-saturated-disk.md)

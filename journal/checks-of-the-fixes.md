@@ -20,8 +20,14 @@ Independent checks found 63 bugs in 9013643, about 20 more while those were bein
 | `ops/drill`, and 7 of the audit's 25 scenarios | 9a81a5e5 | Passed |
 | The 168 cases, on a crowded host | 2d7960ea | 165 held. One showed hang-3 again, by way of hang-8's fix, which was mended. The same two as before could not run |
 | 100,000 new simulator seeds, from 930000001 | 3303f0c2 | None broke a rule of safety. Four made no progress: hang-32 and hang-33 |
+| Clients' records: 2.0 million messages under 109 faults, and 1.5 million under 102 | 3303f0c2 | Nothing was lost, moved or doubled. The same checks made 19 finds in other ways |
+| Clients' records under 207 faults, 48 of them total power cuts: 4.0 million acknowledgments, on 3 and 5 nodes | 233523fd | Nothing was lost, moved, doubled or reordered. Wrong clocks, keys, S3 and accepted losses were not among the faults. The same checks made 14 finds in other ways |
+| 90 procedures of the runbook under load, with upgrades from the three earlier builds; `ops/drill`; `verification/audit/run` | 233523fd | Passed; one of the audit's 62 rules was skipped |
+| Independent checks that tried to break the fixes since 3303f0c2 | various | 34 finds, about a dozen of them caused by a fix. Those that were not mended are known issues |
+| `verification/model/run --full`, and the new model of accepting a loss | about 1a284ed2 | 71 and 13 configurations gave the expected result. The new model found loss-36 |
+| 24,000 new simulator seeds, from 940000001 | f6c839c2 | In 940013367 a live subscriber was told that it fell behind at a message 14 ms old, after three restarts of every node and a handover. It is not traced. The rest passed |
 
-The model has five new rules for standing, and fails without each. It now has the wait for the cold tier's comparison too, but not `--trust-disk` or `--accept-loss`.
+The model has five new rules for standing, and fails without each. It now has the wait for the cold tier's comparison too, but not `--trust-disk`. `--accept-loss` has a model of its own, without a cold tier or old copies.
 
 Several simulated tests of throughput and latency pass on their own seed but not on every other, as they did at 9013643. Most were given margin by changes to flow control. What is left, on other seeds:
 `CrowdedFollowerTest` fails 2 times in 32, `SlowStoreScenarioTest` 1 in 56 and `IdleLinkTest` 1 in 100; at 20dc3a8, `FullLinkTest` about one case in 16, `CrowdTest` up to 3 in 50, and `BusyDiskScenarioTest` 1 in 30. Any change that moves the random draws may meet them.
@@ -55,6 +61,17 @@ The later fixes, against 20dc3a8 in the same way. The peak was measured at a4681
 
 Each build had one noisy run at peak. Recovery after a fail-over may take 100 ms longer; otherwise the ranges overlap.
 
+f6c839c2 against 9013643, in the same way:
+
+| | 9013643 | f6c839c2 |
+|---|---|---|
+| p50 at peak | 1.52, 1.36, 1.15 | 1.74, 2.51, 19.6 |
+| p99 at peak | 102, 4.0, 2.3 | 3.8, 1,732, 5,239 |
+| the gap when the leader is killed | 42, 47, 40 | 44, 41, 45 |
+| the longest wait of a message then | 179, 146, 291 | 151, 166, 347 |
+
+The fail-over is as before. The peak is worse, and a build without [the copy of the log's last block](loss-27-torn-sector.md) showed that to be the cause: its p50 was 1.24 to 1.66 in seven runs, against 1.49 to 3.29 with the copy.
+
 ## Availability
 
 - With a cold tier, a third of each disk is kept free, and an outage of the store stops publishers once that is used. Before, nearly the whole disk could be recycled unseen.
@@ -69,9 +86,15 @@ Each build had one noisy run at peak. Recovery after a fail-over may take 100 ms
 - After 15 s without a majority, readers over UDP leave the relays. Getting in at a relay takes two more round trips.
 - SoupBinTCP carries about 100 KB in a round trip. A key for over 256 client IDs can fill only seven eighths of the table. A `max_sessions` above about 12,000 needs a larger heap.
 - Under lasting jitter, readers get little for half a second in every 30.
+- Each node reads each stored object before it recycles the segment, so the store carries five times the compressed stream, where it carried two.
+- After a total power loss, an upgrade or a restore, the store is not written for about 3.5 s. After a step of the clocks, messages are kept up to one retention longer.
+- An opening, and a denial, take a round trip to the followers; a SoupBinTCP publisher's login takes 100 ms longer. Full links overflow more often: 14% of datagrams against 6%, with shallow queues.
 
 ## Formats
 
 The wire version is 6, so [an upgrade](../docs/runbook.md#upgrade) stops the cluster, and there is no way back. Folders, stores and keys of 9013643 and 20dc3a8 still open. Datagrams between nodes are 16 bytes longer, a fence is 48 bytes, a checkpoint has a date and each client's time, the log has a record for twins,
 and the store and the data folder have a few more small files. A retry of an expired number, and an unsent message whose number the caller chose, are now *unknown*.
 A SoupBinTCP publisher's Login Accepted now gives a name to resume with, and not its client ID. The Java client has `Kestrel.resume` and `Gateway.resumeCode` for the same.
+
+Since 3303f0c2, with the same wire version: the data folder has the files `tail`, `last-seals`, `given-up` and `clock`; markers carry a keyed code; the store has `roll-call`, and its `history` is 88 bytes, not 40; `Report` has one more byte,
+and an opening uses four that were spare. Two options were needed: `node --from-backup` and `claim-store --after`.

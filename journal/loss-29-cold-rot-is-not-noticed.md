@@ -30,5 +30,7 @@ The store's own checksum was not used: S3 reports the one from the upload, and a
 
 **Tests.** `ColdRotTest`, `OffloadScenarioTest.majorityWithSlowPaths...` and `uploadsGoOnWhile...`, and `StoreIdentityTest.objectThatRotsWhileTheNodesHaveItsSegmentIsUploadedAgain`.
 
+An independent check found that a store which hangs counts as one that is too slow, so the reading is waived for a minute after it returns (`ColdRotTest.soItIsAfterTheStoreHasHung`, expected to fail). No fix has been tried for that.
+
 **Cost.** Once its disk is two thirds full, every node downloads the whole compressed stream once. With three nodes the store carries five times that stream where it carried two. A store that cannot do so falls behind until an exception applies.
 Files that were set aside go only as fast as one stream downloads. Every node, and not only the lease's holder, may now hold `cold_streams` buffers of a segment's size. A node whose own copy is damaged in the same stride, and has no peer with a sound one, recycles nothing more until the object is restored.

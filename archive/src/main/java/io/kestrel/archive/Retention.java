@@ -440,10 +440,8 @@ public final class Retention {
         long asideBytes = segments.aside().bytesBefore(segments.oldest());
         long replacedBytes = segments.aside().bytesBefore(NEVER) - asideBytes;
         // One segment's worth stays free for the small files. If they have eaten into that, the log must shrink.
-        // Without inodes, the log keeps the files that it has.
-        long freeBytes =
-                Math.min(segments.disk().freeBytes(), segments.disk().canCreate(0) ? Long.MAX_VALUE : bytes(1));
-        long reachable = Math.max(0, segments.fileBytes() + replacedBytes + freeBytes - bytes(1));
+        long reachable = Math.max(
+                0, segments.fileBytes() + replacedBytes + segments.disk().freeBytes() - bytes(1));
         usableBytes = policy.expireBySize() ? reachable : Math.clamp(policy.budgetBytes() - asideBytes, 0, reachable);
         diskBytes = geometry.segmentStart(reachable + asideBytes);
         graceBytes = Math.min(graceBytes, filesEnd(durable) - segments.oldest());

@@ -105,6 +105,24 @@ class ColdRotTest {
                 .isNull();
     }
 
+    @KnownIssue("loss-29")
+    @Test
+    void soItIsAfterTheStoreHasHung() {
+        publish(400);
+        cluster.world.runFor(6 * SECOND);
+        cluster.bucket.trouble(_ -> true, 0, 3600 * SECOND);
+        writer.send(300, 300);
+        cluster.world.runFor(15 * SECOND);
+        rotFrom(0);
+
+        cluster.bucket.heal();
+        cluster.bucket.answerSlowCalls();
+        cluster.world.runFor(5 * SECOND);
+        publish(2000);
+
+        requireWholeStream();
+    }
+
     @KnownIssue("loss-31")
     @Test
     void whatHasLeftEveryDiskOutlivesRotInTheStore() {

@@ -6,6 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class InodesTest {
+    @Test
+    void idleClusterGivesUpNothing() {
+        Disaster cluster = new Disaster(1, 3, true);
+        cluster.writer(1).publish(500);
+        cluster.world.runFor(SECOND);
+
+        cluster.sites.forEach(site -> site.drive.takeInodes());
+        cluster.world.runFor(10 * SECOND);
+
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() == 0);
+    }
+
     /** The log turns over once, which is within one file of seals. */
     @Test
     void clusterWithAColdTierGoesOnInTheFilesThatItHas() {
