@@ -23,8 +23,10 @@ Independent checks found 63 bugs in 9013643, about 20 more while those were bein
 | Clients' records: 2.0 million messages under 109 faults, and 1.5 million under 102 | 3303f0c2 | Nothing was lost, moved or doubled. The same checks made 19 finds in other ways |
 | Clients' records under 207 faults, 48 of them total power cuts: 4.0 million acknowledgments, on 3 and 5 nodes | 233523fd | Nothing was lost, moved, doubled or reordered. Wrong clocks, keys, S3 and accepted losses were not among the faults. The same checks made 14 finds in other ways |
 | 90 procedures of the runbook under load, with upgrades from the three earlier builds; `ops/drill`; `verification/audit/run` | 233523fd | Passed; one of the audit's 62 rules was skipped |
-| Independent checks that tried to break the fixes since 3303f0c2 | various | 34 finds, about a dozen of them caused by a fix. Those that were not mended are known issues |
+| Independent checks that tried to break the fixes since 3303f0c2 | various | 35 finds, 12 of them caused by a fix. Those that were not mended are known issues |
 | `verification/model/run --full`, and the new model of accepting a loss | about 1a284ed2 | 71 and 13 configurations gave the expected result. The new model found loss-36 |
+| Clients' records under 36 faults, 500,000 acknowledgments | f6c839c2 | No rule was broken |
+| The 168 cases, on a crowded host | f6c839c2 | 166 held, and two could not run |
 | 24,000 new simulator seeds, from 940000001 | f6c839c2 | In 940013367 a live subscriber was told that it fell behind at a message 14 ms old, after three restarts of every node and a handover. It is not traced. The rest passed |
 
 The model has five new rules for standing, and fails without each. It now has the wait for the cold tier's comparison too, but not `--trust-disk`. `--accept-loss` has a model of its own, without a cold tier or old copies.

@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InodesTest {
@@ -10,12 +11,13 @@ class InodesTest {
     void idleClusterGivesUpNothing() {
         Disaster cluster = new Disaster(1, 3, true);
         cluster.writer(1).publish(500);
-        cluster.world.runFor(SECOND);
+        cluster.world.runFor(10 * SECOND);
+        List<Long> starts = starts(cluster);
 
         cluster.sites.forEach(site -> site.drive.takeInodes());
         cluster.world.runFor(10 * SECOND);
 
-        assertThat(cluster.sites).allMatch(site -> site.state().oldest() == 0);
+        assertThat(starts(cluster)).isEqualTo(starts);
     }
 
     /** The log turns over once, which is within one file of seals. */
@@ -30,5 +32,9 @@ class InodesTest {
 
         assertThat(writer.publish(1200).acknowledged).hasSize(4200);
         assertThat(cluster.sites).allMatch(Disaster.Site::runs);
+    }
+
+    private static List<Long> starts(Disaster cluster) {
+        return cluster.sites.stream().map(site -> site.state().oldest()).toList();
     }
 }

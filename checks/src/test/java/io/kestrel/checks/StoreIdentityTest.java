@@ -338,6 +338,9 @@ class StoreIdentityTest {
         drill.bucket.heal();
         runBeside(drill, 20);
 
+        assertThat(drill.hasLeader())
+                .as("one that was told off accepts no loss")
+                .isEqualTo(afterSeconds == 0);
         assertThat(withoutRollCall()).isEqualTo(before);
     }
 
