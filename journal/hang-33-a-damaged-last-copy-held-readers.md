@@ -16,7 +16,12 @@ Any other damaged stride that no answering peer has is called *missing*, as a ho
 
 An independent check of 3303f0c2 found the second form with real processes, and with seed 914009316.
 
-**Damage in every copy** still held readers, as a further check showed: each node took its peers' claims for copies. Without a cold tier, a stride is now missing too once every peer that answers has said that it cannot
+**Damage in every copy** still held readers, as a further check showed: each node took its peers' claims for copies. A stride is now missing too once every peer that answers has said that it cannot
 read it. A peer that is merely slow says no such thing (`soIsOneThatComesToDamageInEveryCopy`, `damageIsNotMissingWhileSlowPeersHaveASoundCopy`).
 A wide hole took minutes to ask about, stride by stride, so one such answer stands for its whole run of damage (`wideHoleInEveryCopyHoldsNoReader`). A reader that is tied to one node
 may thus be told "missing" of a stride in that run which a peer has yet to supply.
+
+**With a cold tier** readers are told too, whether the store's copy is gone, rotten or not yet made (`soItIsWithAColdTier...`, `soItIsIfTheDamageCameBeforeTheUpload`).
+
+**Still open.** Uploads do not go past a segment that is damaged on every node before it is uploaded. So the disks fill, and publishers are refused as `FULL`. The simulator shows it, in
+`uploadsGoOnPastDamageInEveryCopy`, which is expected to fail; it has not been tried with real processes, and no fix has been tried.

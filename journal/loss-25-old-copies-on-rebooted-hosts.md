@@ -14,4 +14,8 @@ The flag cannot be taken as the word that the folders are old: it must change no
 So that word is now an option of its own, `--from-backup`, which the runbook prescribes for every backup. It marks the disk as lost, just as its witness would have without a reboot, and the mark outlasts restarts. A disk that its witness bears out is left alone.
 `RestoreTest.backupsOnAMajorityUseNoLostPositionAgain` shows it. The cost is one option; if it is left in on a majority, the next power loss needs `--accept-loss`.
 
-**Test.** `DiskEvidenceTest.backupsThatArePutBackOnRebootedHostsAreFoundOut`, expected to fail.
+**The flag came too late, and nothing said so**, in a further check: backups that had once been started without it had made witnesses, and 199 lost positions were used again. The flag cannot outrank the witness,
+as one that is left in looks just the same, and would cost a majority its standing at any restart. The node now warns, and names the way back, which is to put the backups back again (`RestoreTest.wordOfABackupThatComesAStartTooLate...`).
+That is no fix: the loss stays open.
+
+**Tests.** `DiskEvidenceTest.backupsThatArePutBackOnRebootedHostsAreFoundOut` and `RestoreTest.wordOfABackupCountsAtItsSecondStart`, both expected to fail.

@@ -350,6 +350,70 @@ class MissingOrExpiredTest {
         assertThat(reader.delivered).isEqualTo(acknowledged.headMap(hole));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soItIsWithAColdTierThatHasNoSoundCopyEither(boolean rots) {
+        publishWithColdTier();
+        long hole = (acknowledged.lastKey() / SEGMENT - 5) * SEGMENT;
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() <= hole);
+        if (rots) {
+            cluster.bucket
+                    .objects()
+                    .replaceAll((name, bytes) ->
+                            Index.segmentOf(name) == hole && !Index.isName(name) ? new byte[bytes.length] : bytes);
+        } else {
+            cluster.bucket.objects().keySet().removeIf(name -> Index.segmentOf(name) == hole);
+        }
+
+        cluster.sites.forEach(site -> site.drive.folder().flipBit(Segments.name(hole), 100, 3));
+
+        assertThat(read(From.START, feeds(0, 1, 2)).error).contains("missing or damaged");
+    }
+
+    @Test
+    void soItIsIfTheDamageCameBeforeTheUpload() {
+        damageBeforeTheUpload(3);
+
+        assertThat(read(From.START, feeds(0, 1, 2)).error).contains("missing or damaged");
+    }
+
+    @Test
+    void uploadsGoOnPastDamageThatAPeerCanMend() {
+        damageBeforeTheUpload(2);
+
+        requireRoomIsMade();
+    }
+
+    @KnownIssue("hang-33")
+    @Test
+    void uploadsGoOnPastDamageInEveryCopy() {
+        damageBeforeTheUpload(3);
+
+        requireRoomIsMade();
+    }
+
+    private void damageBeforeTheUpload(int copies) {
+        cluster = new Disaster(1, 3, true);
+        Disaster.Writer writer = cluster.writer(1).publish(100);
+        cluster.world.runFor(SECOND);
+        cluster.bucket.fill();
+        acknowledged = writer.publish(350).acknowledged;
+        cluster.world.runFor(SECOND);
+        cluster.sites
+                .subList(0, copies)
+                .forEach(site -> site.drive.folder().flipBit(Segments.name(3L * SEGMENT), 100, 3));
+        cluster.bucket.heal();
+    }
+
+    private void requireRoomIsMade() {
+        cluster.world.runFor(60 * SECOND);
+        Disaster.Writer writer = cluster.writer(2);
+        for (int i = 0; i < 20; i++) {
+            assertThat(writer.publish(100).failures).isEmpty();
+            cluster.world.runFor(SECOND);
+        }
+    }
+
     @Test
     void wideHoleInEveryCopyHoldsNoReader() {
         cluster = new Disaster(1, 3, false);

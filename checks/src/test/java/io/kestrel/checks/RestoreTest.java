@@ -81,6 +81,48 @@ class RestoreTest extends LossScenario {
     }
 
     @Test
+    void wordOfABackupThatComesAStartTooLateIsAnsweredWithTheWayBack() {
+        List<Folder> backups = startBackupsPlainlyAndThenAsBackups();
+        assertThat(cluster.trace).anyMatch(line -> line.contains("--from-backup changes nothing"));
+
+        for (Site site : cluster.sites) {
+            site.comeBackWith(backups.get(site.id));
+            site.start(cluster.cluster, StartMode.NORMAL.fromBackup());
+        }
+        flag(0);
+
+        requireNoPositionIsUsedAgain();
+    }
+
+    /** The nodes see just what they would if the flag had been left in after a restore. */
+    @KnownIssue("loss-25")
+    @Test
+    void wordOfABackupCountsAtItsSecondStart() {
+        startBackupsPlainlyAndThenAsBackups();
+        flag(0);
+
+        requireNoPositionIsUsedAgain();
+    }
+
+    private List<Folder> startBackupsPlainlyAndThenAsBackups() {
+        begin(1, false);
+        List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();
+        List<Folder> spares = cluster.sites.stream().map(Site::backUp).toList();
+        writer.publish(100).program.kill();
+        cluster.sites.forEach(site -> site.comeBackWith(backups.get(site.id)));
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+        cluster.sites.forEach(Site::kill);
+        cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.NORMAL.fromBackup()));
+        return spares;
+    }
+
+    private void requireNoPositionIsUsedAgain() {
+        cluster.awaitHealthy();
+        assertThat(cluster.writer(2).publish(1).acknowledged.firstKey()).isGreaterThan(writer.acknowledged.lastKey());
+    }
+
+    @Test
     void firstFileThatIsPutBackOnAReplacedNodeIsTakenIntoTheLog() {
         begin(1, false);
         writer.publish(500);

@@ -164,6 +164,43 @@ class StoreIdentityTest {
                 .containsAllEntriesOf(acknowledged.headMap(stored));
     }
 
+    @Test
+    void norDoesItOnceASecondLossIsAcceptedBeyondThePresentStoresEnd() {
+        Map<String, byte[]> present = acceptTheLossOnAGivenUpStore();
+        cluster.awaitHealthy();
+        publish(3000);
+        acceptTheLossOfEveryDisk();
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
+
+        mount(present);
+
+        cluster.await("all stop", () -> cluster.sites.stream().noneMatch(Site::runs));
+        assertThat(cluster.sites).allMatch(site -> site.lastWords.contains("holds more of the stream"));
+        assertThat(visible).doesNotContainKey(HistoryStore.HISTORY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownStoreThatLosesItsRecordOfTwoLossesIsToldAgain(boolean keepsADisk) {
+        for (int loss = 0; loss < 2; loss++) {
+            publish(500);
+            cluster.sites.forEach(Site::kill);
+            cluster.sites.subList(keepsADisk ? 1 : 0, 3).forEach(Site::wipe);
+            cluster.sites.forEach(
+                    site -> site.start(cluster.cluster, site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL));
+            cluster.awaitHealthy();
+        }
+        publish(500);
+        cluster.sites.forEach(Site::kill);
+
+        visible.remove(HistoryStore.HISTORY);
+        cluster.sites.forEach(Site::start);
+
+        cluster.await("it is told", () -> visible.containsKey(HistoryStore.HISTORY));
+        assertThat(cluster.sites).allMatch(Site::runs);
+    }
+
     /** Only the lost disks knew of the move. */
     @KnownIssue("loss-45")
     @Test

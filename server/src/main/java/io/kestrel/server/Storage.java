@@ -232,6 +232,13 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         witnessed = found != null && testimony != null && bearsOut(testimony);
         if (witnessed) {
             vouching = testimony.vouching();
+            if (mode.isFromBackup()) {
+                LOG.warn(
+                        "--from-backup changes nothing, as node {} has already been in good standing on this folder. If it is a"
+                                + " backup that was started without the flag, lost positions may be used again: stop the nodes, keep"
+                                + " their folders aside, put the backups back again, and give the flag at their first start",
+                        node.id());
+            }
             if (guard != null && witness.clearedStore() == storeHash()) {
                 guard.resumeWriting();
             }

@@ -132,7 +132,9 @@ public final class HistoryStore implements Store {
             return true;
         }
         if (stored.id() < own.id()) {
-            requireNothingBeyond(own.end(), stored);
+            // Where the log ended is known only of the latest loss.
+            long firstUnknown = own.startAfter(stored);
+            requireNothingBeyond(firstUnknown < own.start() ? firstUnknown : own.end(), stored);
             return true;
         }
         return stored.id() == own.id() && !found.isSound();
