@@ -4,7 +4,10 @@ import java.io.UncheckedIOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A few numbers that are worth keeping across a restart, but not worth stopping a node for. They are zeros if there is no record. */
+/**
+ * A few numbers that are worth keeping across a restart, but not worth stopping a running node for. They are zeros if there is no
+ * record, or bad sectors have taken it. Any other error in reading it fails the start, as the next one may find the record.
+ */
 public final class Bookmark {
     private static final Logger LOG = LoggerFactory.getLogger(Bookmark.class);
 
@@ -19,7 +22,7 @@ public final class Bookmark {
         this.name = name;
         try {
             values = file.read();
-        } catch (UncheckedIOException e) {
+        } catch (Slots.Unreadable e) {
             complain(e);
         }
         values = values == null ? new long[count] : values;

@@ -49,6 +49,15 @@ public final class Catalog {
         }
     }
 
+    /** As {@link #get}, for a caller that acts on an absence: an error that may pass is thrown. */
+    public Imprint read(long segment) {
+        try (Disk.File file = segment < 0 ? null : disk.open(name(segment))) {
+            return file != null && loadOrSpoil(file, segment, 0)
+                    ? imprintAt(offset(segment) % block.capacity(), segment)
+                    : null;
+        }
+    }
+
     /** The first segment whose record is neither intact nor blank. */
     public OptionalLong firstDamaged() {
         List<Long> damaged = new ArrayList<>();
@@ -147,13 +156,12 @@ public final class Catalog {
     void mendBefore(long oldest) {
         List<Imprint> lost = new ArrayList<>();
         try (Disk.File copy = oldest == 0 ? null : disk.open(COPY)) {
-            boolean isWhole =
-                    copy != null && BadSectors.readBlock(copy, 0, block, 0, block.capacity()) == block.capacity();
+            boolean isWhole = copy != null && BadSectors.readBlock(disk, copy, 0, block, 0) == block.capacity();
             for (int at = 0; isWhole && at < block.capacity(); at += Imprint.BYTES) {
                 lost.add(Imprint.read(block, at));
             }
         }
-        lost.removeIf(imprint -> imprint == null || imprint.segment() >= oldest || get(imprint.segment()) != null);
+        lost.removeIf(imprint -> imprint == null || imprint.segment() >= oldest || read(imprint.segment()) != null);
         try (Disk.File file =
                 lost.isEmpty() ? null : disk.open(name(lost.getFirst().segment()))) {
             if (file != null) {
@@ -223,7 +231,7 @@ public final class Catalog {
     private boolean loadOrSpoil(Disk.File file, long segment, long end) {
         int at = offset(segment) % block.capacity();
         block.setMemory(0, block.capacity(), (byte) 0);
-        boolean isReadable = BadSectors.readBlock(file, offset(segment) - at, block, 0, block.capacity()) >= 0;
+        boolean isReadable = BadSectors.readBlock(disk, file, offset(segment) - at, block, 0) >= 0;
         long first = segment - (long) at / Imprint.BYTES * segmentBytes;
         for (int i = 0; !isReadable && i < block.capacity() && first < end; i += Imprint.BYTES, first += segmentBytes) {
             block.setMemory(i, Imprint.BYTES, (byte) -1);

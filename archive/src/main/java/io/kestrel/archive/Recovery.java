@@ -8,7 +8,6 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.MarkerMac;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
-import java.io.UncheckedIOException;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,7 +157,7 @@ public final class Recovery {
         boolean isFirstCopy = broken >= segments.givenUpBefore();
         boolean isDamage = statedCommit > 0
                 || record.epoch(history) > lastEpoch
-                || (isFirstCopy && segments.catalog(memory).get(broken) != null);
+                || (isFirstCopy && segments.catalog(memory).read(broken) != null);
         boolean hasRemains = false;
         Long segment = segments.atOrBefore(Long.MAX_VALUE);
         while (segment != null && segment >= broken) {
@@ -242,7 +241,7 @@ public final class Recovery {
     }
 
     private int read(Disk.File file, long offset, int bytes) {
-        return BadSectors.read(file, offset, strides, bytes, segments.disk().blockBytes());
+        return BadSectors.read(segments.disk(), file, offset, strides, bytes);
     }
 
     /**
@@ -272,21 +271,7 @@ public final class Recovery {
 
     /** One stride. A block that cannot be read is left as zeros. */
     private int readWhatCanBe(Disk.File file, long offset) {
-        try {
-            return file.read(offset, strides, 0, geometry.strideBytes());
-        } catch (UncheckedIOException e) {
-            LOG.warn("Cannot read all that lies beyond the log's end: {}", e.getMessage());
-        }
-        int blockBytes = segments.disk().blockBytes();
-        strides.setMemory(0, geometry.strideBytes(), (byte) 0);
-        for (int at = 0; at < geometry.strideBytes(); at += blockBytes) {
-            try {
-                file.read(offset + at, strides, at, blockBytes);
-            } catch (UncheckedIOException e) {
-                strides.setMemory(at, blockBytes, (byte) 0);
-            }
-        }
-        return geometry.strideBytes();
+        return BadSectors.readWhatCanBe(segments.disk(), file, offset, strides, geometry.strideBytes());
     }
 
     /**

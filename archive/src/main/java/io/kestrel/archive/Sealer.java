@@ -222,10 +222,10 @@ public final class Sealer {
         for (long at = geometry.segmentStart(Math.max(durable, oldest));
                 found == null && at >= oldest - segmentBytes;
                 at -= segmentBytes) {
-            found = catalog.get(at);
+            found = catalog.read(at);
         }
         Imprint newest = null;
-        for (; found != null; found = catalog.get(found.end())) {
+        for (; found != null; found = catalog.read(found.end())) {
             newest = found;
         }
         if (newest != null) {

@@ -10,6 +10,18 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A file of a few numbers. It has two slots that are written in turn, so that a torn write leaves the last version. */
 public final class Slots {
+    /** The disk answers, but bad sectors have left the file no intact slot. */
+    static final class Unreadable extends UncheckedIOException {
+        private static final long serialVersionUID = 1;
+
+        Unreadable(String name) {
+            super(
+                    "cannot read the file " + name
+                            + " in the data folder; check the disk, and if it has failed, replace it",
+                    new IOException("unreadable"));
+        }
+    }
+
     private static final long MAGIC_AND_VERSION = 0x4B45_5354_534C_0001L;
     private static final int SERIAL = 8;
     private static final int VALUES = 16;
@@ -50,10 +62,7 @@ public final class Slots {
                 }
             }
             if (hasBadSlot && latest == null) {
-                throw new UncheckedIOException(
-                        "cannot read the file " + name
-                                + " in the data folder; check the disk, and if it has failed, replace it",
-                        new IOException("unreadable"));
+                throw new Unreadable(name);
             }
             if (file != null) {
                 file.sync();
@@ -158,7 +167,7 @@ public final class Slots {
     }
 
     private int readSlot(Disk.File file, int slot) {
-        return BadSectors.readBlock(file, (long) slot * block.capacity(), block, 0, block.capacity());
+        return BadSectors.readBlock(disk, file, (long) slot * block.capacity(), block, 0);
     }
 
     private boolean isIntact() {

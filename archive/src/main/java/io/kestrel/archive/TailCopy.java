@@ -49,7 +49,7 @@ public final class TailCopy implements AutoCloseable {
     static long read(Disk disk, int slot, UnsafeBuffer into) {
         int bytes = disk.blockBytes();
         try (Disk.File file = disk.open(FILE)) {
-            boolean isWhole = file != null && BadSectors.readBlock(file, (long) slot * bytes, into, 0, bytes) == bytes;
+            boolean isWhole = file != null && BadSectors.readBlock(disk, file, (long) slot * bytes, into, 0) == bytes;
             return isWhole ? into.getLong(bytes - Long.BYTES) : 0;
         }
     }

@@ -29,6 +29,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -114,6 +115,9 @@ final class Disaster {
         /** What this host sees as the store. */
         Bucket mounted = bucket;
 
+        /** Whether a failed call of the disk may end its process. */
+        boolean diskMayFail;
+
         private Program program;
         private Node node;
 
@@ -143,7 +147,7 @@ final class Disaster {
                 } else {
                     lastWords = failure.getMessage();
                 }
-                return failure instanceof KestrelException;
+                return failure instanceof KestrelException || (diskMayFail && failure instanceof UncheckedIOException);
             });
             program.execute(() -> {
                 var store = file.settings().cold().exists() ? mounted.connect(program) : null;

@@ -99,7 +99,7 @@ public final class ColdImport {
     public boolean hasParted() {
         long last = committed - bytes(1);
         Index theirs = last < 0 ? null : cold.index(last);
-        Imprint ours = segments.catalog(memory).get(last);
+        Imprint ours = segments.catalog(memory).read(last);
         return theirs != null && ours != null && !ours.equals(theirs.imprint());
     }
 

@@ -38,6 +38,9 @@ public final class Drive {
     private Runnable crash;
     private Inode badFile;
     private int badOffset;
+    private String outageFile = "";
+    private int readsBeforeOutage;
+    private int readsInOutage;
 
     /** A write that has just been made, and is not synced yet, with the bytes that were there before. */
     public record Write(String file, int offset, byte[] bytes, byte[] replaced) {}
@@ -151,6 +154,23 @@ public final class Drive {
     /** That share of the reads fails, and nothing else does. */
     public void failReads(double share) {
         readFailures = share;
+    }
+
+    /** After that many reads of files whose names end so, the next one begins an outage in which that many reads of any file fail. */
+    public void interruptReads(String suffix, int after, int count) {
+        outageFile = suffix;
+        readsBeforeOutage = after;
+        readsInOutage = count;
+    }
+
+    /** Counts a read of that file. */
+    boolean isInterrupted(String file) {
+        if (readsInOutage == 0) {
+            return false;
+        }
+        readsBeforeOutage -= file.endsWith(outageFile) ? 1 : 0;
+        readsInOutage -= readsBeforeOutage < 0 ? 1 : 0;
+        return readsBeforeOutage < 0;
     }
 
     /** That share of the reads comes back with a flipped bit, though the file is sound. */

@@ -162,7 +162,9 @@ final class SimDisk implements Disk {
             requireUsable(offset | at | length);
             stepUnlocked();
             mayFail("read");
-            if (drive.world.chance(drive.readFailures) || drive.isBad(inode, offset, length)) {
+            if (drive.world.chance(drive.readFailures)
+                    || drive.isBad(inode, offset, length)
+                    || drive.isInterrupted(name)) {
                 throw failure("read failed: Input/output error");
             }
             int bytes = Math.clamp(inode.live.length - offset, 0, length);

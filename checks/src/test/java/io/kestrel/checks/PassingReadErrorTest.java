@@ -1,0 +1,113 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.archive.Segments;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.log.Counters;
+import io.kestrel.log.From;
+import io.kestrel.log.Memory;
+import io.kestrel.sim.world.Program;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sound disks fail every read for a moment, as when the path to a storage network drops. */
+class PassingReadErrorTest {
+    private static final String SEALS = "0000000000000000.imprints";
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 12, 30})
+    void clusterComesBackFromAPowerLossWhereverInItsStartTheyFail(int failedReads) {
+        for (int after = 0; after < 20; after++) {
+            Disaster cluster = new Disaster(1, 3, false);
+            long last = cluster.writer(1).publish(100).acknowledged.lastKey();
+            cluster.world.runFor(SECOND);
+            cluster.sites.forEach(site -> site.host.losePower());
+
+            for (Site site : cluster.sites) {
+                site.drive.interruptReads(".segment", after, failedReads);
+                startTillItRuns(site);
+            }
+
+            cluster.awaitHealthy();
+            assertThat(cluster.reader(From.START).awaitOrError(last).delivered).hasSize(100);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 12, 30})
+    void sealsOfSegmentsThatHaveLeftTheDiskStayAsTheyAre(int failedReads) {
+        for (int after = 0; after < 12; after++) {
+            Disaster cluster = new Disaster(1, 3, false, 2 * SECOND);
+            Disaster.Writer writer = cluster.writer(1).publish(500);
+            cluster.world.runFor(5 * SECOND);
+            assertThat(cluster.sites).allMatch(site -> site.state().oldest() > 4 * Disaster.SEGMENT_BYTES);
+            byte[] sealed = firstSeals(cluster.sites.getFirst());
+
+            for (Site site : cluster.sites) {
+                site.kill();
+                site.drive.interruptReads(SEALS, after, failedReads);
+                startTillItRuns(site);
+            }
+            cluster.awaitHealthy();
+            writer.publish(100);
+            cluster.world.runFor(3 * SECOND);
+
+            for (Site site : cluster.sites) {
+                assertThat(firstSeals(site)).as("after %d reads", after).isEqualTo(sealed);
+            }
+        }
+    }
+
+    /** The older slot would do for a torn write, but here the newer one holds a vote that has been given. */
+    @Test
+    void ballotDoesNotGoBackToItsOlderSlot() {
+        for (int after = 0; after < 4; after++) {
+            Disaster cluster = new Disaster(1, 3, false);
+            cluster.writer(1).publish(10);
+            for (Site site : cluster.sites) {
+                site.kill();
+                site.drive.interruptReads("ballot", after, 5);
+                startTillItRuns(site);
+            }
+
+            assertThat(cluster.trace).noneMatch(line -> line.contains("This disk holds less"));
+            cluster.awaitHealthy();
+        }
+    }
+
+    /** One such record keeps expiry from following a clock that has stepped ahead. */
+    @Test
+    void smallRecordIsNotTakenForBlank() {
+        Disaster cluster = new Disaster(1, 3, false);
+        Site site = cluster.sites.getFirst();
+        site.kill();
+        Program tool = site.host.start("tool");
+        Memory memory = tool.host().memory();
+        Segments segments = new Segments(
+                site.drive.mount(tool), memory, cluster.cluster.settings().geometry(), new Counters());
+        segments.bookmark("clock", 1, memory).save(77);
+
+        site.drive.interruptReads("clock", 0, 1000);
+
+        assertThatThrownBy(() -> segments.bookmark("clock", 1, memory)).isInstanceOf(UncheckedIOException.class);
+    }
+
+    private static byte[] firstSeals(Site site) {
+        return Arrays.copyOf(site.drive.folder().syncedBytes(SEALS), 1024);
+    }
+
+    /** As a supervisor would. */
+    private static void startTillItRuns(Site site) {
+        site.diskMayFail = true;
+        for (int starts = 0; starts < 10 && !site.runs(); starts++) {
+            site.start();
+        }
+        site.diskMayFail = false;
+    }
+}
