@@ -256,7 +256,7 @@ public final class Catalog {
         return (int) (segment % span() / segmentBytes) * Imprint.BYTES;
     }
 
-    private String name(long segment) {
+    String name(long segment) {
         return HexFormat.of().toHexDigits(segment - segment % span()) + SUFFIX;
     }
 }

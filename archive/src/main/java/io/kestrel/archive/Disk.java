@@ -1,16 +1,30 @@
 package io.kestrel.archive;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * One node's data folder. Every call may block, may come from any thread, and fails with {@link
- * java.io.UncheckedIOException}. A call that fails never answers as if a file were absent.
+ * UncheckedIOException}. A call that fails never answers as if a file were absent.
  *
  * <p>What is assumed: until a file's {@code sync} returns, any of the blocks written to it may be lost or left as
  * garbage, but no others; until {@link #syncFolder} returns, any creation, rename or deletion may be.
  */
 public interface Disk {
+    /**
+     * A write or a creation was refused for lack of space, and may be made again. Reserved space is no guard against this on a
+     * copy-on-write file system, and {@link #freeBytes} knows nothing of a quota. A sync never fails so: whatever its reason,
+     * it may have dropped the writes.
+     */
+    final class NoRoom extends UncheckedIOException {
+        private static final long serialVersionUID = 1;
+
+        public NoRoom(UncheckedIOException failure) {
+            super(failure.getMessage(), failure.getCause());
+        }
+    }
+
     /** Offsets and lengths of reads and writes are multiples of this, and so are their places in the buffer. */
     int blockBytes();
 

@@ -5,8 +5,10 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
+import java.io.UncheckedIOException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.BitUtil;
@@ -18,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes the term buffers durable, as fast as the disk allows: each write takes all that has come since the last. One
  * thread drives {@link #doWork}; the log's thread calls the rest. A failed write or sync is thrown, and stops the node.
- * A full disk is no failure: the writer waits for the next segment's file, and nothing more becomes durable meanwhile.
+ * A full disk is no failure: the writer waits for the next segment's file, or takes a refused step again from its beginning,
+ * and nothing more becomes durable meanwhile.
  */
 public final class DiskWriter implements AutoCloseable {
     /** For what is not yet committed. It bounds the rate on a disk whose syncs are slow: at peak, to 30 ms for each. */
@@ -26,6 +29,8 @@ public final class DiskWriter implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskWriter.class);
     private static final long NOTHING = -1;
+    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
 
     /** Whoever shares out the rest of the disk. It is called on the writer's thread, and must not block. */
     public interface Listener {
@@ -60,6 +65,9 @@ public final class DiskWriter implements AutoCloseable {
 
     private volatile boolean tailIsDamaged;
     private boolean awaitsRoom;
+    private boolean wasRefused;
+    private long refusedNs;
+    private long warningDueNs = Long.MIN_VALUE;
     private Disk.File file;
     private long fileSegment = NOTHING;
     private long written = NOTHING;
@@ -127,13 +135,28 @@ public final class DiskWriter implements AutoCloseable {
         tailIsDamaged = true;
     }
 
-    /** Runs a small write of the caller's on the disk's thread, after the orders before it. */
+    /** Runs a small write of the caller's on the disk's thread, after the orders before it. It is run again if it finds no room. */
     public void order(Runnable order) {
         ordersLeft.incrementAndGet();
         orders.add(order);
     }
 
     public int doWork() {
+        wasRefused = wasRefused && clock.nanoTime() - refusedNs < RETRY_NS;
+        try {
+            return wasRefused ? 0 : step();
+        } catch (Disk.NoRoom e) {
+            wasRefused = true;
+            refusedNs = clock.nanoTime();
+            if (refusedNs >= warningDueNs) {
+                warningDueNs = refusedNs + WARNING_GAP_NS;
+                LOG.warn("The disk is full, so this node stores nothing until it has space: {}", e.getMessage());
+            }
+            return 0;
+        }
+    }
+
+    private int step() {
         if (written != NOTHING) {
             sync();
             return 1;
@@ -141,17 +164,18 @@ public final class DiskWriter implements AutoCloseable {
         if (tail.isBusy()) {
             return 0;
         }
-        Runnable order = orders.poll();
+        Runnable order = orders.peek();
         if (order != null) {
             order.run();
+            orders.remove();
             ordersLeft.decrementAndGet();
             onProgress.run();
             return 1;
         }
         long from = durable.getPlain();
         long to = target.get();
-        if (tailIsDamaged) {
-            tailIsDamaged = false;
+        boolean rewritesTail = tailIsDamaged;
+        if (rewritesTail) {
             to = Math.max(to, from);
             from = geometry.strideStart(from);
         }
@@ -166,6 +190,9 @@ public final class DiskWriter implements AutoCloseable {
             copyTail(from);
         } else {
             write(from, to);
+            if (rewritesTail) {
+                tailIsDamaged = false;
+            }
         }
         return 1;
     }
@@ -177,7 +204,7 @@ public final class DiskWriter implements AutoCloseable {
 
     /** For the writer's thread: it has work, and should look again soon, as nobody tells it of new space. */
     public boolean awaitsRoom() {
-        return awaitsRoom;
+        return awaitsRoom || wasRefused;
     }
 
     @Override
@@ -242,14 +269,20 @@ public final class DiskWriter implements AutoCloseable {
      */
     private void rewriteSegment() {
         long segment = fileSegment;
+        Disk.File named = segments.openOrCreate(segment);
+        try {
+            long wholeStrides = geometry.strideStart(durable.getPlain()) - segment;
+            named.write(0, ring.buffer(), ring.offset(segment), (int) wholeStrides);
+            named.sync();
+        } catch (UncheckedIOException e) {
+            // The nameless file stays in use, so that the next step comes here again.
+            named.close();
+            throw e;
+        }
         LOG.warn("The file {} has been removed or replaced; it will be written again", Segments.name(segment));
         counters.increment(Counter.DAMAGED_STRIDES);
-        close();
-        file = segments.openOrCreate(segment);
-        fileSegment = segment;
-        long wholeStrides = geometry.strideStart(durable.getPlain()) - segment;
-        file.write(0, ring.buffer(), ring.offset(segment), (int) wholeStrides);
-        file.sync();
+        file.close();
+        file = named;
         written = NOTHING;
         tailIsDamaged = true;
     }

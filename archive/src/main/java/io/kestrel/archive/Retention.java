@@ -234,6 +234,15 @@ public final class Retention {
 
     /** Lets one file go if that is due, and returns whether it did. */
     public boolean review(long durable, long nowNs) {
+        try {
+            return letOneGo(durable, nowNs);
+        } catch (Disk.NoRoom e) {
+            // Nothing goes until that is on record.
+            return false;
+        }
+    }
+
+    private boolean letOneGo(long durable, long nowNs) {
         int resets = segments.resets();
         long settled = geometry.segmentStart(Math.min(durable, reader.commit()));
         long mayGoEnd = settled - bytes(SEGMENTS_ALWAYS_KEPT);
@@ -246,6 +255,8 @@ public final class Retention {
         long next = segments.oldest() + geometry.segmentBytes();
         long filesEnd = filesEnd(durable);
         long keptBytes = geometry.segmentStart(usableBytes) - geometry.segmentStart(usableBytes / RESERVE_DIVISOR);
+        // Only what the store has is due, so a lack of inodes costs no message.
+        keptBytes = Math.min(keptBytes, segments.limitByInodes());
         dueEnd = Math.min(filesEnd - keptBytes, Math.min(mayGoEnd, custody.sealedEnd()));
         // Such damage may also be what keeps the segment from being sealed.
         boolean isBeyondRepair = segments.damaged().hasAnyIn(0, custody.peersOldest());
@@ -448,10 +459,12 @@ public final class Retention {
         capacityBytes = geometry.segmentStart(Math.max(usableBytes, Math.min(graceBytes, reachable) - asideBytes));
         // What has just been found in the store is as good as gone, so a late review refuses nothing.
         long needed = Math.max(segments.oldest(), custody.heldEnd());
-        long end = needed + capacityBytes - geometry.segmentBytes() / 2;
+        long limitBytes = segments.limitByInodes();
+        long end = needed + Math.min(capacityBytes, limitBytes) - geometry.segmentBytes() / 2;
         long storedEnd = custody.storedEnd();
         long expectedEnd = end + Math.max(0, storedEnd - needed);
-        long watermarkBytes = storedEnd < 0 ? 0 : Math.min(bytes(WATERMARK_SEGMENTS), usableBytes / 2);
+        long watermarkBytes =
+                storedEnd < 0 ? 0 : Math.min(bytes(WATERMARK_SEGMENTS), Math.min(usableBytes, limitBytes) / 2);
         boolean hasColdTier = custody.heldEnd() >= 0;
         boolean isAwaited = (isShort || durable >= end) && end <= room.end();
         room = new Room(end, expectedEnd, watermarkBytes, hasColdTier && isStoreUp(storedEnd, isAwaited, nowNs));

@@ -185,9 +185,16 @@ public final class Sealer {
     }
 
     private void store(Imprint imprint) {
-        if (!catalog.put(imprint, sealedEnd)) {
-            reviewDueNs = Long.MIN_VALUE;
-            reviewFoundDamage = true;
+        try {
+            if (!catalog.put(imprint, sealedEnd)) {
+                reviewDueNs = Long.MIN_VALUE;
+                reviewFoundDamage = true;
+            }
+        } catch (Disk.NoRoom e) {
+            // For the next try. A file of imprints is as long as a stride.
+            stride.setMemory(0, stride.capacity(), (byte) 0);
+            segments.handOver(catalog.name(imprint.segment()), stride);
+            throw e;
         }
         if (imprint.end() >= segment) {
             moveTo(imprint.end(), imprint);

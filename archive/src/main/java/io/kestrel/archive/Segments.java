@@ -50,6 +50,9 @@ public final class Segments implements Shelf {
 
     private boolean startWasRecorded;
 
+    /** The seals wait for {@link #handOver}. */
+    private volatile boolean owesFile;
+
     private volatile long oldest;
     private volatile int resets;
     private volatile long lastDamaged = -1;
@@ -263,7 +266,11 @@ public final class Segments implements Shelf {
             if (!hasRoomFor(geometry.segmentStart(stride))) {
                 return;
             }
-            overwrite(stride, bytes);
+            try {
+                overwrite(stride, bytes);
+            } catch (Disk.NoRoom e) {
+                return;
+            }
             forged.remove(stride);
             counters.increment(Counter.REPAIRED_STRIDES);
             LOG.info("Repaired the archive at position {}", stride);
@@ -424,20 +431,9 @@ public final class Segments implements Shelf {
         return (exists(segment) && isOnDisk(segment)) || recycleAs(segment) || disk.canCreate(geometry.segmentBytes());
     }
 
-    /** As {@link #openOrCreate}, but null if the disk is full. */
+    /** As {@link #openOrCreate}, but null if the disk is seen to be full. */
     synchronized Disk.File openIfRoom(long segment) {
-        if (!hasRoomFor(segment)) {
-            return null;
-        }
-        try {
-            return openOrCreate(segment);
-        } catch (UncheckedIOException e) {
-            // Something else may have taken the space, and a file takes a little more than its length.
-            if (!disk.canCreate(geometry.segmentBytes() + geometry.segmentBytes() / 8) && !isOnDisk(segment)) {
-                return null;
-            }
-            throw e;
-        }
+        return hasRoomFor(segment) ? openOrCreate(segment) : null;
     }
 
     /** A writer that has outrun its spares takes an expired file, so that the disk does not hold both that and a new one. */
@@ -483,14 +479,44 @@ public final class Segments implements Shelf {
 
     /** Turns an expired file into that segment's, if there is one. */
     synchronized boolean recycleAs(long segment) {
-        while (!files.isEmpty() && files.first() < oldest && !isOnDisk(files.first())) {
-            files.pollFirst();
-        }
-        if (files.isEmpty() || files.first() >= oldest || !install(name(files.first()), segment)) {
+        if (!hasExpiredFile() || !install(name(files.first()), segment)) {
             return false;
         }
         counters.increment(Counter.SEGMENTS_RECYCLED);
         return true;
+    }
+
+    /**
+     * If there is no such file and no inode for it, gives that name to an expired file, with those bytes at its start. Nothing can
+     * expire that is not sealed, so the log can better spare a file than the seals. The caller syncs the folder.
+     */
+    synchronized void handOver(String name, UnsafeBuffer start) {
+        owesFile = !disk.canCreate(0) && !disk.has(name);
+        if (owesFile && hasExpiredFile()) {
+            try (Disk.File file = disk.open(name(files.first()))) {
+                file.write(0, start, 0, start.capacity());
+                file.sync();
+            }
+            disk.rename(name(files.first()), name);
+            files.pollFirst();
+            owesFile = false;
+        }
+    }
+
+    /** How long the log can be in the files that it has, if the disk can make no other; otherwise {@link Long#MAX_VALUE}. */
+    long limitByInodes() {
+        if (disk.canCreate(0)) {
+            owesFile = false;
+            return Long.MAX_VALUE;
+        }
+        return fileBytes() - (owesFile ? geometry.segmentBytes() : 0);
+    }
+
+    private boolean hasExpiredFile() {
+        while (!files.isEmpty() && files.first() < oldest && !isOnDisk(files.first())) {
+            files.pollFirst();
+        }
+        return !files.isEmpty() && files.first() < oldest;
     }
 
     /** Deletes an expired file if more than that many are waiting. */

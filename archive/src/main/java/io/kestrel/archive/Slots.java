@@ -103,14 +103,21 @@ public final class Slots {
      * release may lack any file but the ballot and the start, and only a running node frees room. So those are written by this.
      */
     public boolean writeIfRoom(long... values) {
-        boolean fits = serial > 0 || disk.canCreate(2L * block.capacity());
-        if (fits) {
-            write(values);
+        try {
+            boolean fits = serial > 0 || disk.canCreate(2L * block.capacity());
+            if (fits) {
+                write(values);
+            }
+            return fits;
+        } catch (Disk.NoRoom e) {
+            if (serial > 0) {
+                throw e;
+            }
+            return false;
         }
-        return fits;
     }
 
-    /** Returns when the values are durable. Must follow {@link #read}. */
+    /** Returns when the values are durable. Must follow {@link #read}. If it fails, the next write takes the same slot. */
     public void write(long... values) {
         writeAlsoIntactAs(count, values);
     }
@@ -120,18 +127,20 @@ public final class Slots {
      * half of the next value.
      */
     public void writeAlsoIntactAs(int fewer, long... values) {
+        Disk.File existing = serial == 0 ? null : disk.open(name);
+        serial = existing == null ? 0 : serial;
         fillNext(fewer, values);
-        Disk.File existing = serial == 1 ? null : disk.open(name);
         try (Disk.File file = existing != null ? existing : disk.create(name, 2L * block.capacity())) {
-            file.write(serial % 2 * block.capacity(), block, 0, block.capacity());
+            file.write((serial + 1) % 2 * block.capacity(), block, 0, block.capacity());
             if (existing == null) {
-                file.write((serial + 1) % 2 * block.capacity(), block, 0, block.capacity());
+                file.write(0, block, 0, block.capacity());
             }
             file.sync();
         }
         if (existing == null) {
             disk.syncFolder();
         }
+        serial++;
     }
 
     /** As {@link #write}, for a file that is written so often that opening it would make too much garbage. {@link #close} must follow. */
@@ -143,8 +152,9 @@ public final class Slots {
             return;
         }
         fillNext(count, values);
-        kept.write(serial % 2 * block.capacity(), block, 0, block.capacity());
+        kept.write((serial + 1) % 2 * block.capacity(), block, 0, block.capacity());
         kept.sync();
+        serial++;
     }
 
     void close() {
@@ -155,10 +165,9 @@ public final class Slots {
     }
 
     private void fillNext(int fewer, long[] values) {
-        serial++;
         block.setMemory(0, block.capacity(), (byte) 0);
         block.putLong(0, MAGIC_AND_VERSION);
-        block.putLong(SERIAL, serial);
+        block.putLong(SERIAL, serial + 1);
         for (int i = 0; i < count; i++) {
             block.putLong(VALUES + i * Long.BYTES, values[i]);
         }

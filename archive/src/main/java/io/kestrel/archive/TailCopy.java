@@ -32,7 +32,9 @@ public final class TailCopy implements AutoCloseable {
     private volatile boolean isBusy;
 
     private Disk.File file;
-    private int slot;
+    /** The one to write next. It moves on only after a sync, so that a failure never turns the writes to the only good one. */
+    private int slot = 1;
+
     private boolean isWritten;
     private boolean hasWarned;
 
@@ -78,8 +80,8 @@ public final class TailCopy implements AutoCloseable {
         try {
             if (isWritten) {
                 file.sync();
-            } else if (open()) {
                 slot = (slot + 1) % SLOTS;
+            } else if (open()) {
                 file.write((long) slot * blockBytes, block, 0, blockBytes);
                 isWritten = true;
                 return 1;

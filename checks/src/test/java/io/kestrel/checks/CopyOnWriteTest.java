@@ -4,23 +4,129 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.checks.Disaster.Site;
+import io.kestrel.client.NodeState;
+import io.kestrel.log.From;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Other files fill a file system such as btrfs, where space that a file has reserved does not cover a second write. */
+/**
+ * Other files fill a file system such as btrfs, where space that a file has reserved does not cover a second write. Or they use up a
+ * quota, which the free space does not show.
+ */
 class CopyOnWriteTest {
-    @KnownIssue("crash-17")
     @Test
     void nodesWaitForRoom() {
         Disaster cluster = new Disaster(1, 3, false);
         Disaster.Writer writer = cluster.writer(1).publish(100);
-        for (Site site : cluster.sites) {
-            site.drive.copyOnWrite();
-            site.drive.fill(0);
-        }
+        cluster.sites.forEach(CopyOnWriteTest::fill);
 
         writer.send(10, 100);
         cluster.world.runFor(SECOND);
 
         assertThat(cluster.sites).allMatch(Site::runs);
+        assertThat(writer.acknowledged).hasSize(100);
+        cluster.sites.forEach(site -> site.drive.makeRoom());
+        cluster.world.runFor(SECOND);
+        assertThat(writer.publish(10).acknowledged).hasSize(120);
+        requireAllSurvivesAPowerLoss(cluster, writer);
+    }
+
+    @Test
+    void voteWaitsForRoom() {
+        Disaster cluster = new Disaster(1, 3, false);
+        Disaster.Writer writer = cluster.writer(1).publish(100);
+        cluster.sites.forEach(CopyOnWriteTest::fill);
+        Site leader = cluster.sites.stream()
+                .filter(site -> site.is(NodeState.Role.LEADER))
+                .findFirst()
+                .orElseThrow();
+
+        leader.kill();
+        cluster.requireNoLeaderForAWhile();
+
+        cluster.sites.forEach(site -> site.drive.makeRoom());
+        assertThat(writer.publish(10).acknowledged).hasSize(110);
+        requireAllSurvivesAPowerLoss(cluster, writer);
+    }
+
+    @Test
+    void expiryWaitsForRoom() {
+        Disaster cluster = new Disaster(1, 3, false, 2 * SECOND);
+        cluster.writer(1).publish(500);
+        cluster.sites.forEach(CopyOnWriteTest::fill);
+
+        cluster.world.runFor(5 * SECOND);
+
+        assertThat(cluster.sites).allMatch(site -> site.runs() && site.state().oldest() == 0);
+        cluster.sites.forEach(site -> site.drive.makeRoom());
+        cluster.await(
+                "all expire",
+                () -> cluster.sites.stream().allMatch(site -> site.state().oldest() > 0));
+    }
+
+    /** The others recycle what it lacks, so it has to set its log aside. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void followerCatchesUpOnceItHasRoom(boolean isQuota) {
+        Disaster cluster = new Disaster(1, 3, true);
+        Disaster.Writer writer = cluster.writer(1).publish(100);
+        Site full = cluster.sites.stream()
+                .filter(site -> !site.is(NodeState.Role.LEADER))
+                .findFirst()
+                .orElseThrow();
+        Consumer<Site> fault = isQuota ? site -> site.drive.exhaustQuota() : CopyOnWriteTest::fill;
+        fault.accept(full);
+
+        writer.publish(1500);
+        cluster.world.runFor(5 * SECOND);
+        full.drive.makeRoom();
+
+        long last = writer.acknowledged.lastKey();
+        cluster.await("it has the stream", () -> full.runs() && full.state().durable() > last);
+        requireAllSurvivesAPowerLoss(cluster, writer);
+    }
+
+    /** Each disk in turn has a little room or none, while the leader changes. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void nothingIsLostWhileRoomComesAndGoes(long seed) {
+        Disaster cluster = new Disaster(seed, 3, seed % 2 == 0);
+        Disaster.Writer writer = cluster.writer(1).publish(100);
+        cluster.sites.forEach(site -> site.drive.copyOnWrite());
+
+        for (int round = 0; round < 200; round++) {
+            Site site = cluster.world.oneOf(cluster.sites);
+            if (cluster.world.chance(0.5)) {
+                site.drive.fill(512L * cluster.world.random().nextInt(4));
+            } else {
+                site.drive.makeRoom();
+            }
+            writer.send(20, 300);
+            cluster.world.runFor(cluster.world.random().nextLong(SECOND / 5));
+        }
+
+        assertThat(cluster.sites).allMatch(Site::runs);
+        cluster.sites.forEach(site -> site.drive.makeRoom());
+        requireAllSurvivesAPowerLoss(cluster, cluster.writer(2).publish(10), writer);
+    }
+
+    private static void fill(Site site) {
+        site.drive.copyOnWrite();
+        site.drive.fill(0);
+    }
+
+    private static void requireAllSurvivesAPowerLoss(Disaster cluster, Disaster.Writer... writers) {
+        for (Site site : cluster.sites) {
+            site.host.losePower();
+            site.drive.folder().losePower();
+        }
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+        for (Disaster.Writer writer : writers) {
+            assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).delivered)
+                    .containsAllEntriesOf(writer.acknowledged);
+        }
     }
 }

@@ -3,6 +3,8 @@ package io.kestrel.checks;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Failure;
+import io.kestrel.client.NodeState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +22,7 @@ class InodesTest {
         assertThat(starts(cluster)).isEqualTo(starts);
     }
 
-    /** The log turns over once, which is within one file of seals. */
+    /** The log turns over several times, and its seals need two more files. */
     @Test
     void clusterWithAColdTierGoesOnInTheFilesThatItHas() {
         Disaster cluster = new Disaster(1, 3, true);
@@ -30,8 +32,44 @@ class InodesTest {
         cluster.sites.forEach(site -> site.drive.takeInodes());
         cluster.world.runFor(10 * SECOND);
 
-        assertThat(writer.publish(1200).acknowledged).hasSize(4200);
+        assertThat(writer.publish(3000).acknowledged).hasSize(6000);
         assertThat(cluster.sites).allMatch(Disaster.Site::runs);
+    }
+
+    /** Its files are fewer than it would keep, but what is in the store may go. */
+    @Test
+    void soDoesOneWhoseLogIsNotYetAtItsFullSize() {
+        Disaster cluster = new Disaster(1, 3, true);
+        Disaster.Writer writer = cluster.writer(1).publish(280);
+        cluster.world.runFor(SECOND);
+
+        cluster.sites.forEach(site -> site.drive.takeInodes());
+
+        assertThat(writer.publish(700).acknowledged).hasSize(980);
+    }
+
+    @Test
+    void withoutAColdTierPublishesAreRefusedForRoomAndANewLeaderIsConfirmed() {
+        Disaster cluster = new Disaster(1, 3, false);
+        Disaster.Writer writer = cluster.writer(1).publish(100);
+        cluster.sites.forEach(site -> site.drive.takeInodes());
+        cluster.world.runFor(SECOND);
+
+        assertThat(writer.publish(200).failures).first().isEqualTo(Failure.FULL);
+        long committed = cluster.sites.getFirst().state().commit();
+        cluster.sites.stream()
+                .filter(site -> site.is(NodeState.Role.LEADER))
+                .toList()
+                .forEach(Disaster.Site::start);
+        cluster.world.runFor(2 * SECOND);
+
+        assertThat(cluster.hasLeader()).isTrue();
+        assertThat(cluster.sites)
+                .allMatch(site -> site.state().commit() > committed
+                        && site.state().commit() == site.state().durable());
+        cluster.sites.forEach(site -> site.drive.makeRoom());
+        cluster.world.runFor(SECOND);
+        assertThat(cluster.writer(2).publish(10).acknowledged).hasSize(10);
     }
 
     private static List<Long> starts(Disaster cluster) {

@@ -62,7 +62,10 @@ final class DirectFile implements Disk.File {
         while (done < length) {
             int count = transfer(PWRITE, from, address + done, length - done, offset + done);
             if (count <= 0) {
-                throw failure("write");
+                // Should the JVM have overwritten errno, either verdict is safe: the node stops, or writes all of it
+                // again.
+                int errno = LibcFunction.lastErrno();
+                throw FolderDisk.refusal("write " + openedAs, errno);
             }
             done += count;
         }

@@ -106,12 +106,15 @@ public final class FolderDisk implements Disk, AutoCloseable {
     public File create(String name, long bytes) {
         Path path = folder.resolve(name);
         delete(name);
-        int descriptor = require(openDirect(path, O_RDWR | O_CREAT), "create " + path);
+        int descriptor = openDirect(path, O_RDWR | O_CREAT);
+        if (descriptor < 0) {
+            throw refusal("create " + path, -descriptor);
+        }
         int reserved = Descriptors.reserve(descriptor, bytes);
         if (reserved < 0) {
             Descriptors.close(descriptor);
             delete(name);
-            throw LibcFunction.failure("reserve " + bytes + " bytes for " + path, -reserved);
+            throw refusal("reserve " + bytes + " bytes for " + path, -reserved);
         }
         return new DirectFile(path, descriptor);
     }
@@ -179,6 +182,12 @@ public final class FolderDisk implements Disk, AutoCloseable {
             Descriptors.close(lock);
             lock = -1;
         }
+    }
+
+    /** For a call that takes space, and that can be made again if there was none. */
+    static UncheckedIOException refusal(String action, int errno) {
+        UncheckedIOException failure = LibcFunction.failure(action, errno);
+        return errno == Descriptors.ENOSPC || errno == Descriptors.EDQUOT ? new NoRoom(failure) : failure;
     }
 
     private static int openDirect(Path path, int flags) {

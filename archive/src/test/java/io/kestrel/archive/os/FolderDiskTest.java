@@ -28,10 +28,29 @@ class FolderDiskTest {
         return new HostMemory(folder).allocate(count * BLOCK);
     }
 
+    @ParameterizedTest
+    @CsvSource({"28, true", "122, true", "5, false", "30, false"})
+    void onlyAFullDiskOrQuotaIsALackOfRoom(int errno, boolean isLack) {
+        assertThat(FolderDisk.refusal("write", errno) instanceof Disk.NoRoom).isEqualTo(isLack);
+    }
+
+    /** Every write to that device fails with ENOSPC. */
+    @Test
+    void writeThatFindsNoSpaceSaysSo() throws IOException {
+        Files.createSymbolicLink(folder.resolve("full"), Path.of("/dev/full"));
+        try (FolderDisk disk = new FolderDisk(folder);
+                Disk.File file = disk.open("full")) {
+            assertThatThrownBy(() -> file.write(0, blocks(1), 0, BLOCK)).isInstanceOf(Disk.NoRoom.class);
+            assertThatThrownBy(file::sync)
+                    .isInstanceOf(UncheckedIOException.class)
+                    .isNotInstanceOf(Disk.NoRoom.class);
+        }
+    }
+
     /** The fields of a struct statvfs, for 500 free blocks. */
     @ParameterizedTest
-    @CsvSource({"1000, 900, 500", "1000, 0, 0", "0, 0, 500"})
-    void spaceIsFreeOnlyIfANewFileCanHaveIt(long inodes, long freeInodes, long freeBlocks) {
+    @CsvSource({"1000, 900, 500", "1000, 8, 500", "1000, 7, 0", "1000, 0, 0", "0, 0, 500"})
+    void newFileNeedsInodesToSpareAsWellAsBytes(long inodes, long freeInodes, long freeBlocks) {
         long[] statvfs = {BLOCK, BLOCK, 1000, 500, 500, inodes, freeInodes, freeInodes};
 
         assertThat(FolderDisk.canCreate(statvfs, 500L * BLOCK)).isEqualTo(freeBlocks == 500);

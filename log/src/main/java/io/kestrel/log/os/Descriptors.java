@@ -18,6 +18,8 @@ public final class Descriptors {
     public static final int EAGAIN = 11;
     public static final int EACCES = 13;
     public static final int EINVAL = 22;
+    public static final int ENOSPC = 28;
+    public static final int EDQUOT = 122;
     private static final int EINTR = 4;
     private static final int EOPNOTSUPP = 95;
 

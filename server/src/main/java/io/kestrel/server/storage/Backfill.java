@@ -95,8 +95,12 @@ public final class Backfill implements AutoCloseable {
         }
         if (isWhole) {
             close();
-            segments.installEarlier(segment, resets);
-            dueNs = nowNs;
+            try {
+                segments.installEarlier(segment, resets);
+                dueNs = nowNs;
+            } catch (Disk.NoRoom e) {
+                dueNs = nowNs + PATIENCE_NS;
+            }
         }
         return file == null ? dueNs : upstream == null ? nowNs : upstream.dueNs();
     }

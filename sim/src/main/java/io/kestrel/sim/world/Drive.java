@@ -29,6 +29,7 @@ public final class Drive {
     double garbledReads;
     boolean failsLists;
     boolean lacksInodes;
+    boolean isOverQuota;
 
     private final List<Watcher> watchers = new ArrayList<>();
     private Drive device = this;
@@ -131,7 +132,15 @@ public final class Drive {
         copiesOnWrite = true;
     }
 
+    /** From now on no file can be made, though the free space says otherwise. */
+    public void exhaustQuota() {
+        isOverQuota = true;
+    }
+
+    /** Gives back the space, the inodes and the quota. */
     public void makeRoom() {
+        lacksInodes = false;
+        isOverQuota = false;
         capacityBytes = ROOMY_BYTES;
     }
 

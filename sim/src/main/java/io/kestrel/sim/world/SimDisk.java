@@ -48,11 +48,12 @@ final class SimDisk implements Disk {
     @Override
     public File create(String name, long bytes) {
         delete(name);
-        if (!canCreate(bytes)) {
+        if (!canCreate(bytes) || drive.isOverQuota) {
             // A node may stop for a failure of its drive, but a drive that has no space for a segment has not failed.
-            throw name.endsWith(".segment")
-                    ? new UncheckedIOException(new IOException("No space left on device"))
-                    : failure("No space left on device");
+            throw new NoRoom(
+                    name.endsWith(".segment")
+                            ? new UncheckedIOException(new IOException("No space left on device"))
+                            : failure("No space left on device"));
         }
         Inode inode = new Inode(new byte[Math.toIntExact(bytes)]);
         folder.name(inode, name);
@@ -184,7 +185,7 @@ final class SimDisk implements Disk {
             requireUsable(offset | at | length);
             begin("write");
             if (drive.copiesOnWrite && length > freeBytes()) {
-                throw failure("No space left on device");
+                throw new NoRoom(failure("No space left on device"));
             }
             byte[] bytes = new byte[length];
             from.getBytes(at, bytes);
