@@ -6,11 +6,15 @@
 
 **Cause.** [A node waits for room](crash-1-full-disks-killed-followers.md) only if the free bytes explain why a file cannot be made. And it counts on a file's reserved space for every later write, which a copy-on-write file system does not honour.
 
-**Fix.** A file is made only if the disk has the inodes as well as the bytes (`Disk.canCreate`). A node that needs a new file waits, and one whose log is at its full size goes on by renaming, until its seals need a new file. How much it keeps does not depend on inodes.
+**Fix, for inodes.** A file is made only if the disk has the inodes as well as the bytes (`Disk.canCreate`). A node that needs a new file waits, and one that expires goes on by renaming.
 The first fix said that such a disk has no free bytes. An independent check showed that nodes then deleted their own files to get some, until publishing stopped. The second took the files that it had for the whole disk, and under `expire_by_size` expired most of an idle log.
+The third [miscounted the room, and stopped at the next file of seals](hang-91-no-inodes-was-no-majority.md).
 
-**Open.** On a copy-on-write file system any write may lack space, that of a vote too, and a failed write stops the node. Each of them would have to wait instead; that has not been tried. By the code, a user's quota that `statvfs` does not show stops a node too.
+**Fix, for copy-on-write and quotas.** A write or a creation that fails with `ENOSPC` or `EDQUOT` is `Disk.NoRoom`, and no failure of the disk. The writer takes the refused step again every 50 ms, be it a write of the log, a vote or
+a fresh start of the log. Expiry and repair wait too. Each such step had to be safe to repeat: `Slots` and `TailCopy` moved on to their other slot even after a failure, so that the next write covered the only good one.
 
-**Tests.** `FolderDiskTest.spaceIsFreeOnlyIfANewFileCanHaveIt`, `InodesTest`. `CopyOnWriteTest` is expected to fail.
+**What still stops a node.** A sync that fails, for whatever reason, as it may have dropped the writes; so does a rename. A start that must save its ballot exits on a disk that takes no write, and harms nothing.
+
+**Tests.** `CopyOnWriteTest`, `InodesTest`, `FolderDiskTest`. On real btrfs, filled and freed at random under load, no node stopped and nothing was lost. Quotas were tried only in the simulator.
 
 **Cost.** None.

@@ -2,10 +2,15 @@ package io.kestrel.checks;
 
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.Slots;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.From;
+import io.kestrel.sim.world.Program;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +91,49 @@ class CopyOnWriteTest {
         long last = writer.acknowledged.lastKey();
         cluster.await("it has the stream", () -> full.runs() && full.state().durable() > last);
         requireAllSurvivesAPowerLoss(cluster, writer);
+    }
+
+    /** There is just the room to make the file again, and none to write it. */
+    @Test
+    void segmentThatWasDeletedIsWrittenWholeOnceThereIsRoom() {
+        Disaster cluster = new Disaster(1, 3, false);
+        Disaster.Writer writer = cluster.writer(1).publish(25);
+        cluster.world.runFor(SECOND);
+        for (Site site : cluster.sites) {
+            site.drive.folder().lose(Segments.name(0));
+            site.drive.copyOnWrite();
+            site.drive.fill(Disaster.SEGMENT_BYTES);
+        }
+
+        writer.send(1, 100);
+        cluster.world.runFor(SECOND);
+        assertThat(writer.acknowledged).hasSize(25);
+        cluster.sites.forEach(site -> site.drive.makeRoom());
+
+        cluster.await("it is acknowledged", () -> writer.acknowledged.size() == 26);
+        requireAllSurvivesAPowerLoss(cluster, writer);
+    }
+
+    @Test
+    void smallFileSparesItsLastVersionAfterAWriteThatFailed() {
+        Disaster cluster = new Disaster(1, 3, false);
+        Site site = cluster.sites.getFirst();
+        site.kill();
+        Program tool = site.host.start("tool");
+        Slots slots = new Slots(site.drive.mount(tool), tool.host().memory(), "slots", 1);
+        slots.write(1);
+        slots.write(2);
+        fill(site);
+        assertThatThrownBy(() -> slots.write(3)).isInstanceOf(Disk.NoRoom.class);
+        site.drive.makeRoom();
+
+        site.drive.watchFirst(write -> {
+            site.drive.folder().flipBit("slots", write.offset(), 0);
+            return false;
+        });
+        slots.write(3);
+
+        assertThat(slots.read()).containsExactly(2);
     }
 
     /** Each disk in turn has a little room or none, while the leader changes. */
