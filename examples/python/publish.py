@@ -72,6 +72,8 @@ def publish(line):
 
 threading.Thread(target=keep_alive, daemon=True).start()
 for line in filter(None, (line.rstrip(b"\n") for line in sys.stdin.buffer)):
+    if len(line) > 65526:
+        sys.exit(f"A line has {len(line)} bytes, and a packet holds 65526; it and those after it were not sent.")
     with sending:
         number, position = publish(line)
     try:

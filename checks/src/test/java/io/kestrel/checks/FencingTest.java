@@ -132,6 +132,47 @@ class FencingTest {
         assertThat(first.publish(live, "one")).isEqualTo(new Outcome.Unknown(1, Failure.FENCED.reason()));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {Outcome.NO_SEQ, 1})
+    void messageThatWaitedForSuchAnOpeningSaysSo(long seq) {
+        first.awaitOpen(first.client.gateway(1));
+        int leader = rig.leader();
+        rig.drives.forEach(drive -> drive.slowBy(5 * MS));
+        Caller failed = second.client.gateway(1);
+        failed.publish(seq, Desk.message("never sent"));
+        rig.await("its fence is in", () -> rig.nodes[leader].counters().get(Counter.FENCES) == 2);
+        IntStream.range(0, Rig.NODES).forEach(second::deafenTo);
+
+        assertThat(second.awaitLast(failed).toString()).contains("may have been fenced");
+    }
+
+    @Test
+    void messageWhoseOpeningReachedNobodyDoesNotSaySo() {
+        Caller failed = second.cutOff().client.gateway(1);
+
+        assertThat(second.publish(failed, "never sent").toString()).doesNotContain("fenced");
+    }
+
+    @Test
+    void messageThatFailsAtOnceLeavesNoOpeningBehind() {
+        Caller live = first.awaitOpen(first.client.gateway(1));
+        Caller failed = second.cutOff().client.gateway(1);
+        rig.world.runFor(10 * MS);
+        while (!failed.isHeld()) {
+            failed.publish(Desk.message("backlog"));
+        }
+        rig.world.runFor(2 * SECOND);
+        failed.publish(Desk.message("last"));
+        rig.world.runFor(10 * MS);
+        assertThat(failed.count(Outcome.Refused.class)).isEqualTo(failed.outcomes.size());
+
+        second.mend();
+        rig.world.runFor(3 * SECOND);
+
+        assertThat(first.publish(live, "one")).isInstanceOf(Outcome.Sequenced.class);
+        assertThat(second.publish(failed, "two")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
     @Test
     void publisherIsResumedAnyNumberOfTimesUntilAnotherHasTakenOver() {
         Caller original = first.awaitOpen(first.client.gateway(1));

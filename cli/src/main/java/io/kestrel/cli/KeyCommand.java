@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.client.Connection;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.os.FileKind;
@@ -12,6 +13,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
@@ -122,6 +124,10 @@ final class KeyCommand {
                 "For a relay's key, and so for any that is named by its ID, it then waits about",
                 "17 s, until no reader believes that relay any more.",
                 "",
+                "It first notes the ID in the file revoked-keys, beside the cluster file; keep",
+                "that for `node --accept-loss`. Shared memory is guarded by its folder's",
+                "permissions, and not by keys.",
+                "",
                 "Example:",
                 "  kestrel key revoke gateway-12.key"
             })
@@ -156,8 +162,7 @@ final class KeyCommand {
                 throw new KestrelException(
                         "A key cannot revoke itself; make another admin key, and pass it with --key.");
             }
-            new Operator(client.cluster(), revoker()).command(connection -> connection.revoke(keyId), timeout);
-            RevokedKeysFile.beside(client.file()).add(keyId);
+            new Operator(client.cluster(), revoker()).command(connection -> askAndNote(connection, keyId), timeout);
             if (grant == null || grant.role() == Grant.Role.RELAY) {
                 Duration wait =
                         Duration.ofNanos(Relay.believedForNs(client.cluster().settings()));
@@ -168,6 +173,13 @@ final class KeyCommand {
             String id = HexFormat.of().toHexDigits(keyId);
             output.print("Revoked key " + id + ".", Output.object().put("revoked", id));
             return null;
+        }
+
+        /** The note comes before the request leaves, as that may be committed though this process times out or is killed. */
+        private CompletableFuture<Void> askAndNote(Connection connection, long keyId) {
+            CompletableFuture<Void> done = connection.revoke(keyId);
+            RevokedKeysFile.beside(client.file()).add(keyId);
+            return done;
         }
 
         /** The nodes' key, if it is named or at hand, as no other key can use up its reserve. Lanes take it as an admin key with its ID. */

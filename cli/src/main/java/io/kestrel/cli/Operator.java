@@ -96,10 +96,12 @@ final class Operator {
                 }
             }
             if (!done.isDone()) {
-                throw new KestrelException(connection
-                        .rejection()
-                        .map(why -> "A node turned this away, as " + why.advice() + ".")
-                        .orElse("No majority confirmed that in time; check `kestrel status`, then try again."));
+                throw new KestrelException(
+                        connection
+                                .rejection()
+                                .map(why -> "A node turned this away, as " + why.advice() + ".")
+                                .orElse(
+                                        "No majority confirmed that in time, though it may yet take effect; check `kestrel status`, then try again."));
             }
             if (done.isCompletedExceptionally()) {
                 throw new KestrelException(done.exceptionNow().getMessage(), done.exceptionNow());

@@ -18,7 +18,7 @@ record RevokedKeysFile(Path path) {
         return new RevokedKeysFile(clusterFile.resolveSibling("revoked-keys"));
     }
 
-    /** The key is revoked already, so a failure is only a warning. */
+    /** A failure is only a warning, as it must not hold a revocation up. */
     void add(long keyId) {
         try {
             Files.writeString(
@@ -28,7 +28,7 @@ record RevokedKeysFile(Path path) {
                     StandardOpenOption.APPEND,
                     StandardOpenOption.DSYNC);
         } catch (IOException e) {
-            Errors.say("The key is revoked, but cannot be noted in " + path
+            Errors.say("The revocation cannot be noted in " + path
                     + "; note its ID yourself, in case a loss must ever be accepted.");
         }
     }
@@ -39,6 +39,7 @@ record RevokedKeysFile(Path path) {
                     .map(String::strip)
                     .filter(line -> !line.isEmpty())
                     .mapToLong(this::parse)
+                    .distinct()
                     .toArray();
         } catch (NoSuchFileException _) {
             return new long[0];

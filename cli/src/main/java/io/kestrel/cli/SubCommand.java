@@ -76,7 +76,8 @@ final class SubCommand implements Runnable {
     @Option(
             names = "--timeout",
             paramLabel = "TIME",
-            description = "How long --to-end waits for a leader (default 5s), and then for each message (15s).")
+            description =
+                    "How long --to-end waits for a leader (default 5s), and then for each message (15s). Without it, how long to wait for a start.")
     Duration timeout;
 
     @Mixin
@@ -152,6 +153,7 @@ final class SubCommand implements Runnable {
             ProgressLine progress) {
         Duration patience = Objects.requireNonNullElse(timeout, SOURCE_PATIENCE);
         Deadline stalled = new Deadline(patience);
+        Deadline admitted = new Deadline(Objects.requireNonNullElse(timeout, LEADER_PATIENCE));
         Deadline lookAround = new Deadline(LOOK_AROUND);
         long reached = -1;
         while (!printer.isDone(subscriber) && !out.isAbandoned()) {
@@ -167,7 +169,7 @@ final class SubCommand implements Runnable {
                     reached = subscriber.position();
                     stalled = new Deadline(patience);
                 } else {
-                    requireHope(subscriber, stalled.hasPassed());
+                    requireHope(subscriber, stalled.hasPassed(), admitted.hasPassed());
                 }
                 settleEndTime(host, survey, printer);
                 lookAround = new Deadline(LOOK_AROUND);
@@ -176,11 +178,12 @@ final class SubCommand implements Runnable {
         }
     }
 
-    /** A quiet stream is no failure, unless more is known to be in it. */
-    private void requireHope(Subscriber subscriber, boolean stalled) {
+    /** A quiet stream is no failure, unless more is known to be in it. Anyone can call a key bad, so that only explains a start that is overdue. */
+    private void requireHope(Subscriber subscriber, boolean stalled, boolean startIsOverdue) {
         Rejection rejection = subscriber.rejection().orElse(null);
         boolean hopeless = stalled && (toEnd || !subscriber.isLocated());
-        if (rejection == Rejection.REVOKED || rejection == Rejection.BAD_KEY || (hopeless && rejection != null)) {
+        boolean isShutOut = rejection == Rejection.BAD_KEY && startIsOverdue && !subscriber.isLocated();
+        if (rejection == Rejection.REVOKED || isShutOut || (hopeless && rejection != null)) {
             throw new KestrelException("A node turned this subscriber away, as " + rejection.advice() + ".");
         }
         boolean isTurnedAway = stalled && rejection != null && !subscriber.hasSource();

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -239,6 +240,36 @@ class KeysIT {
             lost.awaitHealthy();
 
             lost.pub("order\n", "--client=7", "--timeout=3s", "--key", key).failsWith(1, "revoked");
+        }
+    }
+
+    @Test
+    void revocationThatTimesOutIsNotedAsItMayYetBeCommitted() {
+        try (ProcessCluster down = ProcessCluster.planned(3)) {
+            for (int i = 0; i < 2; i++) {
+                down.run("key", "revoke", "--timeout=100ms", "00000000000000ab").failsWith(1, "may yet take effect");
+            }
+
+            assertThat(RevokedKeysFile.beside(down.file).read()).containsExactly(0xab);
+        }
+    }
+
+    @Test
+    void oneNodesWordThatAKeyIsBadDoesNotEndASubscriber() {
+        try (ProcessCluster mixed = ProcessCluster.started(3)) {
+            mixed.publish(1, "kept\n");
+            mixed.kill(mixed.ids());
+            Path stale = mixed.folder.resolve("stale.key");
+            KeyFile.write(stale, Key.found(mixed.cluster.id(), new SecureRandom()));
+            mixed.start(0, "--key=" + stale);
+            Run patient = mixed.run("sub", "--json", "--from=start", "--via=udp", "--timeout=5m");
+
+            mixed.run("sub", "--from=start", "--via=udp").failsWith(1, "does not accept this key");
+            mixed.start(1);
+            mixed.start(2);
+
+            Run.until("it reads or ends", () -> !patient.stdout().isEmpty() || !patient.process.isAlive());
+            assertThat(patient.stdout()).contains("position");
         }
     }
 

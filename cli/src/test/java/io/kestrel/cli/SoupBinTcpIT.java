@@ -600,6 +600,30 @@ class SoupBinTcpIT {
         }
     }
 
+    /** A reset would end the resending of a Login Rejected that was lost. */
+    @Test
+    void aRejectedLoginIsNotResetForWhatItsClientSendsMeanwhile() throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {
+            socket.setSendBufferSize(16 << 10);
+            socket.getOutputStream().write(loginRequest("nobody", "1"));
+            DataInputStream in = new DataInputStream(socket.getInputStream());
+            assertThat(List.of(nextPacket(in), nextPacket(in))).last().isEqualTo("JA");
+            assertThat(in.read()).isNegative();
+
+            socket.getOutputStream().write("\0\1R".repeat(200_000).getBytes(StandardCharsets.US_ASCII));
+        }
+    }
+
+    @Test
+    void thePythonPublisherSaysThatALineIsTooLong() {
+        try (Run writer = python("publish.py", "gw", 9)) {
+            writer.type("x".repeat(65_527) + "\n").endInput();
+
+            assertThat(writer.exitCode()).isOne();
+            assertThat(writer.stderr()).startsWith("A line has 65527 bytes");
+        }
+    }
+
     private static void startRelay() {
         relay = cluster.run(
                 "relay",

@@ -98,14 +98,14 @@ public final class Connection implements AutoCloseable {
         return open(client, true, new Opening(clock.nanoTime(), 0, Opening.ANEW), listener);
     }
 
-    /** Asks the leader of that epoch to hand over to a node, or to any if it is negative. Needs an admin key. */
+    /** Asks the leader of that epoch to hand over to a node, or to any if it is negative. Needs an admin key. It has no timeout, and no later leader acts on it. */
     public CompletableFuture<Void> stepDown(int leaderEpoch, int successor) {
         touch();
         return requests.command(Request.STEP_DOWN, successor, leaderEpoch);
     }
 
     /**
-     * Revokes a key on every node and relay. Needs an admin key. It completes at the commit. The readers that a relay with that
+     * Revokes a key on every node and relay. Needs an admin key. It has no timeout: it is resent until its commit, and may take effect though the connection is closed first. The readers that a relay with that
      * key already has may believe it for 17 s and four election timeouts more, which {@code kestrel key revoke} waits out.
      */
     public CompletableFuture<Void> revoke(long keyId) {

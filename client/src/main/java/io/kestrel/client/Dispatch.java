@@ -141,11 +141,12 @@ final class Dispatch implements Publisher.Listener {
 
     /**
      * That this copy never left proves nothing if the caller chose its number. Another process may have sent the same,
-     * even if this gateway is open: it would learn of its successor only from an answer.
+     * even if this gateway is open: it would learn of its successor only from an answer. Nor does it prove that the opening had no effect.
      */
     void failUnsent(Parcel parcel, String reason) {
         long seq = parcel.seq;
-        parcel.settle(seq == Outcome.NO_SEQ ? new Outcome.Refused(seq, reason) : new Outcome.Unknown(seq, reason));
+        String told = !hasOpened && mayFence() ? reason + "; whoever had the client ID may have been fenced" : reason;
+        parcel.settle(seq == Outcome.NO_SEQ ? new Outcome.Refused(seq, told) : new Outcome.Unknown(seq, told));
     }
 
     /** Reports a parcel that was sent as unknown, and sees to it that it gets in, if no other has been promised its number. */

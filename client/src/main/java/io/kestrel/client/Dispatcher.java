@@ -143,8 +143,9 @@ final class Dispatcher implements Worker {
     Parcel post(Dispatch dispatch, long seq, byte[] bytes) {
         boolean isHeld = dispatch.waitingBytes.addAndGet(Parcel.weightBytes(bytes)) > roomBytes;
         Parcel parcel = new Parcel(dispatch, seq, bytes.clone(), isHeld, clock.nanoTime());
-        arriving.add(parcel);
-        announce();
+        if (!handOver(parcel, arriving)) {
+            abandon(parcel);
+        }
         return parcel;
     }
 
@@ -154,14 +155,22 @@ final class Dispatcher implements Worker {
         }
     }
 
-    /** Once the owner has stopped, or as its last act. Gives everything its outcome, now and from now on. */
-    synchronized void end(String reason) {
+    /**
+     * Once the owner has stopped, or as its last act. Gives everything its outcome, now and from now on. No caller waits for this,
+     * as it may hold a lock that a callback needs.
+     */
+    void end(String reason) {
         if (ended == null) {
             ended = reason;
             prompt.forEach(this::abandon);
             delayed.forEach(this::abandon);
             opening.forEach(dispatch -> dispatch.endOpening(reason));
-            failArriving();
+            for (Parcel parcel; (parcel = arriving.poll()) != null; ) {
+                abandon(parcel);
+            }
+            for (Wish wish; (wish = wishes.poll()) != null; ) {
+                wish.obstacle.complete(reason);
+            }
             connection.close();
             network.close();
             memory.close();
@@ -234,26 +243,23 @@ final class Dispatcher implements Worker {
 
     private CompletableFuture<String> wishOpen(Dispatch dispatch) {
         Wish wish = new Wish(dispatch, clock.nanoTime() + timeoutNs, new CompletableFuture<>());
-        wishes.add(wish);
-        announce();
+        if (!handOver(wish, wishes)) {
+            wish.obstacle.complete(ended);
+        }
         return wish.obstacle;
     }
 
-    private void announce() {
-        if (ended == null) {
-            network.wake();
-        } else {
-            failArriving();
+    /** Returns false if this has ended, and the item is still the caller's. Otherwise the owner takes it, or {@link #end} does. */
+    private <T> boolean handOver(T item, Queue<T> queue) {
+        if (ended != null) {
+            return false;
         }
-    }
-
-    private synchronized void failArriving() {
-        for (Parcel parcel = arriving.poll(); parcel != null; parcel = arriving.poll()) {
-            abandon(parcel);
+        queue.add(item);
+        if (ended != null) {
+            return !queue.remove(item);
         }
-        for (Wish wish = wishes.poll(); wish != null; wish = wishes.poll()) {
-            wish.obstacle.complete(ended);
-        }
+        network.wake();
+        return true;
     }
 
     private void abandon(Parcel parcel) {
@@ -322,7 +328,9 @@ final class Dispatcher implements Worker {
         for (; count < OFFERS_PER_CYCLE && !arriving.isEmpty(); count++) {
             Parcel parcel = arriving.element();
             Dispatch dispatch = parcel.dispatch;
-            if (!dispatch.hasOpened()) {
+            boolean jams = jammed || (parcel.hold != null && nowNs - movedNs >= timeoutNs);
+            // A message that fails at once must not leave an opening behind, which would fence after its outcome.
+            if (!dispatch.hasOpened() && !jams) {
                 openUntil(dispatch, parcel.calledNs + timeoutNs);
             }
             if (dispatch.backlog.isEmpty() && dispatch.isReadyFor(parcel) && offer(parcel, false)) {
@@ -332,8 +340,8 @@ final class Dispatcher implements Worker {
                 dispatch.backlog.add(parcel);
                 if (parcel.hold != null) {
                     dispatch.held.add(parcel);
-                    jammed |= nowNs - movedNs >= timeoutNs;
                 }
+                jammed = jams;
                 backlogged.add(dispatch);
                 if (dispatch.lacksRoomFor(parcel, nowNs)) {
                     turnAway(parcel, Failure.FULL.reason());

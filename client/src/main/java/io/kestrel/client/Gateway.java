@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>Every message has its outcome within the timeout. One that is unknown after it was sent is resent until it is in, or the gateway is fenced or closed, so it
  * keeps its number and later messages follow it. One that could not be sent is refused, or is unknown if the caller chose
  * its number, as another process may have sent the same. A message has 1 byte to 64 KiB; any other is refused and takes no number.
+ * If a message fails before the gateway has opened, and the opening may have fenced the client ID's holder all the same, the reason says so.
  */
 public final class Gateway {
     /** A {@link #resumeCode} is drawn at random, and has so many bits. */

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
@@ -54,6 +55,7 @@ public final class Kestrel implements AutoCloseable {
     private final Map<Boolean, Running> byTwinship = new HashMap<>();
 
     private final Set<Thread> owners = ConcurrentHashMap.newKeySet();
+    private final CompletableFuture<Void> allEnded = new CompletableFuture<>();
     private long ownRelay;
     private long beganNs = Long.MAX_VALUE;
     private long doubtNs;
@@ -174,26 +176,41 @@ public final class Kestrel implements AutoCloseable {
         }
     }
 
-    /** Ends every gateway and subscription without waiting. Whatever is unanswered is reported as unknown, or as refused if it never had a number. */
+    /**
+     * Ends every gateway and subscription without waiting for the cluster. Whatever is unanswered is reported as unknown, or as refused if it never had a
+     * number. That has been done when any call of this returns, except a callback's.
+     */
     @Override
     public void close() {
-        synchronized (this) {
-            if (closed) {
-                return;
-            }
-            byTwinship.values().forEach(running -> running.dispatcher.requireMayBlock());
-            closed = true;
+        if (beginClosing()) {
+            endAll();
+        } else if (!owners.contains(Thread.currentThread())) {
+            allEnded.join();
         }
-        subscriptions.forEach(Subscription::close);
+    }
+
+    /** Returns false if another call has begun it. */
+    private synchronized boolean beginClosing() {
+        if (closed) {
+            return false;
+        }
+        byTwinship.values().forEach(running -> running.dispatcher.requireMayBlock());
+        closed = true;
+        return true;
+    }
+
+    private void endAll() {
         // The futures are now completed on this thread, so it must not be held either.
         owners.add(Thread.currentThread());
         try {
+            subscriptions.forEach(Subscription::close);
             for (Running running : byTwinship.values()) {
                 running.thread.close();
                 running.dispatcher.end(Failure.CLOSED.reason());
             }
         } finally {
             owners.remove(Thread.currentThread());
+            allEnded.complete(null);
         }
     }
 

@@ -82,6 +82,48 @@ class KestrelTest {
         assertThat(followUps).allMatch(CompletableFuture::isDone);
     }
 
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void publishingDoesNotWaitForTheCallbacksOfAClose(@TempDir Path folder) {
+        Kestrel kestrel = Kestrel.connect(nobody(folder), key, new Kestrel.Options(Via.UDP, Duration.ofDays(1)));
+        Gateway gateway = kestrel.gateway(1);
+        CompletableFuture<Void> release = closeUpToACallback(kestrel, gateway);
+
+        assertThat(gateway.publish(new byte[1])).isInstanceOf(Outcome.Refused.class);
+
+        release.complete(null);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void secondCloseReturnsOnlyOnceAllHasBeenReported(@TempDir Path folder) throws InterruptedException {
+        Kestrel kestrel = Kestrel.connect(nobody(folder), key, new Kestrel.Options(Via.UDP, Duration.ofDays(1)));
+        CompletableFuture<Void> release = closeUpToACallback(kestrel, kestrel.gateway(1));
+
+        Thread second = Thread.ofPlatform().daemon().start(kestrel::close);
+        while (second.isAlive() && second.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+        }
+
+        assertThat(second.isAlive()).isTrue();
+        release.complete(null);
+        second.join();
+    }
+
+    /** Another thread closes the client. A callback on that thread closes it again, and then waits for the result, as for a lock. */
+    private static CompletableFuture<Void> closeUpToACallback(Kestrel kestrel, Gateway gateway) {
+        CompletableFuture<Void> entered = new CompletableFuture<>();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        var _ = gateway.publishAsync(new byte[1]).thenRun(() -> {
+            kestrel.close();
+            entered.complete(null);
+            release.join();
+        });
+        Thread.ofPlatform().daemon().start(kestrel::close);
+        entered.join();
+        return release;
+    }
+
     private Cluster nobody(Path folder) {
         Path file = folder.resolve(ClusterFile.NAME);
         List<String> nobody = List.of("127.0.0.3:16000", "127.0.0.3:16020", "127.0.0.3:16040");

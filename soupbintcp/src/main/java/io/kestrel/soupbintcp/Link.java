@@ -42,6 +42,9 @@ final class Link implements AutoCloseable {
     /** After a loss TCP resends one segment alone, so a close that was sent long ago comes a round trip after the login. */
     private static final long ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Enough for TCP to resend a lost packet a few times. */
+    private static final long PARTING_NS = TimeUnit.SECONDS.toNanos(3);
+
     private static final int HEADER_BYTES = 3;
     private static final long HEARTBEAT_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -165,6 +168,20 @@ final class Link implements AutoCloseable {
     void finishSending() throws IOException {
         out.flush();
         socket.shutdownOutput();
+    }
+
+    /** Ends a connection that had no session. The client is given a moment to close first, for the reason at {@link #discardInput}. */
+    void part() throws IOException {
+        finishSending();
+        byte[] ignored = new byte[1 << 10];
+        long deadlineNs = System.nanoTime() + PARTING_NS;
+        try {
+            do {
+                socket.setSoTimeout((int) Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime())));
+            } while (in.read(ignored) >= 0 && System.nanoTime() - deadlineNs < 0);
+        } catch (IOException _) {
+            // It has had its moment, or has gone.
+        }
     }
 
     /** For any thread. */

@@ -144,6 +144,7 @@ public final class SoupServer implements AutoCloseable {
             login = Login.parse(link.receive(Login.BYTES));
         } catch (ProtocolException e) {
             link.send(Link.DEBUG, e.getMessage());
+            link.part();
             return;
         }
         Optional<Key> key;
@@ -205,7 +206,7 @@ public final class SoupServer implements AutoCloseable {
             } catch (UnsettledOpeningException e) {
                 // Login Rejected would say that nobody has been fenced.
                 link.send(Link.DEBUG, "unknown " + login.next() + ": " + e.getMessage());
-                link.finishSending();
+                link.part();
             } catch (KestrelException e) {
                 boolean revoked = e instanceof TurnedAwayException away && away.rejection() == Rejection.REVOKED;
                 reject(link, revoked ? NOT_AUTHORIZED : SESSION_NOT_AVAILABLE, e.getMessage());
@@ -223,6 +224,6 @@ public final class SoupServer implements AutoCloseable {
     private static void reject(Link link, String code, String reason) throws IOException {
         link.send(Link.DEBUG, reason);
         link.send(Link.LOGIN_REJECTED, code);
-        link.finishSending();
+        link.part();
     }
 }

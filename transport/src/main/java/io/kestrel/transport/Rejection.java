@@ -8,7 +8,7 @@ public enum Rejection {
     FULL("it has no room for another session; close some, or raise max_sessions"),
     REVOKING("a revocation of this key is waiting for a majority; check `kestrel status`"),
     OUT_OF_TOUCH(
-            "it is out of touch with a leader, and cannot tell whether this key has been revoked; check `kestrel status`, or read from a node with an admin key"),
+            "it is out of touch with a leader, and cannot tell whether this key has been revoked; check `kestrel status`, as until then only an admin key can read, and only from a node"),
     RELAY_REVOKED("it is a relay whose own key has been revoked; ask the operator to give it a new one");
 
     private final String advice;

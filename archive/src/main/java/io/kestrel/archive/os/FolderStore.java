@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.lang.ref.Reference;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -111,7 +112,10 @@ public final class FolderStore implements Store {
         Path path = folder.resolve(name);
         try {
             Files.deleteIfExists(path);
-            Files.deleteIfExists(path.getParent());
+            // A link would go however much its folder holds.
+            if (Files.isDirectory(path.getParent(), LinkOption.NOFOLLOW_LINKS)) {
+                Files.deleteIfExists(path.getParent());
+            }
         } catch (DirectoryNotEmptyException _) {
             // It goes with its last object.
         } catch (IOException e) {
