@@ -3,10 +3,17 @@ package io.kestrel.checks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.PlainClient;
 import io.kestrel.client.Settings;
 import io.kestrel.client.Via;
+import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +71,34 @@ class RollingRestartTest {
         }
 
         assertThat(steady.failures).isEmpty();
+    }
+
+    @KnownIssue("hang-86")
+    @Test
+    void publisherThatInsistsOnSharedMemoryGoesOnAcrossANewFolder() {
+        int leader = rig.leader();
+        Program program = rig.hosts.get(leader).start("publisher");
+        Kestrel.Options options = new Kestrel.Options(Via.SHM, Duration.ofSeconds(5));
+        PlainClient.Caller gateway = new PlainClient(
+                        program, program.host(), rig.cluster, rig.key(Grant.Role.PUBLISH, 1), options)
+                .gateway(1);
+        rig.await("it is open", gateway::hasOpened);
+
+        rig.programs[leader].kill();
+        rig.start(leader, rig.outside.start("another folder").host().memory());
+        for (int i = 0; rig.leader() != leader; i++) {
+            Objects.checkIndex(i, 100);
+            rig.world.runFor(World.SECOND);
+            int other = rig.leader();
+            if (other >= 0 && other != leader) {
+                rig.programs[other].kill();
+                rig.start(other);
+            }
+        }
+        gateway.publish(Desk.message("after"));
+        rig.await("it has its outcome", gateway.outcomes.getLast()::isDone);
+
+        assertThat(gateway.outcomes.getLast().join()).isInstanceOf(Outcome.Sequenced.class);
     }
 
     private void restart(int id, int mtu, int windowBytes) {

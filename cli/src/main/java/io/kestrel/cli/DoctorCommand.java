@@ -23,8 +23,8 @@ import picocli.CommandLine.Option;
         description = "Check that this host suits a node, and name each remedy.",
         footer = {
             "",
-            "Without a cluster file it assumes the default settings. It exits 1 only if a node",
-            "could not run. It writes and syncs a small file, and then removes it.",
+            "Without a cluster file it assumes the default settings. It exits 1 only if a",
+            "node could not run. It writes and syncs a small file, and then removes it.",
             "",
             "Example:",
             "  kestrel doctor --data /data/kestrel"

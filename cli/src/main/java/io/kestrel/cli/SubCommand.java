@@ -84,6 +84,9 @@ final class SubCommand implements Runnable {
     Output output;
 
     private boolean wasTurnedAway;
+    /** Null once it has warned. */
+    private Deadline sharesMemoryBy = new Deadline(LEADER_PATIENCE);
+
     private Deadline nextEarlyAsk = new Deadline(EARLY_ASK_GAP);
 
     static From parsePlace(String text) {
@@ -171,6 +174,7 @@ final class SubCommand implements Runnable {
                 } else {
                     requireHope(subscriber, stalled.hasPassed(), admitted.hasPassed());
                 }
+                warnIfLiveOverUdp(subscriber);
                 settleEndTime(host, survey, printer);
                 lookAround = new Deadline(LOOK_AROUND);
             }
@@ -195,6 +199,18 @@ final class SubCommand implements Runnable {
             throw new KestrelException(subscriber
                     .whyNoSharedMemory()
                     .orElse("No node or relay supplied the stream in time; check `kestrel status`."));
+        }
+    }
+
+    private void warnIfLiveOverUdp(Subscriber subscriber) {
+        if (via != Via.SHM || sharesMemoryBy == null) {
+            return;
+        }
+        if (subscriber.via() == Via.SHM || !subscriber.isLocated() || !subscriber.hasSource()) {
+            sharesMemoryBy = new Deadline(LEADER_PATIENCE);
+        } else if (sharesMemoryBy.hasPassed() && subscriber.lagBytes() == 0) {
+            Errors.say("Reading over UDP, as no node or relay on this host shares a current stream with this user.");
+            sharesMemoryBy = null;
         }
     }
 

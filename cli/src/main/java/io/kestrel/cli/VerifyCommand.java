@@ -23,8 +23,9 @@ import picocli.CommandLine.Option;
         description = "Check a stopped node's files, or that all nodes and the cold tier agree.",
         footer = {
             "",
-            "It reads and hashes every byte, and prints the head: one hash that stands for",
-            "the whole sealed stream. Keep that elsewhere, and pass it next time with --head.",
+            "It reads and hashes every byte that is kept; a running node supplies the newest",
+            "from its memory. It prints the head: one hash that stands for the whole sealed",
+            "stream. Keep that elsewhere, and pass it next time with --head.",
             "Exit 1 names the first bad position. After an accepted loss, the positions that",
             "it prints are offsets in the log, which are lower than those that clients see.",
             "",

@@ -34,6 +34,16 @@ class VerbsIT {
         cluster.close();
     }
 
+    @Test
+    void subThatAsksForSharedMemorySaysSoWhenItFollowsOverUdp() throws IOException {
+        Path file = cluster.folder.resolve("elsewhere.toml");
+        Files.writeString(file, Files.readString(cluster.file) + "shared_memory = \"" + cluster.folder + "\"\n");
+
+        try (Run sub = new Run(cluster.folder, Run.launcher("sub", "--cluster", file, "--from=start", "--via=shm"))) {
+            Run.until("a word of it", () -> sub.stderr().contains("Reading over UDP"));
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"shm", "udp"})
     void linesAreBytesNotText(String via) {

@@ -101,7 +101,7 @@ final class Line {
         }
         return lookAgainNs == NOT_WAITING
                 ? "it has not taken up this client's offer"
-                : "it is on another host, or its shared_memory folder is missing or not shared with this user's group";
+                : "it is on another host, or its shared_memory folder is not this client's, is missing, or is not shared with this user's group";
     }
 
     boolean sharesMemory() {
