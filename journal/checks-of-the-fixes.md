@@ -27,7 +27,7 @@ Independent checks found 63 bugs in 9013643, about 20 more while those were bein
 | `verification/model/run --full`, and the new model of accepting a loss | about 1a284ed2 | 71 and 13 configurations gave the expected result. The new model found loss-36 |
 | Clients' records under 36 faults, 500,000 acknowledgments | f6c839c2 | No rule was broken |
 | The 168 cases, on a crowded host | f6c839c2 | 166 held, and two could not run |
-| 24,000 new simulator seeds, from 940000001 | f6c839c2 | In 940013367 a live subscriber was told that it fell behind at a message 14 ms old, after three restarts of every node and a handover. It is not traced. The rest passed |
+| 24,000 new simulator seeds, from 940000001 | f6c839c2 | In 940013367 a live subscriber was told that it fell behind at a message 14 ms old, after three restarts of every node and a handover ([wrong-80](wrong-80-a-false-notice-after-lost-heartbeats.md)). The rest passed |
 | 70,000 new simulator seeds, from 950000001 | 62f997a1 | None broke a rule of safety. 950046855 gave another such notice. Four did not settle within 5 s of the last fault: in 950018350 and 950028315 uploads had waited for a roll call; 950047114, where publishers had not finished, and 950051728, where two nodes were still recovering, are not traced |
 | The 168 cases' controls | 62f997a1 | 167 held, and one could not run |
 

@@ -9,9 +9,12 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Machine;
+import io.kestrel.transport.wire.HeartbeatDecoder;
+import io.kestrel.transport.wire.MessageHeaderDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +76,28 @@ class UnheardCommitTest {
         rig.programs[leader].kill();
 
         requireEach("message");
+    }
+
+    @Test
+    void norDoesANewLeaderThatGotTheMessageAfterLosingHeartbeats() {
+        Machine host = rig.hosts.get(leader);
+        rig.tap(datagram -> {
+            int type = new MessageHeaderDecoder()
+                    .wrap(new UnsafeBuffer(datagram.bytes()), 0)
+                    .templateId();
+            rig.fabric.setBlocked(host, rig.cluster.nodes().get(first), type == HeartbeatDecoder.TEMPLATE_ID);
+        });
+        // A node that ran would give its leader up before the gap was long enough to show.
+        rig.programs[first].pause();
+        rig.world.runFor(3 * SECOND);
+        rig.programs[first].resume();
+        rig.world.runFor(10 * MS);
+        acknowledgeUnheard(false);
+
+        rig.programs[leader].kill();
+
+        requireEach("message");
+        assertThat(rig.leader()).isEqualTo(first);
     }
 
     @Test

@@ -77,8 +77,10 @@ final class Follower {
     /** A heartbeat has come since the leader's first commit, with the ages of what it inherited. Until then only heartbeats commit. */
     private boolean hasAges;
 
-    /** Data that comes before the next heartbeat was sent by this time, however long it has then waited in the socket. */
-    private long nextHeartbeatByNs = NEVER;
+    private long heartbeatSentNs;
+
+    /** The latest data had come by this time, however long it then waited in the socket. */
+    private long dataCameByNs = NEVER;
 
     private long leaderFloor;
     private long offeredEnd;
@@ -207,7 +209,7 @@ final class Follower {
                     heartbeat.receiversTimeNs() + heartbeat.currentForNs(),
                     exchanges.localNsBefore(heartbeat.confirmedNs()));
         }
-        nextHeartbeatByNs = sentNs + node.settings().electionTimeoutNs();
+        heartbeatSentNs = sentNs;
         if (heartbeat.commit() > replica.terms.commitTimes().end()) {
             replica.terms.commitTimes().record(heartbeat.commit(), sentNs);
         }
@@ -218,8 +220,13 @@ final class Follower {
         }
     }
 
-    /** The bytes are next in the wire. */
-    void onReplicate(ReplicateDecoder data, long nowNs) {
+    /**
+     * The bytes are next in the wire. They came within a timeout of the last heartbeat, or another would be ahead of them; unless
+     * heartbeats were lost, which is why it also counts when the socket was last found empty.
+     */
+    void onReplicate(ReplicateDecoder data, long socketEmptyNs, long nowNs) {
+        dataCameByNs =
+                Math.max(heartbeatSentNs, socketEmptyNs) + node.settings().electionTimeoutNs();
         leaderCommit = hasAges ? Math.max(leaderCommit, data.commit()) : leaderCommit;
         Wire wire = peers.wire;
         if (stage == Stage.LIVE && wire.restBytes() == 0) {
@@ -288,7 +295,7 @@ final class Follower {
 
     private void absorb(long nowNs) {
         long before = replica.end();
-        if (replica.absorb(inflow.received(), nextHeartbeatByNs) == Chain.Link.BROKEN) {
+        if (replica.absorb(inflow.received(), dataCameByNs) == Chain.Link.BROKEN) {
             if (matching.isRefuted()) {
                 enter(Stage.MATCHING, nowNs);
                 return;

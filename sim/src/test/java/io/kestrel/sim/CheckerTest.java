@@ -112,6 +112,24 @@ class CheckerTest {
     }
 
     @Test
+    void afterARestartAnAlarmMayGoByTheClockOfTheLeaderThatInheritedTheMessageAndNoFurther() {
+        long position = venue.chronicle.entries().getLast().position();
+        venue.members.forEach(Member::kill);
+        venue.fabric.machines().forEach(host -> host.jumpWallClock(SECOND));
+        venue.members.forEach(Member::start);
+        stage.awaitService();
+        stage.gateway.finish();
+        venue.fabric.machines().forEach(host -> host.jumpWallClock(-SECOND));
+        stage.world.runFor(SECOND);
+        venue.leader().orElseThrow().kill();
+        stage.world.runFor(SECOND / 2);
+
+        new Timeliness(venue.commits, 2 * SECOND, From.LIVE, _ -> {}).onFellBehind(position);
+        assertThatThrownBy(() -> new Timeliness(venue.commits, 3 * SECOND, From.LIVE, _ -> {}).onFellBehind(position))
+                .hasMessageContaining("was told that it fell behind");
+    }
+
+    @Test
     void aGapInASubscriptionIsAViolation() {
         Reading check = new Reading(stage.world, venue.chronicle, From.START, "reader");
 

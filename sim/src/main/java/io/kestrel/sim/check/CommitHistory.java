@@ -78,9 +78,14 @@ public final class CommitHistory {
             return ageNs(position);
         }
         long sinceAppendedNs = ageNs(appended, position, 0);
-        long byStampsNs = last.timeNs() - own.timeNs() + ageNs(appended, last.position(), 0);
         if (world.nowNs() - sinceAppendedNs < lastStartNs) {
-            return Math.max(sinceAppendedNs, byStampsNs);
+            long greatestNs = Math.max(sinceAppendedNs, ageByStampsNs(own, last));
+            // Any later leader may have dated it, by its own clock as that was when it began.
+            for (StoredBatch opening = own; opening.epoch() < last.epoch(); ) {
+                opening = chronicle.batchAt(chronicle.endOfEpochAt(opening.position()));
+                greatestNs = Math.max(greatestNs, ageByStampsNs(own, opening));
+            }
+            return greatestNs;
         }
         long sinceInheritedNs = ageNs(appended, chronicle.endOfEpochAt(position), 0);
         long knewOfIt = lives.stream()
@@ -99,6 +104,10 @@ public final class CommitHistory {
 
     boolean hasLeftSomeMemory(long position) {
         return position < highestFloor;
+    }
+
+    private long ageByStampsNs(StoredBatch own, StoredBatch later) {
+        return later.timeNs() - own.timeNs() + ageNs(appended, later.position(), 0);
     }
 
     private long ageNs(NavigableMap<Long, Long> commits, long position, long ifAbsent) {
