@@ -9,6 +9,8 @@ import io.kestrel.log.MarkerMac;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the end of the log after a start, and loads its tail into the term buffers. The newest checkpoint says how far
  * the log was committed, so only the segments from there on are read. The log ends at the first batch that does not
- * verify. No segment that follows is deleted, as it may be the only copy; the writer overwrites it as the log grows again.
+ * verify, or before the first segment that is not the one that was sealed. No segment that follows is deleted, as it may be the only copy; the writer overwrites it as the log grows again.
  */
 public final class Recovery {
     /** The files are intact, but not this cluster's. */
@@ -47,6 +49,11 @@ public final class Recovery {
     private final MarkerMac markerMac;
     private final Memory memory;
     private final UnsafeBuffer strides;
+    private final Catalog catalog;
+    private final Hasher hasher = new Hasher();
+
+    /** The segments that have passed their checksums but not their seals. */
+    private final Set<Long> forged = new HashSet<>();
 
     private long end;
     private int lastEpoch;
@@ -60,6 +67,7 @@ public final class Recovery {
         this.clusterId = clusterId;
         this.markerMac = markerMac;
         this.memory = memory;
+        this.catalog = segments.catalog(memory);
         this.strides = memory.allocate(Math.min(geometry.segmentBytes(), STRIDES_PER_READ * geometry.strideBytes()));
     }
 
@@ -70,13 +78,19 @@ public final class Recovery {
         if (mendLastBlock()) {
             findEnd(terms, chain, listener);
         }
+        segments.setLoadedEnd(end);
     }
 
     private void findEnd(TermBuffers terms, Chain chain, Listener listener) {
-        long newest = newestIntact(Long.MAX_VALUE);
-        while (!attempt(newest, terms, chain, listener)) {
-            newest = newestIntact(chain.position() - 1);
-        }
+        int forgedBefore;
+        do {
+            // A segment can be judged only once it has been loaded, so the log is then read again without it.
+            forgedBefore = forged.size();
+            long newest = newestIntact(Long.MAX_VALUE);
+            while (!attempt(newest, terms, chain, listener)) {
+                newest = newestIntact(chain.position() - 1);
+            }
+        } while (forged.size() > forgedBefore);
         end = chain.position();
     }
 
@@ -156,9 +170,8 @@ public final class Recovery {
         CommitRecord record = segments.commitRecord();
         long statedCommit = record.position(history) > end ? record.position(history) : 0;
         boolean isFirstCopy = broken >= segments.givenUpBefore();
-        boolean isDamage = statedCommit > 0
-                || record.epoch(history) > lastEpoch
-                || (isFirstCopy && segments.catalog(memory).get(broken) != null);
+        boolean isDamage =
+                statedCommit > 0 || record.epoch(history) > lastEpoch || (isFirstCopy && catalog.get(broken) != null);
         boolean hasRemains = false;
         Long segment = segments.atOrBefore(Long.MAX_VALUE);
         while (segment != null && segment >= broken) {
@@ -209,9 +222,11 @@ public final class Recovery {
     /** Returns whether the log goes on past this segment. */
     private boolean load(long segment, TermBuffers terms, Chain chain, Listener listener) {
         try (Disk.File file = segments.disk().open(Segments.name(segment))) {
-            if (file == null) {
+            if (file == null || forged.contains(segment)) {
                 return false;
             }
+            Imprint seal = catalog.get(segment);
+            hasher.reset();
             // A killed process may have left writes that can be read but would not survive a power loss.
             file.sync();
             for (long start = segment; start < segment + geometry.segmentBytes(); start = chain.position()) {
@@ -230,6 +245,12 @@ public final class Recovery {
                 if (offset == 0 || offset < bytes || offset % geometry.strideBytes() != 0) {
                     return false;
                 }
+                hasher.add(strides, seal == null ? 0 : offset);
+            }
+            if (seal != null && !seal.digest().equals(hasher.finish())) {
+                LOG.warn("The segment at position {} is not the one that was sealed, so the log ends there", segment);
+                segments.countForged();
+                forged.add(segment);
             }
             return true;
         }

@@ -184,6 +184,17 @@ public final class Sealer {
         segments.strideHashes().forget(imprint.segment(), imprint.end());
     }
 
+    /** A majority has the second imprint. Bytes that matched the first need not wait for the scrub to be found wrong. */
+    public void overrule(Imprint own, Imprint agreed) {
+        int resets = segments.resets();
+        boolean isForged =
+                !own.digest().equals(agreed.digest()) && segments.strideHashes().has(own.segment());
+        record(agreed);
+        if (isForged) {
+            segments.condemn(own.segment(), resets);
+        }
+    }
+
     private void store(Imprint imprint) {
         if (!catalog.put(imprint, sealedEnd)) {
             reviewDueNs = Long.MIN_VALUE;

@@ -55,6 +55,8 @@ public final class Segments implements Shelf {
     private volatile long lastDamaged = -1;
     private volatile long damagedInMemory = -1;
     private volatile long lastCopyEnd = -1;
+    private volatile long loadedEnd;
+    private volatile long forgedInMemoryEnd;
     private LongToIntFunction epochs = _ -> ANY_EPOCH;
 
     public Segments(Disk disk, Memory memory, Geometry geometry, Counters counters) {
@@ -231,7 +233,10 @@ public final class Segments implements Shelf {
     synchronized void condemn(long segment, int expectedResets) {
         long last = segment + geometry.segmentBytes() - geometry.strideBytes();
         if (resets == expectedResets && segment >= oldest && !(forged.contains(segment) && forged.contains(last))) {
-            counters.increment(Counter.FORGED_SEGMENTS);
+            countForged();
+            if (segment < loadedEnd) {
+                forgedInMemoryEnd = Math.max(forgedInMemoryEnd, segment + geometry.segmentBytes());
+            }
             counters.increment(Counter.DAMAGED_STRIDES);
             lastDamaged = segment;
             LOG.warn("The segment at position {} is not the one that was sealed; it will be replaced", segment);
@@ -240,6 +245,20 @@ public final class Segments implements Shelf {
                 damaged.add(stride);
             }
         }
+    }
+
+    void countForged() {
+        counters.increment(Counter.FORGED_SEGMENTS);
+    }
+
+    /** What memory has before that position came from this disk, and is no better than it. */
+    void setLoadedEnd(long position) {
+        loadedEnd = position;
+    }
+
+    /** Memory may hold a condemned segment before this position, so it must give up all before it. */
+    public long forgedInMemoryEnd() {
+        return forgedInMemoryEnd;
     }
 
     /** The stride that last failed its checksums, repaired or not; -1 if none has. */
@@ -379,6 +398,8 @@ public final class Segments implements Shelf {
         }
         damaged.clear();
         forged.clear();
+        loadedEnd = 0;
+        forgedInMemoryEnd = 0;
     }
 
     /**

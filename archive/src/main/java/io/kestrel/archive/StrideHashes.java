@@ -35,6 +35,11 @@ public final class StrideHashes {
         return hashes != null && hashes[index(stride)] != hash(bytes);
     }
 
+    /** Whether the segment's bytes have been seen to match its present seal. */
+    boolean has(long segment) {
+        return get(segment) != null;
+    }
+
     /** Room for one segment's hashes. */
     int[] newHashes() {
         return new int[geometry.segmentBytes() / geometry.strideBytes()];

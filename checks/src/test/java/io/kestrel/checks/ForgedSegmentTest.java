@@ -55,6 +55,38 @@ class ForgedSegmentTest extends LossScenario {
         requireTrueReplayFrom(From.position(position));
     }
 
+    @Test
+    void norIsItIfTheStartLoadsItsSealedSegmentIntoMemory() {
+        long unfinished = writer.acknowledged.lastKey() & -SEGMENT_BYTES;
+        position = writer.acknowledged.lowerKey(unfinished);
+        cluster.world.runFor(World.SECOND);
+        site(0).kill();
+        forge();
+        restartWithoutScrub();
+
+        requireTrueReplayFrom(From.position(position));
+    }
+
+    @Test
+    void segmentThatHadNoSealIsReplacedInMemoryAndOnDiskOnceItIsFull() {
+        position = writer.acknowledged.lastKey();
+        cluster.world.runFor(World.SECOND);
+        site(0).kill();
+        forge();
+        site(0).start();
+        cluster.awaitHealthy();
+
+        while (writer.acknowledged.lastKey() / SEGMENT_BYTES == position / SEGMENT_BYTES) {
+            writer.publish(1);
+        }
+        cluster.world.runFor(World.SECOND);
+
+        requireTrueReplayFrom(From.position(position));
+        site(0).kill();
+        restartWithoutScrub();
+        requireTrueReplayFrom(From.position(position));
+    }
+
     private void forge() {
         String file = Segments.name(position - position % SEGMENT_BYTES);
         int payload = (int) (position % SEGMENT_BYTES) + Frame.HEADER_BYTES;

@@ -82,9 +82,7 @@ class SealsIT {
 
             Tampering.rewrite(cluster.data(2), position);
             Tampering.reseal(cluster.data(2), position);
-            // From there, as the node would find the change by reading ahead of the segment before.
-            cluster.run("verify", "--from", String.valueOf(position))
-                    .failsWith(1, "position is " + SEGMENT, "node 0 and node 1 against node 2");
+            cluster.run("verify").failsWith(1, "position is " + SEGMENT, "node 0 and node 1 against node 2");
         }
     }
 

@@ -167,7 +167,11 @@ public final class TermBuffers {
 
     /** The writer calls this before it touches anything below {@code end}. */
     public void reserve(long end) {
-        long floor = (end + termBytes - 1 & -termBytes) - ring.capacity();
+        dropBefore((end + termBytes - 1 & -termBytes) - ring.capacity());
+    }
+
+    /** Gives up all before that term's start. */
+    public void dropBefore(long floor) {
         if (floor > header.getLong(FLOOR)) {
             header.putLongVolatile(FLOOR, floor);
             VarHandle.storeStoreFence();

@@ -71,7 +71,7 @@ final class Agreement {
             }
             onAgreed(account.node(), theirs.end());
         } else {
-            onDisputed(account.node(), theirs);
+            onDisputed(account.node(), ours, theirs);
         }
     }
 
@@ -113,7 +113,7 @@ final class Agreement {
         }
     }
 
-    private void onDisputed(int peer, Imprint theirs) {
+    private void onDisputed(int peer, Imprint ours, Imprint theirs) {
         if (disputes.size() >= MAX_DISPUTES) {
             disputes.clear();
         }
@@ -122,7 +122,7 @@ final class Agreement {
         if (Arrays.stream(claims).filter(theirs::equals).count() > claims.length / 2) {
             LOG.warn("A majority has another hash for the segment at position {}; taking theirs", theirs.segment());
             disputes.remove(theirs.segment());
-            sealer.record(theirs);
+            sealer.overrule(ours, theirs);
         }
     }
 }

@@ -340,6 +340,10 @@ final class Replica {
         if (suspect >= terms.floor() && suspect < end()) {
             requireIntact(suspect, Math.min(end(), geometry.strideEnd(suspect)));
         }
+        long forgedEnd = storage.segments.forgedInMemoryEnd();
+        if (forgedEnd <= Math.min(durable, commit())) {
+            terms.dropBefore(forgedEnd);
+        }
         if (storage.witness.releaseIfUnlinked() && standing) {
             LOG.warn("This node's witness was removed from shared memory, and is made again; see `kestrel doctor`");
             counters.increment(Counter.WITNESSES_REMADE);

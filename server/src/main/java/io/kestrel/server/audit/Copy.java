@@ -20,7 +20,7 @@ interface Copy {
     /** Fills the buffer from the stride's start, unverified, and returns with how many bytes. */
     int read(long stride, UnsafeBuffer into);
 
-    /** Throws a {@link Finding} if reading that segment showed damage which the copy has made good by itself. */
+    /** Throws a {@link Finding} if reading up to that segment showed damage which the copy has made good by itself. */
     default void requireUnmended(long segment) {}
 
     /** After a failure: whether the segment has meanwhile left this copy in the ordinary way. */

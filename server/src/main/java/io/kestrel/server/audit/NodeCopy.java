@@ -24,6 +24,8 @@ final class NodeCopy implements Copy {
     private final Ring ring;
 
     private long next = -1;
+    /** The lowest stride that the node has said it found damaged since the audit began. */
+    private long damaged = Long.MAX_VALUE;
 
     NodeCopy(ClusterAudit cluster, Account atStart, Host host, Network network, Upstream upstream, int strideBytes) {
         this.cluster = cluster;
@@ -81,12 +83,15 @@ final class NodeCopy implements Copy {
     public void requireUnmended(long segment) {
         Account now = cluster.freshAccounts(segment).get(atStart.node());
         if (now.damageCount() > atStart.damageCount() && now.lastDamaged() >= atStart.oldest()) {
+            damaged = Math.min(damaged, now.lastDamaged());
+        }
+        // The node reads ahead. What it finds there waits for its turn, as something earlier may be wrong in another
+        // copy.
+        if (damaged != Long.MAX_VALUE && cluster.segmentOf(Math.min(damaged, end() - 1)) <= segment) {
             // A node names a forged segment by its first stride.
-            String orForged = now.lastDamaged() == cluster.segmentOf(now.lastDamaged())
-                    ? " or the segment not the one that was sealed,"
-                    : "";
-            throw new Finding(
-                    now.lastDamaged(), name() + " found the stride damaged," + orForged + " and is repairing it");
+            String orForged =
+                    damaged == cluster.segmentOf(damaged) ? " or the segment not the one that was sealed," : "";
+            throw new Finding(damaged, name() + " found the stride damaged," + orForged + " and is repairing it");
         }
     }
 

@@ -206,7 +206,8 @@ public final class Scrubber {
     }
 
     private void mend(long nowNs) {
-        if (stride >= terms.floor() && reader.read(stride, scrubbed) == geometry.strideBytes()) {
+        if (stride >= Math.max(terms.floor(), segments.forgedInMemoryEnd())
+                && reader.read(stride, scrubbed) == geometry.strideBytes()) {
             segments.repair(stride, scrubbed, resets);
             fetchNext(nowNs);
             return;
