@@ -39,3 +39,4 @@ a crowd's overrun. That limit is now 0.6. `orEvenTwoInFive` holds on 14 seeds of
 That costs something: a crowd that no follower can serve overflows its links 15% more often, and gets 2% less. A limit of 0.65 held on all 16, for 29% more overflow. So did going by the mean of a few spans, but that let the crowd overflow 2.4 times as often.
 
 **Open.** At one in two, readers get about two thirds of a stream of 1 MB/s (`orEveryOtherOne`). Each byte then needs one of repair, which is all that a reader earns, and that limit guards against a reader that only ever asks again. At two in five, one unlucky span can still put the trial off until the rate is too low to be cut to a third.
+Letting a reader earn two bytes of repair for each was tried, also with the limits of tolerated loss raised to two thirds for a reader and 0.7 for the link. None of that passed on any of six seeds.

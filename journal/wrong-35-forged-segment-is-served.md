@@ -30,4 +30,4 @@ plain use. With `replay_per_second` at 16 MiB, the wait was 4 s; readers took th
 For a while it also verified only from that segment on, because of [wrong-81](wrong-81-verify-named-a-later-position.md).
 
 **Cost.** Up to 6 MB of heap. The short hash took 0.24 ms a MiB on a crowded host, in the sealer and in each read from the disk; that is 6% of a core at peak.
-A start hashes the sealed segments that it loads, usually one. A node whose seal is wrong, and not its segment, loses its standing all the same.
+A start hashes the sealed segments that it loads, usually one: with the default size, it took 1.64 s against 1.47 on a crowded host. A node whose seal is wrong, and not its segment, loses its standing all the same.
