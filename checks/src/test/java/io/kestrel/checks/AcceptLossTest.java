@@ -7,6 +7,7 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Failure;
+import io.kestrel.client.NodeState;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient;
 import io.kestrel.client.Publisher;
@@ -185,6 +186,36 @@ class AcceptLossTest {
 
         cluster.await("it has its outcome", gateway.outcomes.getLast()::isDone);
         assertThat(gateway.outcomes.getLast().join().toString()).contains("skips ahead", "has lost");
+    }
+
+    /** The old leader's disk has its predecessor's messages, which nobody acknowledged, under the same numbers and more. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 10})
+    void publisherIsToldOfItsLostMessagesThoughOthersHaveTheirNumbers(int acknowledged) {
+        begin(false);
+        Site old = cluster.sites.stream()
+                .filter(site -> site.is(NodeState.Role.LEADER))
+                .findFirst()
+                .orElseThrow();
+        List<Site> others =
+                cluster.sites.stream().filter(site -> !site.equals(old)).toList();
+        others.forEach(Site::kill);
+        writer.send(10, 0);
+        cluster.world.runFor(20 * World.MS);
+        old.kill();
+        writer.program.kill();
+        others.forEach(Site::start);
+        Writer standby = cluster.writer(1);
+        cluster.await("it is open", () -> standby.publisher.state() == Publisher.State.OPEN);
+        assertThat(standby.publish(acknowledged).publisher.lastSequenced()).isEqualTo(100 + acknowledged);
+        others.forEach(Site::wipe);
+
+        acceptLossOn(old.id);
+        cluster.world.runFor(World.SECOND);
+
+        assertThat(standby.publish(1).acknowledged).hasSize(Math.max(1, acknowledged));
+        assertThat(standby.publisher.state())
+                .isEqualTo(acknowledged == 0 ? Publisher.State.OPEN : Publisher.State.LOST);
     }
 
     @Test

@@ -58,6 +58,8 @@ public final class Publisher {
     }
 
     private static final long NO_TOKEN = 0;
+    /** As a first number, it has an opening denied, which tells the client's last. */
+    private static final long BEYOND_ALL = Long.MAX_VALUE;
 
     final int index;
     final boolean twin;
@@ -78,6 +80,9 @@ public final class Publisher {
 
     private State state = State.OPENING;
     private long lastSequenced;
+    /** The client's last number at this publisher's own fence. A lone publisher has sent all the later ones. */
+    private long lastBeforeFence;
+
     private long highestOffered;
     /** A copy of any number up to this one may still be on its way, though a leader has turned another down. */
     private long highestUnsettled;
@@ -236,6 +241,7 @@ public final class Publisher {
         opening.obstacle = null;
         opening.deadlineNs = Long.MAX_VALUE;
         opening.generation = generation;
+        lastBeforeFence = lastSeq;
         onSequencedThrough(lastSeq);
     }
 
@@ -277,12 +283,23 @@ public final class Publisher {
         }
     }
 
-    /** It takes its ID again if its fence was lost, unless its messages were too. */
+    /** It takes its ID again if its fence was lost, unless its messages were too, as are all that a lone publisher sent after it. */
     void onLossAccepted() {
         if (state == State.OPEN && token != NO_TOKEN) {
             isReopening = true;
-            opening.firstSeq = Math.max(lastSequenced, highestAtLeader) + 1;
+            long lastSeq = Math.max(lastSequenced, highestAtLeader);
+            opening.firstSeq = !twin && lastSeq > lastBeforeFence ? BEYOND_ALL : lastSeq + 1;
             connection.attendTo(this);
+        }
+    }
+
+    /**
+     * The leader has denied an opening, and named the client's last number. If that is too low, the next message shows the loss. Otherwise
+     * nothing would, as a predecessor's messages have the lost numbers.
+     */
+    void onOpeningDenied(long lastSeq) {
+        if (isReopening && opening.firstSeq == BEYOND_ALL && !isInStream(lastSeq + 1)) {
+            end(State.LOST);
         }
     }
 

@@ -345,6 +345,9 @@ final class Requests {
             return;
         }
         publisher.opening.isAsking = false;
+        if (kind == Answer.GAP || kind == Answer.FENCED) {
+            publisher.onOpeningDenied(value);
+        }
         switch (kind) {
             case RACED -> {}
             case OPENED -> {
