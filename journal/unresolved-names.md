@@ -31,5 +31,5 @@ alone there is no wrapper and no thread. Each look-up runs on a daemon thread of
 **A wrong guess.** `HostNamesIT` at first never saw the third node join, and we suspected the JDK's negative cache. The same steps by hand
 worked. The test had moved the node to 127.0.0.2, which is where the test harness holds its claim on the ports, so the node could not listen.
 
-**Left.** A node whose own name moves must be restarted. A client finds shared memory by the address that a name had at its start, and uses
-UDP if that has changed. Nothing was tried against a real DNS server; the tests use a hosts file, and a resolver that is handed in.
+**Left.** A node whose own name moves must be restarted. A client found shared memory by the address that a name had at its start, which was
+[hang-87](hang-87-shared-memory-under-a-names-first-address.md). Nothing was tried against a real DNS server; the tests use a hosts file, and a resolver that is handed in.

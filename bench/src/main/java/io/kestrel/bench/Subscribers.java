@@ -43,12 +43,7 @@ final class Subscribers implements AutoCloseable {
             readers.add(new Reader("reader-" + i, rig, network, leader.commit()));
         }
         Host real = rig.host();
-        Host host = new Host(
-                real.clock(),
-                real.wallClock(),
-                real.random(),
-                new SharedMappings(real.memory(), real.clock()),
-                real.networks());
+        Host host = real.with(new SharedMappings(real.memory(), real.clock()));
         Subscriber.Options options = new Subscriber.Options(
                 plan.audience().via(), feeds(plan.audience().sources()));
         for (int i = 0; i < count; i++) {

@@ -86,6 +86,29 @@ class HostNamesIT {
     }
 
     @Test
+    void runningClientsShareMemoryWithANodeWhoseNameHasMoved() throws IOException {
+        setHosts(TWO_NAMES + "127.0.0.1 kc\n");
+        planned.ids()
+                .forEach(id ->
+                        run("format", "--id", id, "--data", planned.data(id)).succeeds());
+        Run third = planned.ids().stream().map(this::startNode).toList().getLast();
+        awaitInGoodStanding(3, 0);
+        Run pub = run("pub", "--json", "--client", 1, "--via=shm", "--timeout=30s");
+        pub.type("one\n").awaitJson(1);
+        Run sub = run("sub", "--json", "--node", 2, "--from=start");
+        sub.awaitJson(1);
+
+        third.terminate().succeeds();
+        setHosts(TWO_NAMES + "127.0.0.3 kc\n");
+        startNode(2);
+        Run.until("it leads", () -> run("step-down", "--to", 2).exitCode() == 0);
+
+        pub.type("two\n").endInput().succeeds();
+        Path maps = Path.of("/proc", "" + sub.process.pid(), "maps");
+        Run.until("the subscriber has mapped its stream", () -> Run.read(maps).contains("/127.0.0.3-"));
+    }
+
+    @Test
     void whenNoNameResolvesTheErrorIsOneSentence() throws IOException {
         setHosts("");
 

@@ -4,6 +4,7 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.Loans;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
+import io.kestrel.transport.Host;
 import io.kestrel.transport.Inflow;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.wire.LoanDecoder;
@@ -14,7 +15,7 @@ final class Borrower implements AutoCloseable {
     /** A reader that comes too late for its loans would otherwise never get anything. */
     private static final long PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private final Memory memory;
+    private final Host host;
     private final Geometry geometry;
 
     private Session session;
@@ -23,8 +24,8 @@ final class Borrower implements AutoCloseable {
     private Loans loans;
     private long pausedUntilNs = Long.MIN_VALUE;
 
-    Borrower(Memory memory, Geometry geometry) {
-        this.memory = memory;
+    Borrower(Host host, Geometry geometry) {
+        this.host = host;
         this.geometry = geometry;
     }
 
@@ -33,7 +34,8 @@ final class Borrower implements AutoCloseable {
         if (source.session != session) {
             close();
             session = source.session;
-            try (Memory.Region stream = LocalStream.tryOpen(memory, Cluster.streamName(source.address))) {
+            try (Memory.Region stream =
+                    LocalStream.tryOpen(host.memory(), Cluster.streamName(host.current(source.address)))) {
                 isLocal = stream != null;
             }
         }
@@ -66,7 +68,7 @@ final class Borrower implements AutoCloseable {
 
     private boolean isMapped() {
         if (loans == null && session != null) {
-            region = LocalStream.tryOpen(memory, Cluster.loansName(session.address()));
+            region = LocalStream.tryOpen(host.memory(), Cluster.loansName(host.current(session.address())));
             boolean fits = region != null && region.buffer().capacity() == Loans.regionBytes(geometry);
             loans = fits ? new Loans(region.buffer(), geometry) : null;
         }

@@ -39,6 +39,7 @@ final class Line {
     /** The ID of the history in which the node leads, if it has said so in this session. */
     long history;
 
+    private final Host host;
     private final Memory memory;
     private final Wire wire;
     private final Socket socket;
@@ -66,6 +67,7 @@ final class Line {
     private long silentSinceNs = NOT_WAITING;
 
     Line(Host host, Cluster cluster, int node, Key key, Via via, Wire wire, Socket socket) {
+        this.host = host;
         this.memory = host.memory();
         this.wire = wire;
         this.socket = socket;
@@ -138,7 +140,7 @@ final class Line {
     long poll(long nowNs) {
         if (nowNs >= lookAgainNs) {
             lookAgainNs = nowNs + OFFER_GAP_NS;
-            offerAgainNs = memory.hasInbox(Cluster.inboxName(session.address())) ? nowNs : offerAgainNs;
+            offerAgainNs = memory.hasInbox(Cluster.inboxName(host.current(session.address()))) ? nowNs : offerAgainNs;
         }
         boolean silent = silentSinceNs != NOT_WAITING;
         if ((silent && nowNs - silentSinceNs >= SILENCE_NS) || nowNs >= offerAgainNs) {
@@ -214,7 +216,7 @@ final class Line {
             }
             try {
                 offered = memory.offer(
-                        Cluster.inboxName(handshake.target()),
+                        Cluster.inboxName(host.current(handshake.target())),
                         Session.regionName(proof, handshake.id(), offeredAttempt),
                         MemoryPipe.regionBytes(offeredWindowBytes, Answer.ringBytes(offeredWindowBytes)));
             } catch (UncheckedIOException e) {

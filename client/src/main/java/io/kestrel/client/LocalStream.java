@@ -5,6 +5,7 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Host;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
@@ -24,9 +25,9 @@ final class LocalStream implements AutoCloseable {
     /** What {@link #copyNext} last took. An array, because the JDK checksums one in place. */
     final UnsafeBuffer copy = new UnsafeBuffer(new byte[COPY_BYTES]);
 
-    private final Memory memory;
+    private final Host host;
     private final Geometry geometry;
-    private final List<String> names;
+    private final List<Long> feeds;
     private final int marginBytes;
     private final long longestLeaseNs;
 
@@ -39,11 +40,11 @@ final class LocalStream implements AutoCloseable {
     private long damagedAt = -1;
     private long tendedNs;
 
-    LocalStream(Memory memory, List<Long> feeds, Geometry geometry, long leaseNs) {
-        this.memory = memory;
+    LocalStream(Host host, List<Long> feeds, Geometry geometry, long leaseNs) {
+        this.host = host;
         this.longestLeaseNs = leaseNs + LEASE_SLACK_NS;
         this.geometry = geometry;
-        this.names = feeds.stream().map(Cluster::streamName).toList();
+        this.feeds = List.copyOf(feeds);
         this.marginBytes = 2 * geometry.segmentBytes();
     }
 
@@ -85,8 +86,8 @@ final class LocalStream implements AutoCloseable {
             return false;
         }
         retryDueNs = nowNs + RETRY_NS;
-        for (String name : names) {
-            region = tryOpen(memory, name);
+        for (long feed : feeds) {
+            region = tryOpen(host.memory(), Cluster.streamName(host.current(feed)));
             terms = region == null ? null : TermBuffers.attach(region.buffer());
             boolean serves =
                     terms != null && (position < 0 ? terms.isCurrent(nowNs) : canServe(position, isDesperate, nowNs));

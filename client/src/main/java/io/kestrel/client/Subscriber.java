@@ -142,10 +142,9 @@ public final class Subscriber implements AutoCloseable {
                 feeds.asked(),
                 feeds.wantsRelay(),
                 options.needsFirstFeed(),
-                via == Via.UDP ? null : new Borrower(host.memory(), geometry));
+                via == Via.UDP ? null : new Borrower(host, geometry));
         this.locator = new Locator(from, () -> new Survey(host, network, cluster, key));
-        this.local =
-                new LocalStream(host.memory(), via == Via.UDP ? List.of() : feeds.mapped(), geometry, standstillNs);
+        this.local = new LocalStream(host, via == Via.UDP ? List.of() : feeds.mapped(), geometry, standstillNs);
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.chain = new Chain(geometry);
         this.backlog = new Backlog(clock, cluster.settings().behindAfterNs());

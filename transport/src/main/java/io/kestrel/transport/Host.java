@@ -1,6 +1,7 @@
 package io.kestrel.transport;
 
 import io.kestrel.log.Memory;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.EpochNanoClock;
@@ -11,10 +12,31 @@ import org.agrona.concurrent.NanoClock;
  *
  * @param random safe for any thread, and fit for nonces on a real host
  * @param networks makes a new {@link Network} for each thread
+ * @param resolver where an {@link Address} that was written as a host name points now; it never waits
  */
 public record Host(
-        NanoClock clock, EpochNanoClock wallClock, RandomGenerator random, Memory memory, Supplier<Network> networks) {
+        NanoClock clock,
+        EpochNanoClock wallClock,
+        RandomGenerator random,
+        Memory memory,
+        Supplier<Network> networks,
+        LongUnaryOperator resolver) {
+    /** For a world without host names. */
+    public Host(
+            NanoClock clock,
+            EpochNanoClock wallClock,
+            RandomGenerator random,
+            Memory memory,
+            Supplier<Network> networks) {
+        this(clock, wallClock, random, memory, networks, LongUnaryOperator.identity());
+    }
+
+    /** The address at which that node or relay listens now, and after which it names its shared memory. */
+    public long current(long address) {
+        return resolver.applyAsLong(address);
+    }
+
     public Host with(Memory other) {
-        return new Host(clock, wallClock, random, other, networks);
+        return new Host(clock, wallClock, random, other, networks, resolver);
     }
 }

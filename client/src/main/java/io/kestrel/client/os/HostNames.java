@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * The host names that this process talks to. An {@link Address} that was written as a name carries the number of that
  * name here, and a {@link ResolvingSocket} sends to wherever the name points at that moment.
  *
- * <p>Once a second, each name that has been sent to is looked up again. Each look-up has a daemon thread of its own, so
+ * <p>Once a second, each name that has been used since is looked up again. Each look-up has a daemon thread of its own, so
  * a slow name holds up neither another name nor a protocol thread. No thread exists until the first name does.
  */
 public final class HostNames {

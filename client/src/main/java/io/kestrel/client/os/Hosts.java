@@ -48,7 +48,8 @@ public final class Hosts {
                 new WallClock(clock, InstantSource.system()),
                 random,
                 new HostMemory(sharedMemoryFolder(cluster)),
-                networks);
+                networks,
+                names::current);
     }
 
     /** Where this host keeps that cluster's shared memory. */
