@@ -14,6 +14,7 @@ final class ColdCopy implements Copy {
     private final long start;
     private final long end;
     private final long expiredEnd;
+    private final LongSupplier latestExpiredEnd;
     private final int segmentBytes;
     private final Predicate<Index> hasExpired;
 
@@ -31,6 +32,7 @@ final class ColdCopy implements Copy {
             LongSupplier expiredEnd,
             Predicate<Index> hasExpired) {
         this.hasExpired = hasExpired;
+        this.latestExpiredEnd = expiredEnd;
         this.reader = reader;
         this.firstAtStart = Math.min(onDisks, reader.first());
         // After the listing, as an object is deleted only once its expiry is on record.
@@ -67,7 +69,7 @@ final class ColdCopy implements Copy {
         return reader.read(stride, into) ? into.capacity() : 0;
     }
 
-    /** Expiry deletes a segment's object first, and its index a moment later. */
+    /** Expiry is on record first. Then it deletes a segment's object, and its index a moment later. */
     @Override
     public boolean hasLetGo(long segment) {
         Index index = reader.index(segment);
@@ -75,7 +77,10 @@ final class ColdCopy implements Copy {
             return true;
         }
         long first = reader.first();
-        return first > segment && first > firstAtStart && first != Long.MAX_VALUE;
+        return first > segment
+                && first > firstAtStart
+                && first != Long.MAX_VALUE
+                && segment < latestExpiredEnd.getAsLong();
     }
 
     /** One node's word, which a wrong clock or setting can buy, may explain a gap but must not pass it. */
