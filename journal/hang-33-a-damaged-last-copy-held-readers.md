@@ -23,5 +23,6 @@ may thus be told "missing" of a stride in that run which a peer has yet to suppl
 
 **With a cold tier** readers are told too, whether the store's copy is gone, rotten or not yet made (`soItIsWithAColdTier...`, `soItIsIfTheDamageCameBeforeTheUpload`).
 
-**Still open.** Uploads do not go past a segment that is damaged on every node before it is uploaded. So the disks fill, and publishers are refused as `FULL`. The simulator shows it, in
-`uploadsGoOnPastDamageInEveryCopy`, which is expected to fail; it has not been tried with real processes, and no fix has been tried.
+**Uploads** did not go past such a segment, so the disks filled for good. Once it is the first on a disk and due to be recycled, and its damage has been beyond repair for 10 s, the node now sets its file aside, without recording it as expired.
+The uploads then go on from the log's new start. Nothing is deleted, and a node that returns with a sound copy uploads that (`uploadsGoOnPastDamageInEveryCopy`, `soTheyDoIf...`, `holeThatUploadsHavePassed...`).
+The cost: until then, uploads stop 16 segments after it. Afterwards its sound strides are not served, and its file takes room until it is older than the retention.

@@ -41,6 +41,9 @@ public final class Retention {
     /** This node's checking or sealing is no longer counted on once it has not advanced for this long. */
     private static final long STALL_NS = TimeUnit.SECONDS.toNanos(3);
 
+    /** Ample for a store that has a damaged stride to supply it. */
+    private static final long HOPELESS_NS = TimeUnit.SECONDS.toNanos(10);
+
     /** A new copy may start ahead of the recycling by what that takes in this time. */
     private static final long HEAD_START_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -131,6 +134,7 @@ public final class Retention {
     private final Deque<Sighting> sightings = new ArrayDeque<>();
     private final StallTimer checking = new StallTimer();
     private final StallTimer sealing = new StallTimer();
+    private final StallTimer blocking = new StallTimer();
 
     private volatile Room room = new Room(-1, -1, 0, false);
     /** How much of the log fits on the disk and in the budget, in whole segments. */
@@ -261,6 +265,7 @@ public final class Retention {
             segments.expiry().extendTo(next);
         }
         segments.expiry().record();
+        boolean isBlocked = isBlockedByDamage(next, nowNs);
         if (expires) {
             segments.expireBefore(next, resets);
             recycledNs.add(nowNs);
@@ -269,7 +274,9 @@ public final class Retention {
         } else if (isSpoilt
                 && next <= mayGoEnd
                 && (policy.expireBySize() || next <= segments.expiry().end())) {
-            setSpoiltStartAside(next, settled, resets);
+            setSpoiltStartAside(next, settled, true, resets);
+        } else if (isBlocked) {
+            setSpoiltStartAside(next, settled, false, resets);
         }
         segments.setLastCopyEnd(custody.heldEnd() < 0 ? custody.peersOldest() : -1);
         while (recycledNs.size() > MAX_HEAD_START_SEGMENTS
@@ -292,20 +299,30 @@ public final class Retention {
         return releaseSetAside(isOverBudget, settled, resets) || expires;
     }
 
+    /** Whether the first segment is due for the cold tier, and can never be uploaded, as it has long had damage that nobody can mend. */
+    private boolean isBlockedByDamage(long next, long nowNs) {
+        Long damaged = custody.heldEnd() < 0 ? null : segments.damaged().ceiling(segments.oldest());
+        boolean isHopeless = damaged != null && (segments.isMissing(damaged) || damaged < custody.peersOldest());
+        long hopelessNs = blocking.stalledNs(isHopeless ? damaged : -1, nowNs);
+        return isHopeless && hopelessNs >= HOPELESS_NS && damaged < next && next <= dueEnd;
+    }
+
     /**
-     * The peers have let this node's first segment go, and its own copy is damaged. As long as it claimed that segment, the stream
-     * would start there, where nobody can read it. Their word is no proof, so the file is kept.
+     * This node's first segment is damaged, and no peer has a sound copy. As long as the node claimed that segment, the stream would start
+     * where nobody can read it, or nothing later could go to the cold tier. The peers' word is no proof, so the file is kept.
      */
-    private void setSpoiltStartAside(long next, long settled, int resets) {
+    private void setSpoiltStartAside(long next, long settled, boolean hasExpired, int resets) {
         long segment = next - geometry.segmentBytes();
         Long damaged = segments.damaged().ceiling(segment);
         if (damaged == null || damaged >= next) {
             return;
         }
         if (isRotten(damaged, settled - stride.capacity())) {
-            LOG.warn("Setting the segment at position {} aside: it is damaged, and no peer has it", segment);
-            segments.expiry().extendTo(next);
-            segments.expiry().record();
+            LOG.warn("Setting the segment at position {} aside: it is damaged, and no peer has a sound copy", segment);
+            if (hasExpired) {
+                segments.expiry().extendTo(next);
+                segments.expiry().record();
+            }
             segments.setFirstAside(segment, resets);
         } else if (isSoundOnDisk(damaged) && reader.read(damaged, stride) > 0) {
             segments.damaged().remove(damaged);

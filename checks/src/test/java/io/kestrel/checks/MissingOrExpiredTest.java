@@ -384,12 +384,52 @@ class MissingOrExpiredTest {
         requireRoomIsMade();
     }
 
-    @KnownIssue("hang-33")
     @Test
     void uploadsGoOnPastDamageInEveryCopy() {
         damageBeforeTheUpload(3);
 
         requireRoomIsMade();
+
+        requireOnlyTheDamagedSegmentIsMissing();
+    }
+
+    @Test
+    void soTheyDoIfEveryCopyIsDamagedAfterTheUploadAndTheStoresToo() {
+        cluster = new Disaster(1, 3, true);
+        acknowledged = cluster.writer(1).publish(450).acknowledged;
+        cluster.world.runFor(10 * SECOND);
+        cluster.bucket
+                .objects()
+                .replaceAll((name, bytes) ->
+                        Index.segmentOf(name) == 3L * SEGMENT && !Index.isName(name) ? new byte[bytes.length] : bytes);
+        cluster.sites.forEach(site -> site.drive.folder().flipBit(Segments.name(3L * SEGMENT), 100, 3));
+
+        requireRoomIsMade();
+
+        requireOnlyTheDamagedSegmentIsMissing();
+    }
+
+    @Test
+    void holeThatUploadsHavePassedIsFilledByANodeThatReturnsWithASoundCopy() {
+        damageBeforeTheUpload(2);
+        cluster.sites.getLast().kill();
+        requireRoomIsMade();
+
+        cluster.sites.getLast().start();
+        cluster.world.runFor(20 * SECOND);
+
+        assertThat(cluster.reader(From.START).awaitOrError(acknowledged.lastKey()).delivered)
+                .containsAllEntriesOf(acknowledged);
+    }
+
+    private void requireOnlyTheDamagedSegmentIsMissing() {
+        assertThat(cluster.sites).allMatch(site -> site.drive.folder().syncedBytes("000000000000c000.0.aside") != null);
+        Disaster.Reader early = cluster.reader(From.START).awaitOrError(acknowledged.lastKey());
+        assertThat(early.error).contains("missing or damaged");
+        assertThat(early.delivered).isEqualTo(acknowledged.headMap(3L * SEGMENT));
+        long after = acknowledged.higherKey(4L * SEGMENT);
+        assertThat(cluster.reader(From.position(after)).awaitOrError(acknowledged.lastKey()).delivered)
+                .containsAllEntriesOf(acknowledged.tailMap(after));
     }
 
     private void damageBeforeTheUpload(int copies) {
