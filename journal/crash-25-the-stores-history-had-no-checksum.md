@@ -7,7 +7,7 @@
 **Cause.** The object held the bare words, and was written again only if its ID was lower.
 
 **Fix.** It holds the words and a CRC32C twice, so one flipped bit costs nothing even when every disk is gone. Within 5 s the nodes write again an object that is bare or damaged, unless the store shows a later history.
-They do so before they compare their logs with the store, which a failure of that write no longer holds up. One with no sound copy is believed by nobody. A bare object of an earlier build can still not be checked until a node has replaced it.
+They do so before they compare their logs with the store, which a failure of that write no longer holds up. One with no sound copy is believed by nobody. A bare object of an earlier build can [only partly be checked](wrong-71-a-bare-history-was-believed.md) until a node has replaced it.
 
 **Elsewhere.** `identity`, `revoked-N` and the data folder's small files have a CRC32C, and `start` has its complement. `probe` and `roll-call` are random numbers that are only compared.
 

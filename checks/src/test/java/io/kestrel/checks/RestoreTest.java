@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
@@ -205,6 +206,42 @@ class RestoreTest extends LossScenario {
         cluster.bucket.objects().put(HistoryStore.HISTORY, Arrays.copyOf(sound, WORDS_BYTES));
 
         cluster.await("it is written again", () -> record().length > WORDS_BYTES && Arrays.equals(record(), sound));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {TOP_BYTE_OF_ID, TOP_BYTE_OF_ID - 3})
+    void recordOfAnEarlierBuildWhoseIdHasRisenCondemnsNoDisk(int damagedByte) {
+        beginALaterHistory();
+        byte[] sound = record();
+        cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        cluster.bucket.objects().put(HistoryStore.HISTORY, Arrays.copyOf(sound, WORDS_BYTES));
+        record()[damagedByte] |= (byte) Integer.lowestOneBit(~record()[damagedByte]);
+
+        cluster.sites.forEach(Site::start);
+
+        assertThat(cluster.writer(3).publish(1).failures).isEmpty();
+        cluster.await("it is mended", () -> Arrays.equals(record(), sound));
+        assertThat(cluster.sites).allMatch(Site::runs);
+    }
+
+    @Test
+    void recordOfAnEarlierBuildThatShiftsByAPartOfASegmentIsNotRestoredFrom() {
+        requireNoRestoreFromABareRecordWithDamageIn(BYTE_OF_OFFSET);
+    }
+
+    @KnownIssue("wrong-71")
+    @Test
+    void norIsOneWithOtherDamage() {
+        requireNoRestoreFromABareRecordWithDamageIn(BYTE_OF_OFFSET + 1);
+    }
+
+    private void requireNoRestoreFromABareRecordWithDamageIn(int damagedByte) {
+        beginALaterHistory();
+        cluster.sites.forEach(Site::kill);
+        cluster.bucket.objects().put(HistoryStore.HISTORY, Arrays.copyOf(record(), WORDS_BYTES));
+        record()[damagedByte] ^= 4;
+
+        assertThatThrownBy(this::acceptTheLossOfEveryDisk).hasStackTraceContaining("history is damaged");
     }
 
     /** Returns messages of it that are in the store. */

@@ -1,6 +1,7 @@
 package io.kestrel.archive.cold;
 
 import io.kestrel.log.History;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -14,15 +15,27 @@ import org.agrona.concurrent.UnsafeBuffer;
 record HistoryObject(History history, boolean isSound) {
     static final int MAX_BYTES = 2 * (History.MAX_BYTES + Integer.BYTES);
 
-    /** Earlier builds wrote the bare words. */
-    static HistoryObject read(UnsafeBuffer buffer, int length) {
+    /** Earlier builds wrote the bare words, which are believed unless they look damaged beside the reader's own. */
+    static HistoryObject read(UnsafeBuffer buffer, int length, History own, int segmentBytes) {
         int half = length / 2;
         History first = checked(buffer, 0, half);
         History second = checked(buffer, half, half);
         if (first != null || second != null) {
             return new HistoryObject(first != null ? first : second, first != null && first.equals(second));
         }
-        return new HistoryObject(bare(buffer, 0, length), false);
+        History bare = bare(buffer, 0, length);
+        return new HistoryObject(bare == null || looksDamaged(bare, own, segmentBytes) ? null : bare, false);
+    }
+
+    /** Every jump is by whole segments. And a later history has another log's end, or at least another clock's reading for its ID. */
+    private static boolean looksDamaged(History bare, History own, int segmentBytes) {
+        long[] words = bare.toWords();
+        long[] ownWords = own.toWords();
+        int flippedBits = IntStream.range(0, words.length)
+                .map(i -> Long.bitCount(words[i] ^ ownWords[i]))
+                .sum();
+        return flippedBits == 1
+                || bare.jumps().stream().anyMatch(jump -> (jump.position() - jump.offset()) % segmentBytes != 0);
     }
 
     /** Returns the object's length. */

@@ -120,7 +120,9 @@ public final class HistoryStore implements Store {
     private HistoryObject readObject() {
         UnsafeBuffer buffer = memory.allocate(HistoryObject.MAX_BYTES);
         int length = store.get(HISTORY, 0, buffer, HistoryObject.MAX_BYTES);
-        return length == MISSING ? new HistoryObject(History.ORIGINAL, true) : HistoryObject.read(buffer, length);
+        return length == MISSING
+                ? new HistoryObject(History.ORIGINAL, true)
+                : HistoryObject.read(buffer, length, history.get(), geometry.segmentBytes());
     }
 
     private boolean mustRecord(History own, HistoryObject found) {
@@ -158,7 +160,8 @@ public final class HistoryStore implements Store {
     }
 
     private static UncheckedIOException damaged() {
-        String message = "the cold tier's object named " + HISTORY + " is damaged; put back a sound copy, or remove it";
+        String message =
+                "the cold tier's object named " + HISTORY + " is damaged; put back a sound copy, or move it aside";
         return new UncheckedIOException(message, new IOException(message));
     }
 
