@@ -286,6 +286,31 @@ class AcceptLossKeepsTest extends LossScenario {
     }
 
     @Test
+    void norDoesItRecycleASegmentWhoseObjectHasRotted() {
+        begin(1, true);
+        writer.publish(2000);
+        cluster.world.runFor(SECOND);
+        Folder full = site(0).backUp();
+        long oldest = site(0).state().oldest();
+        writer.publish(350);
+        cluster.world.runFor(SECOND);
+        long storedEnd = storedEnd();
+        cluster.sites.forEach(Site::wipe);
+        site(0).comeBackWith(full);
+        cluster.bucket
+                .objects()
+                .replaceAll((name, bytes) ->
+                        Index.segmentOf(name) == oldest && !Index.isName(name) ? new byte[bytes.length] : bytes);
+
+        flag(0);
+
+        site(1).start();
+        site(2).start();
+        cluster.world.runFor(10 * SECOND);
+        requireKept(writer.acknowledged.headMap(storedEnd));
+    }
+
+    @Test
     void survivorThatIsFarBehindPutsBackWhatTheStoreHasLostAndCopiesOnlyTheEnd() {
         begin(1, true);
         writer.publish(300);
