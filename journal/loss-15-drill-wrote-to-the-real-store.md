@@ -26,8 +26,14 @@ A lease that the running cluster renews was not chosen: it writes for ever, whic
 While a majority of the old hosts runs and reaches the store, a true restore waits, and says why.
 
 **What cannot be fixed.** If the real cluster has no leader, or is cut off from the store, for the whole of the call, the drill sees exactly what a restore sees, and a restore must go ahead.
+`drillLeavesTheStoreAloneThoughTheRealClusterCannotReachIt` is expected to fail.
 
 **A call that could not be written** counted as silence at first, so that expiry could make room in a full store. An independent check made a drill's mounts read-only for 15 s, after which it wrote `history` to the real store.
-Now only a call that stands in the store clears a node. One that cannot write its call, and was never answered, may expire objects and change nothing else there.
+Now only a call that stands in the store clears a node.
 A further check found that such a node passed for a cleared one with its peers, and that a restore on a full store waited for ever. It now tells its peers that it is unfit, and may accept a loss, of which the store is told once the node is cleared.
 Tests: `drillThatCannotWrite...`, `drillFromBackupsThatCannotWrite...` and `lossIsAcceptedOnAStoreThatTakesNoWrites`.
+
+Such a node could still expire objects, so **a drill with a shorter retention emptied a full store**. It may now do so only in a store without an identity, whose build would answer no call anyway (`drillWithAShorterRetention...`).
+The cost: if every node starts without its witness while the store has no room for 8 bytes, nothing expires there until an operator makes some, as the log asks.
+
+**A probe cleared a drill.** A process that had seen any probe, as on its bare mount point, was cleared by the first identity that it then read. Now only the node that writes the identity is, and its peers learn that from it (`drillThatFirstSaw...`).

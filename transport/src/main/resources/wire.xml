@@ -329,7 +329,7 @@
     <field name="firstClient" id="6" type="int32"/>
     <field name="lastClient" id="7" type="int32"/>
   </sbe:message>
-  <sbe:message name="Account" id="51" description="Followed by an imprint, if the node has any">
+  <sbe:message name="Account" id="51" description="Followed by an imprint, if the node has any, and then by the words that wire.md lists">
     <field name="nonce" id="1" type="int64"/>
     <field name="asked" id="2" type="int64"/>
     <field name="oldest" id="3" type="int64"/>

@@ -5,17 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
+import io.kestrel.client.NodeState;
 import io.kestrel.log.From;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store damages objects after they have been read back. The disks hold 16 segments. */
 class ColdRotTest {
-    private final Disaster cluster = new Disaster(1, 3, true);
-    private final Map<String, byte[]> objects = cluster.bucket.objects();
-    private final Disaster.Writer writer = cluster.writer(1);
+    private Disaster cluster = new Disaster(1, 3, true);
+    private Disaster.Writer writer = cluster.writer(1);
 
     @ParameterizedTest
     @ValueSource(ints = {-1, 0, 1, 2})
@@ -24,10 +23,7 @@ class ColdRotTest {
         cluster.sites.stream().filter(site -> site.id == down).forEach(Site::kill);
         cluster.awaitHealthy();
 
-        rotFrom(cluster.sites.stream()
-                .mapToLong(site -> site.state().oldest())
-                .max()
-                .orElseThrow());
+        rotFrom(firstOnEveryDisk());
         publish(2000);
 
         requireWholeStream();
@@ -86,7 +82,6 @@ class ColdRotTest {
         assertThat(cluster.sites).allMatch(site -> site.state().oldest() == 0);
     }
 
-    @KnownIssue("loss-29")
     @Test
     void soItIsIfTheStoreIsTooSlowForTheReading() {
         publish(400);
@@ -105,19 +100,48 @@ class ColdRotTest {
                 .isNull();
     }
 
-    @KnownIssue("loss-29")
-    @Test
-    void soItIsAfterTheStoreHasHung() {
+    /** The calls that are first to hang still succeed, so a segment or two have gone by the time of the rot. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void soItIsAfterTheStoreHasHung(int seed) {
+        cluster = new Disaster(seed, 3, true);
+        writer = cluster.writer(1);
         publish(400);
         cluster.world.runFor(6 * SECOND);
         cluster.bucket.trouble(_ -> true, 0, 3600 * SECOND);
         writer.send(300, 300);
         cluster.world.runFor(15 * SECOND);
-        rotFrom(0);
+        rotFrom(firstOnEveryDisk());
 
         cluster.bucket.heal();
+        cluster.bucket.slowDownloads(_ -> true, SECOND / 5);
         cluster.bucket.answerSlowCalls();
         cluster.world.runFor(5 * SECOND);
+        cluster.bucket.slowDownloads(_ -> false, 0);
+        publish(2000);
+
+        requireWholeStream();
+    }
+
+    @Test
+    void slowNodesDoNotTakeWhatAFreshCopyHasSkippedForRead() {
+        publish(2000);
+        Site replaced = cluster.sites.stream()
+                .filter(site -> !site.is(NodeState.Role.LEADER))
+                .findFirst()
+                .orElseThrow();
+        long oldest = firstOnEveryDisk();
+        replaced.wipe();
+        replaced.start();
+        cluster.world.runFor(7 * SECOND);
+        assertThat(replaced.state().oldest()).isGreaterThan(oldest + 3L * Disaster.SEGMENT_BYTES);
+        rotFrom(oldest);
+        cluster.bucket.slowDownloads(_ -> true, 10 * SECOND);
+
+        publish(150);
+        cluster.world.runFor(8 * SECOND);
+        cluster.bucket.slowDownloads(_ -> false, 0);
+        cluster.world.runFor(20 * SECOND);
         publish(2000);
 
         requireWholeStream();
@@ -134,6 +158,13 @@ class ColdRotTest {
         requireWholeStream();
     }
 
+    private long firstOnEveryDisk() {
+        return cluster.sites.stream()
+                .mapToLong(site -> site.state().oldest())
+                .max()
+                .orElseThrow();
+    }
+
     private void publish(int count) {
         for (int i = 0; i < count; i += 10) {
             writer.publish(10);
@@ -148,7 +179,7 @@ class ColdRotTest {
 
     /** Each object has one bit flipped, some in their first stride and some in their last. */
     private void rot(long from, long end) {
-        objects.replaceAll((name, bytes) -> {
+        cluster.bucket.objects().replaceAll((name, bytes) -> {
             long segment = Index.segmentOf(name);
             if (segment < from || segment >= end || Index.isName(name)) {
                 return bytes;

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Settings;
+import io.kestrel.server.Node;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.ClusterAudit;
+import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
@@ -196,6 +198,43 @@ class ExpiringAuditTest {
                 new ClusterAudit(blocking(verify, cold.world), cold.cluster, cold.key(Grant.Role.SUBSCRIBE, 0))) {
             assertThat(audit.verify(slowToStart, 0, null, (_, _, _) -> {}).end())
                     .isPositive();
+        }
+    }
+
+    @Test
+    void storeThatHasLostAllThatOnlyItHeldIsNotTakenToHaveExpiredIt() {
+        Disaster cold = new Disaster(1, 3, true);
+        cold.writer(1).publish(2000);
+        cold.world.runFor(5 * World.SECOND);
+        long cut = cold.sites.getFirst().state().oldest() + 3L * Disaster.SEGMENT_BYTES;
+        cold.bucket.objects().keySet().removeIf(name -> Index.segmentOf(name) >= 0 && Index.segmentOf(name) < cut);
+        Program verify = cold.outside.start("verify");
+
+        try (ClusterAudit audit =
+                new ClusterAudit(blocking(verify, cold.world), cold.cluster, cold.key(Grant.Role.SUBSCRIBE, 0))) {
+            assertThatThrownBy(() -> audit.verify(cold.bucket.connect(verify), 0, null, (_, _, _) -> {}))
+                    .hasMessageContaining("the cold tier cannot supply it");
+        }
+    }
+
+    @Test
+    void storeThatAMoveGaveUpDoesNotPassForThePresentOne() {
+        Disaster cold = new Disaster(1, 3, true);
+        cold.writer(1).publish(1000);
+        cold.world.runFor(World.SECOND);
+        Bucket givenUp = new Bucket(cold.world, 0);
+        givenUp.objects().putAll(cold.bucket.objects());
+        Program verify = cold.outside.start("verify");
+        Node.claimStore(cold.cluster, cold.bucket.connect(verify), verify.host(), false, 0);
+        cold.world.runFor(11 * World.SECOND);
+
+        try (ClusterAudit audit =
+                new ClusterAudit(blocking(verify, cold.world), cold.cluster, cold.key(Grant.Role.SUBSCRIBE, 0))) {
+            assertThatThrownBy(() -> audit.verify(givenUp.connect(verify), 0, null, (_, _, _) -> {}))
+                    .hasMessageContaining("not the one that the nodes use");
+            assertThat(audit.verify(cold.bucket.connect(verify), 0, null, (_, _, _) -> {})
+                            .start())
+                    .isZero();
         }
     }
 

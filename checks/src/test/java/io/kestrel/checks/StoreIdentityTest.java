@@ -405,6 +405,75 @@ class StoreIdentityTest {
     }
 
     @Test
+    void drillThatFirstSawItsBareMountPointsIsNotClearedByTheirProbes() {
+        publish(3000);
+        Map<String, byte[]> before = Map.copyOf(visible);
+        Disaster drill = new Disaster(2, 3, true);
+        drill.sites.forEach(Site::wipe);
+        drill.bucket.shareObjectsOf(cluster.bucket);
+        drill.bucket.unmount(_ -> true);
+        drill.sites.forEach(Site::format);
+        drill.sites.forEach(Site::start);
+        runBeside(drill, 3);
+
+        drill.bucket.heal();
+        runBeside(drill, 3);
+        drill.sites.getFirst().start(drill.cluster, StartMode.ACCEPT_LOSS);
+        runBeside(drill, 20);
+
+        assertThat(withoutRollCall()).isEqualTo(before);
+    }
+
+    @Test
+    void drillWithAShorterRetentionExpiresNothingInAFullStore() {
+        publish(3000);
+        Map<String, byte[]> before = Map.copyOf(visible);
+        Disaster drill = new Disaster(1, 3, true, 10 * SECOND);
+        drill.bucket.shareObjectsOf(cluster.bucket);
+        for (Site site : drill.sites) {
+            site.comeBackWith(cluster.sites.get(site.id).backUp());
+            Program operator = site.host.start("touch");
+            site.drive.mount(operator).create("retention.confirmed", 0).close();
+            operator.kill();
+        }
+        List.of(cluster, drill).forEach(each -> each.bucket.fill());
+
+        drill.sites.forEach(Site::start);
+        runBeside(drill, 40);
+
+        assertThat(withoutRollCall()).isEqualTo(before);
+        assertThat(drill.trace).anyMatch(line -> line.contains("make a little room"));
+    }
+
+    @Test
+    void clusterThatLostPowerExpiresAgainOnceItsFullStoreHasALittleRoom() {
+        Disaster own = new Disaster(1, 3, true, 10 * SECOND);
+        own.writer(1).publish(3000);
+        own.world.runFor(SECOND);
+        own.bucket.fill();
+        own.sites.forEach(site -> site.comeBackWith(site.backUp()));
+        own.sites.forEach(Site::start);
+        own.world.runFor(20 * SECOND);
+
+        own.bucket.heal();
+
+        own.await("the oldest object expires", () -> !own.bucket.objects().containsKey(Index.name(0)));
+    }
+
+    /** The drill sees just what a restore would. */
+    @KnownIssue("loss-15")
+    @Test
+    void drillLeavesTheStoreAloneThoughTheRealClusterCannotReachIt() {
+        publish(3000);
+        Map<String, byte[]> before = Map.copyOf(visible);
+        cluster.bucket.trouble(_ -> true, 1, 0);
+
+        runBeside(startDrill(), 20);
+
+        assertThat(withoutRollCall().keySet()).isEqualTo(before.keySet());
+    }
+
+    @Test
     void lossIsAcceptedOnAStoreThatTakesNoWrites() {
         publish(3000);
         cluster.sites.forEach(Site::wipe);

@@ -20,6 +20,8 @@ import java.util.List;
  * @param history the ID of its history
  * @param damageCount how many damaged strides it has found since it started
  * @param imprint that of the segment asked about, or else its newest; null if it has none
+ * @param storeClaimNs the time of the latest claim that it has seen in the store, or 0
+ * @param latelyRead segments whose objects it has just read in full, or known to have just been read
  */
 public record Account(
         int node,
@@ -40,4 +42,15 @@ public record Account(
         long damageCount,
         long lastDamaged,
         long asked,
-        Imprint imprint) {}
+        Imprint imprint,
+        long storeClaimNs,
+        Span latelyRead) {
+    /** From one position up to another. */
+    public record Span(long from, long end) {
+        public static final Span NONE = new Span(0, 0);
+
+        public boolean contains(long position) {
+            return position >= from && position < end;
+        }
+    }
+}

@@ -74,7 +74,7 @@ final class Keeping implements Retention.Custody {
         UploadWindow window = new UploadWindow(
                 node.settings().cold().streams(), node.settings().electionTimeoutNs());
         UploadLease lease = new UploadLease(node, peers, retention::isShort, window::isUploading);
-        Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, peers, lease, leads, tier);
+        Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, peers, lease, leads, tier, scrub);
         List<Worker> workers = new ArrayList<>(List.of(new Notary(node, notaryNetwork, parts)));
         Memory memory = node.host().memory();
         workers.add(chore(

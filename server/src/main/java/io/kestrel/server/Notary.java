@@ -5,6 +5,7 @@ import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Sealer;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.log.Counter;
+import io.kestrel.server.tiering.ColdScrub;
 import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.server.tiering.UploadLease;
 import io.kestrel.transport.Grant;
@@ -43,7 +44,8 @@ final class Notary implements Worker {
             PeerArchives peers,
             UploadLease lease,
             BooleanSupplier leads,
-            ColdTier tier) {
+            ColdTier tier,
+            ColdScrub scrub) {
         /** For any thread: this node has all before this, and a majority has sealed it alike. */
         long agreedEnd() {
             long here = Math.min(writer.durable(), storage.knownCommit());
@@ -243,6 +245,12 @@ final class Notary implements Worker {
         }
         if (imprint != null) {
             imprint.write(wire.out(), wire.extend(Imprint.BYTES));
+        }
+        if (imprint != null && tier != null) {
+            Account.Span read = parts.scrub.latelyRead();
+            wire.out().putLong(wire.extend(Long.BYTES), parts.storage.guard.latestClaimNs());
+            wire.out().putLong(wire.extend(Long.BYTES), read.from());
+            wire.out().putLong(wire.extend(Long.BYTES), read.end());
         }
         wire.send(socket, to, seal);
     }

@@ -188,9 +188,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         witness.setClearedStore(guard.mayWrite() ? storeHash() : 0);
     }
 
-    /** For any thread: another copy of the cluster may be using the store. One that has no identity, or takes no call, cannot be asked. */
+    /** For any thread. */
     boolean awaitsRollCall() {
-        return guard != null && guard.identity() != null && !guard.mayExpire();
+        return guard != null && guard.awaitsRollCall();
     }
 
     void setHistory(History saved) {

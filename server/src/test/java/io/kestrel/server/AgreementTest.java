@@ -78,7 +78,27 @@ class AgreementTest {
 
     private void hear(boolean leads, Imprint theirs) {
         agreement.onAccount(new Account(
-                1, leads, false, false, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), 0, 0, 0, sealer.frontier(), theirs));
+                1,
+                leads,
+                false,
+                false,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                0,
+                0,
+                0,
+                sealer.frontier(),
+                theirs,
+                0,
+                Account.Span.NONE));
     }
 
     private static Imprint imprint(long index) {

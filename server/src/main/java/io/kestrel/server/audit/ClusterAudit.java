@@ -4,6 +4,7 @@ import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Upstream;
@@ -69,6 +70,7 @@ public final class ClusterAudit implements AutoCloseable {
         }
         List<Copy> copies = new ArrayList<>();
         if (store != null) {
+            requireNotGivenUp(store, nodes);
             long onDisks = nodes.stream().mapToLong(Account::oldest).max().orElseThrow();
             long end = nodes.stream().mapToLong(Account::storedEnd).max().orElseThrow();
             History history = new HistoryStore(store, geometry, host.memory(), () -> History.ORIGINAL).readHistory();
@@ -169,6 +171,18 @@ public final class ClusterAudit implements AutoCloseable {
 
     private long expiredEnd() {
         return freshAccounts(-1).stream().mapToLong(Account::expiredEnd).max().orElseThrow();
+    }
+
+    /** This machine's cluster file or mount may still lead to the store that a move has left behind. */
+    private void requireNotGivenUp(Store store, List<Account> nodes) {
+        StoreIdentity identity = StoreIdentity.readFrom(store, host.memory().allocate(StoreIdentity.BYTES));
+        long claimedNs = identity == null ? 0 : identity.claimedNs();
+        if (nodes.stream().anyMatch(node -> node.storeClaimNs() > claimedNs)) {
+            throw new KestrelException(
+                    "The cold store " + cluster.settings().cold().store()
+                            + " lacks the identity of the last `kestrel claim-store`, so it is not the one that the nodes use;"
+                            + " give this cluster file their cold_store, or mount that.");
+        }
     }
 
     /** The nodes are asked again after the store, as it may have been given more meanwhile. */

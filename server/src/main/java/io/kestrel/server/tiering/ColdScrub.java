@@ -11,9 +11,9 @@ import java.util.concurrent.TimeUnit;
  * Has the store's copy of a segment read in full before this node's copy goes, which may be the last chance to mend it. The
  * {@link Uploader}s read, so the reading has as many streams as the uploads have. For any thread.
  *
- * <p>The reading must not hold publishers back for long, so some segments are <i>exempt</i>, and go on the janitor's look. While room is
- * wanting, those are the ones that are fresh from their upload, which has read them back, or all if this node's reading is too slow.
- * Such a node also passes over what a peer has recycled, and so has read.
+ * <p>No segment goes unless some node has lately read its object in full, however slow the store is. So that publishers wait no longer than
+ * that takes, a segment is <i>exempt</i> from a second reading, and goes on the janitor's look, in two cases. While room is wanting, it may be
+ * fresh from its upload, which has read it back. And if this node's reading is too slow, a peer may say that it has just been read.
  */
 public final class ColdScrub {
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
@@ -21,7 +21,7 @@ public final class ColdScrub {
     /** A segment stays fresh for once or twice this time after its arrival in the store. */
     private static final long FRESH_NS = TimeUnit.SECONDS.toNanos(3);
 
-    /** Likewise while room is wanting, as all takes longer on a slow store. */
+    /** Likewise while room is wanting, as all takes longer on a slow store; and for what this node tells its peers. */
     private static final long SLOW_FRESH_NS = TimeUnit.SECONDS.toNanos(30);
 
     /** The reading lags once a segment has been due for this long, and then counts as too slow for {@link #SLOW_SPELL_NS}. */
@@ -35,11 +35,12 @@ public final class ColdScrub {
     private final NavigableSet<Long> taken = new TreeSet<>();
     private final NavigableSet<Long> sound = new TreeSet<>();
 
-    /** Negative until the store's end is known. */
-    private long freshFrom = -1;
+    private final Trail fresh = new Trail();
+    private final Trail read = new Trail();
 
-    private long nextFreshFrom;
-    private long markedNs;
+    /** Of an unbroken run of segments that were found sound, or were exempt. */
+    private long readEnd;
+
     /** All before this was due at {@link #timedFromNs}. */
     private long timedEnd;
 
@@ -63,12 +64,14 @@ public final class ColdScrub {
         return end;
     }
 
+    /** For the peers. The start of this node's log would not do, as a fresh copy skips segments unread. */
+    public synchronized Account.Span latelyRead() {
+        read.follow(readEnd, SLOW_FRESH_NS, node.nowNs());
+        return new Account.Span(read.position(), readEnd);
+    }
+
     synchronized void onStored(long storedEnd, boolean isRoomWanting) {
-        if (freshFrom < 0 || node.nowNs() - markedNs >= (isRoomWanting ? SLOW_FRESH_NS : FRESH_NS)) {
-            freshFrom = freshFrom < 0 ? storedEnd : nextFreshFrom;
-            nextFreshFrom = storedEnd;
-            markedNs = node.nowNs();
-        }
+        fresh.follow(storedEnd, isRoomWanting ? SLOW_FRESH_NS : FRESH_NS, node.nowNs());
     }
 
     /** The segments in that range are due and in the store, and wait for their second look. */
@@ -82,14 +85,16 @@ public final class ColdScrub {
     }
 
     synchronized boolean isExempt(long segment, boolean isRoomWanting) {
-        return isTooSlow()
-                ? isRoomWanting || segment < peers.furthest(Account::oldest)
-                : isRoomWanting && segment >= freshFrom;
+        return (isRoomWanting && segment >= fresh.position()) || (isTooSlow() && peers.anyHasLatelyRead(segment));
     }
 
     /** Hands one thread a segment in that range to read, or -1. What was found outside the range no longer counts. */
     synchronized long take(long from, long end, boolean isRoomWanting) {
         sound.removeIf(segment -> segment < from || segment >= end);
+        if (from > readEnd) {
+            read.restart(from);
+            readEnd = soundEnd(from);
+        }
         // A node that keeps up only through its peers' reading must leave its path free for the janitor.
         if (node.nowNs() < retryDueNs || (isTooSlow() && !lags && !taken.isEmpty())) {
             return -1;
@@ -107,7 +112,7 @@ public final class ColdScrub {
     synchronized void giveBack(long segment, boolean isSound) {
         taken.remove(segment);
         if (isSound) {
-            sound.add(segment);
+            onSound(segment);
         } else {
             // A store that fails is not slow, and may come back with damage.
             timedFromNs = node.nowNs();
@@ -115,9 +120,15 @@ public final class ColdScrub {
         }
     }
 
+    synchronized void onSound(long segment) {
+        sound.add(segment);
+        readEnd = soundEnd(readEnd);
+    }
+
     /** What was read in one store says nothing of the next. */
     synchronized void forget() {
         sound.clear();
+        read.restart(readEnd);
     }
 
     private boolean isTooSlow() {

@@ -352,7 +352,9 @@ public final class ColdTierJanitor {
         checkedIdentity = identity;
         long checked = Math.max(tier.checkedEnd(resets), oldest);
         boolean isRoomWanting = parts.isRoomWanting();
-        parts.scrub().onStored(Math.max(locatedEnd, tier.storedEnd()), isRoomWanting);
+        long storedEnd =
+                Math.max(locatedEnd, Math.max(tier.storedEnd(), parts.peers().storedEnd()));
+        parts.scrub().onStored(storedEnd, isRoomWanting);
         long heldEnd = parts.scrub().soundEnd(Math.max(tier.heldEnd(resets), oldest));
         long rechecked = Math.clamp(Math.min(heldEnd, retention.dueEnd()), oldest, checked);
         parts.scrub().onWaiting(rechecked, Math.min(retention.dueEnd(), checked));
@@ -368,6 +370,9 @@ public final class ColdTierJanitor {
         if (sound && (segment < dueEnd || end >= tier.storedEnd())) {
             parts.guard().confirm();
             parts.guard().setConfirmedEnd(Math.max(checked, end));
+        }
+        if (sound && segment < dueEnd) {
+            parts.scrub().onSound(segment);
         }
         tier.onChecked(sound ? Math.max(checked, end) : end, segment < dueEnd ? end : rechecked, resets);
         return sound;

@@ -128,14 +128,27 @@ public final class GuardedStore implements Store {
         return identity;
     }
 
+    /** For any thread: a store whose identity is older than this has been given up. */
+    public long latestClaimNs() {
+        return latestClaimNs.get();
+    }
+
     /** For any thread. */
     public boolean mayWrite() {
         return rollCall.isCleared();
     }
 
-    /** For any thread. Only such a node is fit for the upload lease. */
+    /**
+     * For any thread. Only such a node is fit for the upload lease. A full store without an identity need take no call first, as it is an earlier
+     * build's, which would not answer.
+     */
     public boolean mayExpire() {
-        return rollCall.mayExpire();
+        return mayWrite() || (identity == null && rollCall.isUnopposed());
+    }
+
+    /** For any thread: another copy of the cluster may be using the store. One that has no identity, or takes no call, cannot be asked. */
+    public boolean awaitsRollCall() {
+        return identity != null && !rollCall.isUnopposed();
     }
 
     /** The node's last process on this host, with this folder and this store, was cleared to write. */
@@ -325,6 +338,8 @@ public final class GuardedStore implements Store {
         warningDueNs = warningDueNs == Long.MAX_VALUE ? node.nowNs() + patienceNs : warningDueNs;
         if (found != StoreProbe.NONE && peersAlike >= size / 2) {
             adopt();
+            // No earlier copy of the cluster uses a store that had no identity. The peers learn that from this node.
+            rollCall.clear();
             store.delete(StoreProbe.NAME);
         } else if (node.nowNs() >= warningDueNs) {
             warningDueNs = node.nowNs() + WARNING_GAP_NS;
@@ -372,10 +387,6 @@ public final class GuardedStore implements Store {
                                 + " claim-store --after " + knownClaimNs + "`");
             }
             latestClaimNs.accumulateAndGet(found.claimedNs(), Math::max);
-            if (identity == null && probe != StoreProbe.NONE) {
-                // This process saw the store before it was adopted, so no earlier copy of the cluster uses it.
-                rollCall.clear();
-            }
             identity = found;
             expectsIdentity = true;
         }

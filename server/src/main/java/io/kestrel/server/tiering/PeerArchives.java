@@ -170,6 +170,10 @@ public final class PeerArchives {
         return furthest(peer -> peer.oldest() <= segment && peer.commit() >= end ? 1 : 0) > 0;
     }
 
+    boolean anyHasLatelyRead(long segment) {
+        return furthest(peer -> peer.latelyRead().contains(segment) ? 1 : 0) > 0;
+    }
+
     /**
      * Where a copy of the log should start so as to miss nothing: the first position, up to {@code latest}, that a peer
      * has and has not found in the store. Only a peer whose log reaches {@code leaderOldest} can lead a copy there.

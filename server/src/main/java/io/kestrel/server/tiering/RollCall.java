@@ -34,7 +34,7 @@ public final class RollCall {
     private final UnsafeBuffer buffer;
 
     private volatile boolean isCleared;
-    private volatile boolean mayExpire;
+    private volatile boolean isUnopposed;
     private long dueNs = Long.MIN_VALUE;
     /** The number of the call that this node is watching, which may be a peer's. */
     private long call = NONE;
@@ -58,12 +58,9 @@ public final class RollCall {
         return isCleared;
     }
 
-    /**
-     * For any thread. A store that is full takes no call, and only expiry can make room for one. So a node that has never been
-     * answered may expire objects, and change nothing else there, for as long as its call cannot be written.
-     */
-    boolean mayExpire() {
-        return isCleared || mayExpire;
+    /** For any thread: it is cleared, or has never been answered and cannot write its call, as in a store that is full. */
+    boolean isUnopposed() {
+        return isCleared || isUnopposed;
     }
 
     /** For any thread. */
@@ -100,10 +97,17 @@ public final class RollCall {
             return answeredForNs / 2;
         }
         boolean isSilent = silenceNs >= Math.max(LEAST_SILENCE_NS, answeredForNs);
-        mayExpire = isSilent && firstAnswerNs == NEVER;
+        isUnopposed = isSilent && firstAnswerNs == NEVER;
         if (isSilent && found != NONE) {
             clear();
         } else if (found == NONE) {
+            if (isUnopposed && isWarningDue()) {
+                LOG.warn(
+                        "The cold store {} takes no writes, so node {} cannot ask whether another copy of the cluster uses it, and expires"
+                                + " nothing there; if the store is full, make a little room in it",
+                        node.settings().cold().store(),
+                        node.id());
+            }
             long number = node.host().random().nextLong() | 1;
             buffer.putLong(0, number);
             store.put(NAME, buffer, Long.BYTES);
@@ -118,14 +122,19 @@ public final class RollCall {
         firstAnswerNs = Math.min(firstAnswerNs, nowNs);
         answeredForNs = nowNs - firstAnswerNs;
         // A node that has just started may be answered by its own peers before it hears from them.
-        if (answeredForNs >= LEAST_SILENCE_NS && nowNs >= warningDueNs) {
-            warningDueNs = nowNs + WARNING_GAP_NS;
+        if (answeredForNs >= LEAST_SILENCE_NS && isWarningDue()) {
             LOG.warn(
                     "The cold store {} is in use by nodes of this cluster that node {} does not hear, so it only reads there, and accepts no loss;"
                             + " give a drill a copy of the store, or, after a restore, stop the old hosts and restart this node",
                     node.settings().cold().store(),
                     node.id());
         }
+    }
+
+    private boolean isWarningDue() {
+        boolean isDue = node.nowNs() >= warningDueNs;
+        warningDueNs = isDue ? node.nowNs() + WARNING_GAP_NS : warningDueNs;
+        return isDue;
     }
 
     private long read() {

@@ -69,7 +69,9 @@ class UploadLeaseTest {
                     0,
                     0,
                     0,
-                    null);
+                    null,
+                    0,
+                    Account.Span.NONE);
         }
     }
 
