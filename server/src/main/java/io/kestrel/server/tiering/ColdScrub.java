@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>No segment goes unless some node has lately read its object in full, however slow the store is. So that publishers wait no longer than
  * that takes, a segment is <i>exempt</i> from a second reading, and goes on the janitor's look, in two cases. While room is wanting, it may be
- * fresh from its upload, which has read it back. And if this node's reading is too slow, a peer may say that it has just been read.
+ * fresh from its upload, which has read it back. Then, or if this node's reading is too slow, a peer may say that it has just been read.
  */
 public final class ColdScrub {
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
@@ -21,8 +21,11 @@ public final class ColdScrub {
     /** A segment stays fresh for once or twice this time after its arrival in the store. */
     private static final long FRESH_NS = TimeUnit.SECONDS.toNanos(3);
 
-    /** Likewise while room is wanting, as all takes longer on a slow store; and for what this node tells its peers. */
+    /** Likewise while room is wanting, as all takes longer on a slow store. */
     private static final long SLOW_FRESH_NS = TimeUnit.SECONDS.toNanos(30);
+
+    /** Likewise for a reading on which peers may rely, long enough for one whose calls have hung until the store counts as down. */
+    private static final long LATELY_NS = TimeUnit.MINUTES.toNanos(1);
 
     /** The reading lags once a segment has been due for this long, and then counts as too slow for {@link #SLOW_SPELL_NS}. */
     private static final long LAG_NS = TimeUnit.SECONDS.toNanos(3);
@@ -66,7 +69,7 @@ public final class ColdScrub {
 
     /** For the peers. The start of this node's log would not do, as a fresh copy skips segments unread. */
     public synchronized Account.Span latelyRead() {
-        read.follow(readEnd, SLOW_FRESH_NS, node.nowNs());
+        read.follow(readEnd, LATELY_NS, node.nowNs());
         return new Account.Span(read.position(), readEnd);
     }
 
@@ -85,7 +88,8 @@ public final class ColdScrub {
     }
 
     synchronized boolean isExempt(long segment, boolean isRoomWanting) {
-        return (isRoomWanting && segment >= fresh.position()) || (isTooSlow() && peers.anyHasLatelyRead(segment));
+        return (isRoomWanting && segment >= fresh.position())
+                || ((isRoomWanting || isTooSlow()) && peers.anyHasLatelyRead(segment));
     }
 
     /** Hands one thread a segment in that range to read, or -1. What was found outside the range no longer counts. */
