@@ -12,8 +12,8 @@ The uploaders' threads read, so a node has `cold_streams` reads under way, each 
 No segment goes unless some node has lately read its object, but two readings may be spared. The first is for a store that publishers already wait for. An object is not read a second time if it was uploaded and read back in the last minute, and either since room became short or at most 6 s before.
 Rot in that time is like [rot after the recycling](loss-31-the-cold-tier-is-one-copy.md).
 
-The second is for a node whose reading is too slow: an independent check found that two slow paths to the store held publishers to a seventh of their rate, though the uploader's was fast. Once a segment has waited for 3 s, the node for a minute does not
-read what a peer's account says that it has read in the last minute or two; nor does it while room is wanting. At first a peer's log start stood for that, but a fresh copy skips segments unread.
+The second is for a node whose reading is too slow: an independent check found that two slow paths to the store held publishers to a seventh of their rate, though the uploader's was fast. Once a segment has waited for 3 s, or the node trails a peer while room is wanting, the node for a minute does not
+read what a peer's account says that it has read in the last minute or two. At first a peer's log start stood for that, but a fresh copy skips segments unread.
 
 At first there was a third case: a node whose reading was too slow read nothing while room was wanting, and a store that had hung counted as slow. That lost what had rotted, and is gone.
 A hang no longer keeps an upload fresh either.
@@ -24,6 +24,7 @@ An independent check of the fix found that a node which returned with the last s
 |---|---|
 | One node reads each object, and the others leave it to that one while it has the segment | A node that had just died was still counted on, and the others recycled the rotten segment |
 | The janitor looks after an uploader has read | Recycling trailed by one more segment, which a disk of 16 missed in an outage |
+| A peer's word counts while room is wanting, but starts no such minute | A slow node no longer noticed that it lagged, and spent every stream on reading |
 | No exception for the seconds before room became short | The slowest store lost a tenth of its rate for a minute |
 
 The store's own checksum was not used: S3 reports the one from the upload, and a folder has none.

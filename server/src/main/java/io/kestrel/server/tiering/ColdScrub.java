@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>No segment goes unless some node has lately read its object in full, however slow the store is. So that publishers wait no longer than
  * that takes, a segment is <i>exempt</i> from a second reading, and goes on the janitor's look, in two cases. While room is wanting, it may be
- * fresh from its upload, which has read it back. Then, or if this node's reading is too slow, a peer may say that it has just been read.
+ * fresh from its upload, which has read it back. And if this node's reading is too slow, a peer may say that it has just been read.
  */
 public final class ColdScrub {
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
@@ -27,7 +27,7 @@ public final class ColdScrub {
     /** Likewise for a reading on which peers may rely, long enough for one whose calls have hung until the store counts as down. */
     private static final long LATELY_NS = TimeUnit.MINUTES.toNanos(1);
 
-    /** The reading lags once a segment has been due for this long, and then counts as too slow for {@link #SLOW_SPELL_NS}. */
+    /** The reading lags once a segment has been due for this long, and then counts as too slow for {@link #SLOW_SPELL_NS}. So it does if it trails a peer's while room is wanting. */
     private static final long LAG_NS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long SLOW_SPELL_NS = TimeUnit.MINUTES.toNanos(1);
@@ -78,18 +78,18 @@ public final class ColdScrub {
     }
 
     /** The segments in that range are due and in the store, and wait for their second look. */
-    synchronized void onWaiting(long from, long end) {
+    synchronized void onWaiting(long from, long end, boolean isRoomWanting) {
         if (from >= Math.min(timedEnd, end)) {
             timedEnd = end;
             timedFromNs = node.nowNs();
         }
         lags = node.nowNs() - timedFromNs >= LAG_NS;
-        slowUntilNs = lags ? node.nowNs() + SLOW_SPELL_NS : slowUntilNs;
+        boolean holdsUpRoom = isRoomWanting && peers.anyHasLatelyRead(from);
+        slowUntilNs = lags || holdsUpRoom ? node.nowNs() + SLOW_SPELL_NS : slowUntilNs;
     }
 
     synchronized boolean isExempt(long segment, boolean isRoomWanting) {
-        return (isRoomWanting && segment >= fresh.position())
-                || ((isRoomWanting || isTooSlow()) && peers.anyHasLatelyRead(segment));
+        return (isRoomWanting && segment >= fresh.position()) || (isTooSlow() && peers.anyHasLatelyRead(segment));
     }
 
     /** Hands one thread a segment in that range to read, or -1. What was found outside the range no longer counts. */

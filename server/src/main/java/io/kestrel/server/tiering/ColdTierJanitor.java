@@ -357,7 +357,7 @@ public final class ColdTierJanitor {
         parts.scrub().onStored(storedEnd, isRoomWanting);
         long heldEnd = parts.scrub().soundEnd(Math.max(tier.heldEnd(resets), oldest));
         long rechecked = Math.clamp(Math.min(heldEnd, retention.dueEnd()), oldest, checked);
-        parts.scrub().onWaiting(rechecked, Math.min(retention.dueEnd(), checked));
+        parts.scrub().onWaiting(rechecked, Math.min(retention.dueEnd(), checked), isRoomWanting);
         long dueEnd = parts.scrub().isExempt(rechecked, isRoomWanting) ? retention.dueEnd() : rechecked;
         long segment = rechecked < Math.min(checked, dueEnd) ? rechecked : checked;
         if (segment >= tier.storedEnd()) {
