@@ -83,6 +83,25 @@ class CurrentSourceTest implements Subscriber.Handler {
         assertThat(delivered).hasSize(300);
     }
 
+    @ParameterizedTest(name = "{0} ms away")
+    @ValueSource(ints = {150, 280, 290, 400})
+    void distantSubscriberThatNeedsItsRelayKeepsItsReplayFromANode(int roundTripMs) {
+        sender.publish(600);
+        Machine host = rig.fabric.addMachine();
+        rig.await("the relay is current", startRelay(host)::isCurrent);
+        Machine far = rig.fabric.addMachine();
+        rig.moveAway(far, roundTripMs * MS);
+        List<Long> feeds = List.of(host.address(RELAY_PORT));
+        int[] withoutNeed = {0};
+        rig.subscribe(far.start("other"), From.START, new Subscriber.Options(Via.UDP, feeds), _ -> withoutNeed[0]++);
+
+        rig.subscribe(far.start("subscriber"), From.START, new Subscriber.Options(Via.UDP, feeds, true), this);
+
+        assertThat(rig.world.runUntil(() -> withoutNeed[0] == 600, 60 * SECOND)).isTrue();
+        rig.world.runFor(2 * SECOND);
+        assertThat(delivered.size()).isEqualTo(600);
+    }
+
     @Test
     void liveStartAtAFollowerThatWakesIsNotInThePast() {
         rig.programs[follower].pause();

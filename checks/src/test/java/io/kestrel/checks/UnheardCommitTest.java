@@ -26,7 +26,9 @@ class UnheardCommitTest {
     private final int leader = rig.leader();
     private final int first = rig.follower();
     private final int second = (first + 1) % Rig.NODES;
-    private final List<Events> readers = List.of(readerOf(first), readerOf(second));
+    private final List<Events> readers = List.of(readerOf(first, false), readerOf(second, false));
+
+    private boolean losesHeartbeats;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -67,6 +69,30 @@ class UnheardCommitTest {
         assertThat(rig.leader()).isEqualTo(second);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orIfDataReachesAFollowerLongBeforeAHeartbeat(boolean wasCutOff) {
+        Machine host = rig.hosts.get(leader);
+        Events tied = readerOf(first, true);
+        loseHeartbeatsToFirst();
+        rig.world.runFor(200 * MS);
+        if (wasCutOff) {
+            rig.fabric.cut(host, rig.hosts.get(first));
+            rig.world.after(3 * SECOND, () -> rig.fabric.mend(host, rig.hosts.get(first)));
+        }
+        sender.publish(3);
+        rig.world.runFor(3 * SECOND);
+
+        if (wasCutOff) {
+            sender.publish(1);
+        }
+        rig.world.runFor(100 * MS);
+        losesHeartbeats = false;
+
+        rig.await("it has a message", () -> tied.seen.contains("message"));
+        assertThat(tied.seen).startsWith("behind");
+    }
+
     @Test
     void plainFailOverBringsNoNoticeWhateverTheClocksSay() {
         rig.hosts.get(first).jumpWallClock(3600 * SECOND);
@@ -80,18 +106,8 @@ class UnheardCommitTest {
 
     @Test
     void norDoesANewLeaderThatGotTheMessageAfterLosingHeartbeats() {
-        Machine host = rig.hosts.get(leader);
-        rig.tap(datagram -> {
-            int type = new MessageHeaderDecoder()
-                    .wrap(new UnsafeBuffer(datagram.bytes()), 0)
-                    .templateId();
-            rig.fabric.setBlocked(host, rig.cluster.nodes().get(first), type == HeartbeatDecoder.TEMPLATE_ID);
-        });
-        // A node that ran would give its leader up before the gap was long enough to show.
-        rig.programs[first].pause();
+        loseHeartbeatsToFirst();
         rig.world.runFor(3 * SECOND);
-        rig.programs[first].resume();
-        rig.world.runFor(10 * MS);
         acknowledgeUnheard(false);
 
         rig.programs[leader].kill();
@@ -112,6 +128,19 @@ class UnheardCommitTest {
 
         rig.await("it has the message", () -> readers.getFirst().seen.contains("message"));
         assertThat(readers.getFirst().seen).containsExactly("message");
+    }
+
+    private void loseHeartbeatsToFirst() {
+        losesHeartbeats = true;
+        rig.tap(datagram -> {
+            int type = new MessageHeaderDecoder()
+                    .wrap(new UnsafeBuffer(datagram.bytes()), 0)
+                    .templateId();
+            rig.fabric.setBlocked(
+                    rig.hosts.get(leader),
+                    rig.cluster.nodes().get(first),
+                    losesHeartbeats && type == HeartbeatDecoder.TEMPLATE_ID);
+        });
     }
 
     /** The followers' syncs are reported, but the news of the commit is lost. */
@@ -144,9 +173,9 @@ class UnheardCommitTest {
     }
 
     /** On that node's host, and so through its shared memory while that is current. */
-    private Events readerOf(int node) {
+    private Events readerOf(int node, boolean isTied) {
         Events events = new Events();
-        Subscriber.Options options = new Subscriber.Options(Via.AUTO, List.of(rig.cluster.feedAddress(node)));
+        Subscriber.Options options = new Subscriber.Options(Via.AUTO, List.of(rig.cluster.feedAddress(node)), isTied);
         Subscriber subscriber = rig.subscribe(rig.hosts.get(node).start("subscriber"), From.LIVE, options, events);
         rig.await("it has found its place", subscriber::isLocated);
         rig.world.runFor(2 * SECOND);

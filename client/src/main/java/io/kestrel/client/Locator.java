@@ -84,10 +84,11 @@ final class Locator implements AutoCloseable {
                         + " have it restored, or read from a node that keeps more. `kestrel verify` names what is missing.");
     }
 
-    static KestrelException lost(String what, History history) {
+    static KestrelException lost(String what, From place, History history) {
+        History.Jump next = history.jumpAfter(place);
         return new KestrelException(
                 what + " is in a part of the stream that was lost; rebuild from before the loss, or go on from"
-                        + " position " + history.id() + " (message " + history.firstNumber()
+                        + " position " + next.position() + " (message " + next.firstNumber()
                         + "), where the cluster's new history starts.");
     }
 
@@ -98,7 +99,7 @@ final class Locator implements AutoCloseable {
         }
         long value = isPosition ? history.offsetOf(from.value()) : history.countOf(from.value());
         if (value == History.LOST) {
-            throw lost((isPosition ? "Position " : "Message ") + from.value(), history);
+            throw lost((isPosition ? "Position " : "Message ") + from.value(), from, history);
         }
         return new From(from.kind(), value);
     }

@@ -33,6 +33,8 @@ final class Source {
 
     private static final long SHUN_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
+    private static final long MAX_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final long FIRST_AVOIDED_NS = TimeUnit.SECONDS.toNanos(8);
     private static final long MAX_AVOIDED_NS = TimeUnit.MINUTES.toNanos(2);
 
@@ -90,6 +92,9 @@ final class Source {
 
     /** Since when an answer has been owed; {@link Long#MAX_VALUE} if none is. */
     private long askedSinceNs = Long.MAX_VALUE;
+
+    /** The least that its last offer can have taken, which leaves out any wait for this reader. */
+    private long roundTripNs;
 
     private long stalledUntilNs = Long.MIN_VALUE;
     private long avoidedNs = FIRST_AVOIDED_NS;
@@ -167,7 +172,7 @@ final class Source {
         return nowNs < shunnedUntilNs;
     }
 
-    void onOffer(OfferDecoder offer, int segmentBytes, long nowNs) {
+    void onOffer(OfferDecoder offer, int segmentBytes, long socketEmptyNs, long nowNs) {
         serial = offer.serial();
         heardNs = nowNs;
         askedSinceNs = Long.MAX_VALUE;
@@ -177,6 +182,7 @@ final class Source {
         expiredEnd = (long) offer.expiredSegments() * segmentBytes;
         flags = offer.flags();
         offerAskedNs = offer.echoNs();
+        roundTripNs = Math.clamp(socketEmptyNs - offerAskedNs, 0, MAX_ROUND_TRIP_NS);
         clock.onAnswer(offer.echoNs(), offer.timeNs(), nowNs);
         offeredNs = clock.toLocalNs(offer.timeNs());
         currentForNs = TimeUnit.MILLISECONDS.toNanos(offer.currentForMs());
@@ -195,8 +201,9 @@ final class Source {
         askedSinceNs = Long.MAX_VALUE;
     }
 
+    /** A distant source is given time to answer, whatever the duration. */
     private boolean isSilentFor(long durationNs, long nowNs) {
-        return askedSinceNs != Long.MAX_VALUE && nowNs - askedSinceNs >= durationNs;
+        return askedSinceNs != Long.MAX_VALUE && nowNs - askedSinceNs >= Math.max(durationNs, 2 * roundTripNs);
     }
 
     /** Until an offer has come in this session, the times in its datagrams cannot be understood. */

@@ -341,7 +341,7 @@ public final class Subscriber implements AutoCloseable {
             return false;
         }
         if (!cursor.enter(later)) {
-            throw Locator.lost("This subscriber's position " + position(), later);
+            throw Locator.lost("This subscriber's position " + position(), From.position(position()), later);
         }
         isUnjoined = located;
         backlog.onNewHistory();
@@ -504,7 +504,8 @@ public final class Subscriber implements AutoCloseable {
             Chain.Link link = chain.extend(ring.buffer(), ring.offset(at), upstream.received() - at);
             if (link == Chain.Link.BROKEN && isUnjoined) {
                 // It has read from a cluster that ran on old copies, before that found itself behind its cold tier.
-                throw Locator.lost("This subscriber's position " + position(), cursor.history());
+                throw Locator.lost(
+                        "This subscriber's position " + position(), From.position(position()), cursor.history());
             } else if (link == Chain.Link.BROKEN) {
                 upstream.distrust(at, nowNs);
             }

@@ -68,6 +68,7 @@ public final class Upstream implements AutoCloseable {
     private long dueNs = Long.MIN_VALUE;
     private long reviewDueNs = Long.MIN_VALUE;
     private long startedNs;
+    private long socketEmptyNs;
 
     private long spreadNs;
     private int flow;
@@ -309,6 +310,7 @@ public final class Upstream implements AutoCloseable {
         int datagrams = socket.receive(receiver);
         demands.onLook(datagrams == 0, atNs - network.sleptNs());
         if (datagrams == 0) {
+            socketEmptyNs = atNs;
             scout.lag.onIdle(limit - before, atNs);
         } else if (inflow.received() > before) {
             scout.active().onProgress();
@@ -520,7 +522,7 @@ public final class Upstream implements AutoCloseable {
             reviewDueNs = Long.MIN_VALUE;
         }
         // This thread may have been paused since its poll began, and the source's clock would then seem to be ahead.
-        source.onOffer(offer, segmentBytes, clock.nanoTime());
+        source.onOffer(offer, segmentBytes, socketEmptyNs, clock.nanoTime());
         source.isDownstream = ownRelay != 0 && source.comesThrough(ownRelay);
 
         if (!source.isOfOtherHistory) {

@@ -39,6 +39,11 @@ public record History(List<Jump> jumps, int epoch, long end) {
         long shift() {
             return position - offset;
         }
+
+        /** The number that clients see for the first message after it. */
+        public long firstNumber() {
+            return messages + shift() + 1;
+        }
     }
 
     public History {
@@ -81,7 +86,7 @@ public record History(List<Jump> jumps, int epoch, long end) {
 
     /** The number that clients see for its first message. */
     public long firstNumber() {
-        return jumps.isEmpty() ? 1 : jumps.getLast().messages + jumps.getLast().shift() + 1;
+        return jumps.isEmpty() ? 1 : jumps.getLast().firstNumber();
     }
 
     /** The history that follows this one. Earlier jumps that lay in the lost part are lost with it. */
@@ -130,6 +135,14 @@ public record History(List<Jump> jumps, int epoch, long end) {
             shift = jump.shift();
         }
         return number - shift;
+    }
+
+    /** Where the stream goes on after a client's position or message number that was lost. There must have been a loss. */
+    public Jump jumpAfter(From lost) {
+        return jumps.stream()
+                .filter(jump -> lost.value() <= (lost.kind() == From.Kind.NUMBER ? jump.firstNumber() : jump.position))
+                .findFirst()
+                .orElse(jumps.getLast());
     }
 
     /** As words for a file; there are always {@link #MAX_WORDS}. */

@@ -23,13 +23,17 @@ final class CommitAges {
         this.times = times;
     }
 
-    /** Each sample is at least a quarter older than the last, so there are never more than 42. */
-    void write(Wire wire, long followersEnd, long nowNs) {
+    /**
+     * Each sample is at least a quarter older than the last, so there are never more than 42.
+     *
+     * @param echoNs the time of the last heartbeat that the follower has answered; it may not have heard of later commits, even of bytes that it has
+     */
+    void write(Wire wire, long followersEnd, long echoNs, long nowNs) {
         long ageNs = LEAST_AGE_NS;
         while (ageNs <= GREATEST_AGE_NS
                 && wire.room() >= SAMPLE_BYTES + Wire.TRAILER_BYTES
                 && times.findFurthest(nowNs - ageNs, sample)
-                && sample.end > followersEnd) {
+                && (sample.end > followersEnd || sample.timeNs > echoNs)) {
             int at = wire.extend(SAMPLE_BYTES);
             ageNs = nowNs - sample.timeNs;
             wire.out().putLong(at, sample.end);

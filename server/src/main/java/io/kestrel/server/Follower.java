@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+    /** Two of the longest gaps between heartbeats. */
+    private static final long AGES_LAST_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final int MAX_WINDOW_BYTES = 8 << 20;
     private static final int WANT_BYTES = 128 << 10;
     private static final long WANT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -227,7 +230,7 @@ final class Follower {
     void onReplicate(ReplicateDecoder data, long socketEmptyNs, long nowNs) {
         dataCameByNs =
                 Math.max(heartbeatSentNs, socketEmptyNs) + node.settings().electionTimeoutNs();
-        leaderCommit = hasAges ? Math.max(leaderCommit, data.commit()) : leaderCommit;
+        leaderCommit = knowsAges(nowNs) ? Math.max(leaderCommit, data.commit()) : leaderCommit;
         Wire wire = peers.wire;
         if (stage == Stage.LIVE && wire.restBytes() == 0) {
             inflow.onSent(Math.min(data.position(), limit()), nowNs);
@@ -269,7 +272,7 @@ final class Follower {
         }
         long committed = replica.commit();
         if (stage != Stage.MATCHING) {
-            replica.commitTo(leaderCommit);
+            replica.commitTo(leaderCommit, knowsAges(nowNs) ? Long.MAX_VALUE : leaderCommit);
             seekStanding();
             if (replica.hasStanding()) {
                 lease.passOn(replica.terms, nowNs);
@@ -291,6 +294,11 @@ final class Follower {
 
     void resign() {
         catchUp.stop();
+    }
+
+    /** Data and the markers in it tell of commits, but not of when they were made. Unless a heartbeat shows them to be new, readers wait for one. */
+    private boolean knowsAges(long nowNs) {
+        return hasAges && nowNs - heartbeatSentNs < AGES_LAST_NS;
     }
 
     private void absorb(long nowNs) {

@@ -387,7 +387,7 @@ final class Leader {
                     heartbeat.admissions(admitted, election.state().admissions().of(admitted));
                 }
                 boolean hasAges = quorum.echoNs(peer) > needsAllAgesUntilNs[peer];
-                commitAges.write(peers.wire, hasAges ? quorum.durable(peer) : 0, nowNs);
+                commitAges.write(peers.wire, hasAges ? quorum.durable(peer) : 0, quorum.echoNs(peer), nowNs);
                 peers.send(peer);
             }
         }

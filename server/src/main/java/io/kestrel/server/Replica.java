@@ -283,11 +283,17 @@ final class Replica {
 
     /** The position must be a batch's end, in a log that is known to match the leader's. */
     void commitTo(long position) {
+        commitTo(position, Long.MAX_VALUE);
+    }
+
+    /** Readers get nothing new beyond {@code datedEnd}, a batch's end, whatever the log's own markers say. */
+    void commitTo(long position, long datedEnd) {
         ledger.onCommit(Math.min(position, end()));
         storage.setKnownCommit(commit());
+        long end = Math.min(commit(), datedEnd);
         // A fresh copy knows of no revocation until it has its first checkpoint.
-        if (standing && commit() > published && ledger.epochs().last() != 0) {
-            published = commit();
+        if (standing && end > published && ledger.epochs().last() != 0) {
+            published = end;
             terms.commitTimes().record(published, clock.nanoTime());
             terms.publish(published);
             onPublished.run();
