@@ -17,9 +17,17 @@ starts the wait again, and the wait is timed by the clock that is believed. A co
 A second check found that the warning and the runbook advised a confirmation just when it does harm, after slow clocks are set right; they now say to confirm only time that has really passed. It also found that looking for the file
 listed the whole folder every second, and stopped a node that had no descriptor to spare. The look is now one `stat`, and may fail. And a shortened `retention` ended the doubt at once; that now goes by the retention in force.
 
-**Still open.** A node believes the clock that it starts with. If a majority is stopped, and started with clocks a year ahead, its disks and clocks are just those of a cluster that was down for a year, which must expire
-what it has. The monotonic clock does not outlast a reboot, and the store's clock cannot be had from a folder. Not counting the time for which a node was down would keep every archive beyond its retention after any outage.
+**A start.** A node still believed the clock that it started with, as a year's step looks just like a year's outage. The two need not be told apart: keeping messages longer loses nothing. A node now records the time that it believes, every minute,
+with the monotonic clock and the boot's ID. On the same boot it measures the gap. After a reboot the whole gap is a step like any other. With no record it goes by the log's last timestamp, and on an empty folder by its peers. Four rules keep the cost down:
 
-**Tests.** `ClockGraceTest`, of which `stepWhileTheNodesAreStoppedExpiresNothing` is expected to fail. The simulator's scenarios that use a step to let days pass now confirm it, as an operator would.
+- A doubt ends as far as a majority believes that time anyway, so hosts that are rebooted in turn keep nothing longer.
+- A step no longer starts the wait again, but waits its turn. Otherwise hosts that are off every night would keep ever more.
+- What is gone already is still explained by the clock at the start, up to the log's last timestamp. Otherwise backups would call missing, and upload again, what the store has expired since.
+- After a step back and its undoing, only the time since the last timestamp before it is in doubt. A glitch of a moment used to halt expiry for a retention.
 
-**Cost.** A clock that is set right while its node is stopped cannot be told from one that is only partly set back, so the time since the step stays in doubt. A file, `clock`, once there has been a step. If a majority's slow clocks are set right, messages are kept that much longer, for one retention at most, unless the operator confirms the step.
+A confirmation no longer counts for as much as the clock was seen to go back, so it cannot expire what slow clocks dated.
+
+**Tests.** `ClockGraceTest`. The simulator's scenarios that use a step to let days pass confirm it, as an operator would. Simulated hosts now have boot IDs.
+
+**Cost.** After a majority of hosts were off together, messages are kept that much longer, and up to a minute more, for one or two retentions of running time, unless the operator confirms. Disks without a cold tier need that room.
+A clock that is set right while its host is off cannot be told from one that is only partly set back, so the time since the step stays in doubt. A file, `time`, and one small write a minute; an earlier release ignores it.

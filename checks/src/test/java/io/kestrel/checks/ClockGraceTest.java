@@ -8,8 +8,11 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
 import io.kestrel.server.StartMode;
 import io.kestrel.server.tiering.ClockGrace;
+import io.kestrel.server.tiering.RetentionGrace;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One time server moves every node's clock. All times are virtual. */
 class ClockGraceTest {
@@ -135,16 +138,108 @@ class ClockGraceTest {
         assertThat(cluster.trace).anyMatch(line -> line.contains("If it has put a slow clock right, do nothing"));
     }
 
-    /** The nodes see just what they would after a year's outage. */
-    @Test
-    @KnownIssue("loss-24")
-    void stepWhileTheNodesAreStoppedExpiresNothing() {
-        cluster.sites.forEach(Site::kill);
-        stepAllClocks(YEAR_NS);
-
-        cluster.sites.forEach(Site::start);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stepWhileTheNodesAreStoppedExpiresNothing(boolean reboots) {
+        restartAllAfter(reboots, () -> stepAllClocks(YEAR_NS));
 
         assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+        assertThat(keepsTheFirstSegmentFor(65)).isFalse();
+    }
+
+    /** The first wrong start has left timestamps that are a year ahead. */
+    @Test
+    void norDoesASecondOneAfterTheClocksWereSetRight() {
+        restartAllAfter(true, () -> stepAllClocks(YEAR_NS));
+        cluster.writer(2).publish(1);
+        stepAllClocks(-YEAR_NS);
+        cluster.world.runFor(2 * SECOND);
+
+        restartAllAfter(true, () -> stepAllClocks(YEAR_NS));
+
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+    }
+
+    @Test
+    void nodesOnNewFoldersTakeOverTheirPeersDoubt() {
+        restartAllAfter(true, () -> stepAllClocks(YEAR_NS));
+        for (Site site : cluster.sites.subList(0, 2)) {
+            site.wipe();
+            site.drive.folder().touch(RetentionGrace.CONFIRMATION);
+            site.start();
+            cluster.awaitHealthy();
+        }
+
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+    }
+
+    @Test
+    void timeForWhichOnlyTheProcessesWereStoppedCounts() {
+        cluster.world.runFor(61 * SECOND);
+        String later = publishAndNameASegment();
+
+        restartAllAfter(false, () -> cluster.world.runFor(61 * SECOND));
+
+        cluster.world.runFor(15 * SECOND);
+        assertThat(cluster.bucket.objects()).doesNotContainKey(later);
+    }
+
+    @Test
+    void timeForWhichEachHostWasOffInTurnCounts() {
+        for (Site site : cluster.sites) {
+            site.host.losePower();
+            cluster.world.runFor(15 * SECOND);
+            site.start();
+            cluster.world.runFor(2 * SECOND);
+        }
+
+        assertThat(keepsTheFirstSegmentFor(20)).isFalse();
+    }
+
+    @Test
+    void stepsThatKeepComingDoNotPutExpiryOffForEver() {
+        stepAllClocks(3600 * SECOND);
+        String later = publishAndNameASegment();
+
+        for (int i = 0; i < 5; i++) {
+            cluster.world.runFor(30 * SECOND);
+            stepAllClocks(3600 * SECOND);
+        }
+
+        assertThat(cluster.bucket.objects()).doesNotContainKey(later);
+    }
+
+    @Test
+    void confirmingAStepThatSetSlowClocksRightExpiresNothingYoung() {
+        stepAllClocks(-YEAR_NS);
+        cluster.world.runFor(70 * SECOND);
+        String young = publishAndNameASegment();
+        stepAllClocks(YEAR_NS);
+        cluster.world.runFor(2 * SECOND);
+
+        touch(ClockGrace.CONFIRMATION);
+
+        cluster.world.runFor(15 * SECOND);
+        assertThat(cluster.bucket.objects()).containsKey(young);
+    }
+
+    @Test
+    void briefStepBackDoesNotHoldUpExpiry() {
+        cluster.world.runFor(50 * SECOND);
+        cluster.writer(2).publish(1);
+        stepAllClocks(-YEAR_NS);
+        cluster.world.runFor(2 * SECOND);
+
+        stepAllClocks(YEAR_NS);
+
+        assertThat(keepsTheFirstSegmentFor(25)).isFalse();
+    }
+
+    private void restartAllAfter(boolean reboots, Runnable meanwhile) {
+        cluster.sites.forEach(reboots ? site -> site.host.losePower() : Site::kill);
+        meanwhile.run();
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
     }
 
     private String publishAndNameASegment() {

@@ -207,7 +207,7 @@ public final class Node implements AutoCloseable {
         resources.add(storage::close);
         Segments segments = storage.segments;
         TermBuffers terms = storage.terms;
-        vitals = new Vitals(node, segments);
+        vitals = new Vitals(node, segments, chain.timeNs());
         PeerArchives archives = new PeerArchives(node);
         Keeping keeping = new Keeping(node, resources, storage, archives, vitals::leads);
         ArchiveReader archive = new ArchiveReader(
@@ -286,7 +286,7 @@ public final class Node implements AutoCloseable {
         Retention retention = new Retention(
                 storage.segments, policy, keeping, reader, host.memory(), archives::majorityTimeNs, counters);
         boolean isFounding = storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0;
-        ClockGrace clockGrace = new ClockGrace(node, archives, storage.segments, disk);
+        ClockGrace clockGrace = new ClockGrace(node, archives, storage.segments, disk, vitals::lastStampNs, isFounding);
         RetentionGrace grace = new RetentionGrace(node, archives, storage.segments, disk, isFounding);
         retention.review(writer.durable(), node.nowNs());
         Bookmark sizeLimits =

@@ -6,14 +6,16 @@ import io.kestrel.archive.Segments;
 import io.kestrel.server.Context;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One bad time server can step every node's clock ahead at once, so expiry does not follow such a step: it goes on by the
- * monotonic clock. That ends when the clock is set back, when the operator confirms it, or after a whole retention, by when
- * all that was dated before the step is too old in any case. A step back is followed, so the step that undoes it is doubted like
- * any other: dates stood still meanwhile. It belongs to the housekeeping thread.
+ * One bad time server can put every node's clock ahead at once, so expiry goes only by time that was seen to pass on the monotonic
+ * clock. A step ahead is <i>in doubt</i>, and so is the time for which a host was off, which looks the same. The doubt ends when the
+ * clock is set back, when a majority believes that time anyway, when the operator confirms it, or after a whole retention, by when
+ * all that was dated before the step is too old in any case. A step back is followed, so the step that undoes it is doubted too:
+ * dates stood still meanwhile. It belongs to the housekeeping thread.
  */
 public final class ClockGrace {
     /** The operator puts a file of this name in the data folder. It is deleted within a second, needed or not. */
@@ -26,82 +28,196 @@ public final class ClockGrace {
 
     private static final long LOOK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The words of the record: {@link #stepNs} and {@link #sinceNs}. */
-    private static final int STEP = 0;
+    /** A reboot puts up to this much in doubt that was seen to pass. */
+    private static final long RECORD_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
 
-    private static final int SINCE = 1;
+    /** The words of the record. The first three are the time that was believed, and when, by which boot's monotonic clock. */
+    private static final int BELIEVED = 0;
+
+    private static final int MONOTONIC = 1;
+    private static final int BOOT = 2;
+    private static final int DOUBT = 3;
+    private static final int AWAITED = 4;
+    private static final int WAITED = 5;
+    private static final int SLOW = 6;
+    private static final int WORDS = 7;
 
     private final Context node;
     private final PeerArchives peers;
     private final Disk disk;
     private final Bookmark record;
+    private final LongSupplier lastStampNs;
+    private final long bootId;
 
     /** The wall clock less the monotonic one, as of the last step either way. */
     private long offsetNs;
 
     /** How far the wall clock is ahead of the time that is believed. */
-    private long stepNs;
+    private long doubtNs;
 
-    /** The time that was believed at the last step ahead. */
-    private long sinceNs;
+    /** The part of the doubt that this process did not see arise. */
+    private long inheritedNs;
+
+    /** The part of the doubt that is older than {@link #awaitedSinceNs}. Later steps wait their turn, so none prolongs this wait. */
+    private long awaitedNs;
+
+    private long awaitedSinceNs;
+
+    /** How far the clock was followed back. Nobody can confirm that this much has passed, as it never did. */
+    private long slowNs;
+
+    /** Believed before the clock went back, and no later than anything that has been dated since. */
+    private long floorNs;
+
+    /** The folder said nothing of the time, so the peers' doubts stand in until the first record. */
+    private boolean isBlank;
 
     private long nextLookNs;
+    private long nextRecordNs;
 
-    public ClockGrace(Context node, PeerArchives peers, Segments segments, Disk disk) {
+    /**
+     * @param lastStampNs the log's last timestamp, or 0
+     * @param isFounding the node starts a new stream, in which nothing is older than its clock says
+     */
+    public ClockGrace(
+            Context node,
+            PeerArchives peers,
+            Segments segments,
+            Disk disk,
+            LongSupplier lastStampNs,
+            boolean isFounding) {
         this.node = node;
         this.peers = peers;
         this.disk = disk;
-        this.record = segments.bookmark("clock", 2, node.host().memory());
-        this.nextLookNs = node.nowNs();
-        long wallNs = wallNs();
-        this.offsetNs = wallNs - nextLookNs;
-        this.sinceNs = record.get(SINCE);
-        // The clock may have been set back meanwhile, but no less time can have passed than none.
-        doubt(Math.min(record.get(STEP), wallNs - sinceNs));
+        this.lastStampNs = lastStampNs;
+        this.bootId = node.host().memory().bootId();
+        this.record = segments.bookmark("time", WORDS, node.host().memory());
+        long nowNs = node.nowNs();
+        long believedNs = record.get(BELIEVED);
+        if (believedNs == 0) {
+            // An earlier release recorded only a step, and the time that it believed then.
+            Bookmark earlier = segments.bookmark("clock", 2, node.host().memory());
+            believedNs = earlier.get(0) > 0 ? earlier.get(1) : lastStampNs.getAsLong();
+        } else if (bootId != 0 && bootId == record.get(BOOT)) {
+            believedNs += Math.max(0, nowNs - record.get(MONOTONIC));
+        }
+        this.isBlank = believedNs <= 0 && !isFounding;
+        this.doubtNs = record.get(DOUBT);
+        this.awaitedNs = record.get(AWAITED);
+        this.awaitedSinceNs = nowNs - record.get(WAITED);
+        this.slowNs = record.get(SLOW);
+        this.offsetNs = (believedNs <= 0 ? wallNs() : believedNs + doubtNs) - nowNs;
+        this.inheritedNs = Long.MAX_VALUE;
+        this.nextLookNs = nowNs;
+        this.nextRecordNs = nowNs + RECORD_INTERVAL_NS;
         review();
     }
 
     public void review() {
+        long earlierOffsetNs = offsetNs;
+        long earlierDoubtNs = doubtNs;
         // The monotonic clock is read between two readings of the wall clock, so that a pause cannot pass for a step.
         long beforeNs = wallNs();
         long nowNs = node.nowNs();
         long aheadNs = beforeNs - nowNs - offsetNs;
         long backNs = nowNs + offsetNs - wallNs();
         if (aheadNs > TOLERANCE_NS) {
-            sinceNs = nowNs + offsetNs - stepNs;
-            offsetNs += aheadNs;
-            doubt(stepNs + aheadNs);
-            nextLookNs = nowNs;
+            onStepAhead(aheadNs, nowNs);
         } else if (backNs > TOLERANCE_NS) {
-            offsetNs -= backNs;
-            doubt(stepNs - backNs);
+            onStepBack(backNs, nowNs);
+        }
+        if (isBlank) {
+            takePeersDoubt(nowNs);
         }
         if (nowNs >= nextLookNs) {
             nextLookNs = nowNs + LOOK_INTERVAL_NS;
-            long doubtedForNs = nowNs + offsetNs - stepNs - sinceNs;
-            if (takeConfirmation() || doubtedForNs >= peers.retentionInForceNs()) {
-                doubt(0);
-            }
+            lookForProof(nowNs);
         }
-        peers.setLatestClockOffset(offsetNs - stepNs + TOLERANCE_NS);
-        if (stepNs != record.get(STEP)) {
-            record.save(stepNs, sinceNs);
+        doubtNs = doubtNs > TOLERANCE_NS ? doubtNs : 0;
+        inheritedNs = Math.min(inheritedNs, doubtNs);
+        awaitedSinceNs = awaitedNs > 0 ? awaitedSinceNs : nowNs;
+        awaitedNs = awaitedNs > 0 ? Math.min(awaitedNs, doubtNs) : doubtNs;
+        // What is gone already is explained by the clock that the node started with, as far as the log bears that out.
+        peers.setClock(offsetNs - doubtNs + TOLERANCE_NS, inheritedNs, lastStampNs.getAsLong());
+        report(earlierDoubtNs);
+        if (offsetNs != earlierOffsetNs || doubtNs != earlierDoubtNs || nowNs >= nextRecordNs) {
+            save(nowNs);
         }
     }
 
-    private void doubt(long byNs) {
-        if (byNs > TOLERANCE_NS) {
-            stepNs = byNs;
+    private void onStepAhead(long byNs, long nowNs) {
+        long undoneNs = Math.clamp(floorNs - believedNs(nowNs), 0, byNs);
+        offsetNs += byNs;
+        doubtNs += byNs;
+        believe(undoneNs);
+        nextLookNs = nowNs;
+    }
+
+    private void onStepBack(long byNs, long nowNs) {
+        if (byNs > doubtNs) {
+            floorNs = Math.max(floorNs, Math.min(believedNs(nowNs), lastStampNs.getAsLong()));
+            slowNs += byNs - doubtNs;
+        }
+        offsetNs -= byNs;
+        doubtNs = Math.max(0, doubtNs - byNs);
+    }
+
+    /** The first record is due only once the node has a log, and so has heard from a peer that knows the time. */
+    private void takePeersDoubt(long nowNs) {
+        long peersNs = peers.timeForNewcomerNs();
+        if (peersNs > 0 && believedNs(nowNs) - peersNs > 2 * TOLERANCE_NS) {
+            inheritedNs += believedNs(nowNs) - peersNs;
+            doubtNs += believedNs(nowNs) - peersNs;
+        }
+        nextRecordNs = lastStampNs.getAsLong() > 0 ? nextRecordNs : nowNs + RECORD_INTERVAL_NS;
+        isBlank = nowNs < nextRecordNs;
+    }
+
+    private void lookForProof(long nowNs) {
+        if (takeConfirmation()) {
+            if (doubtNs > 0 && slowNs > TOLERANCE_NS) {
+                LOG.warn(
+                        "{} does not count for the {} s by which the clock had gone back",
+                        CONFIRMATION,
+                        TimeUnit.NANOSECONDS.toSeconds(slowNs));
+            }
+            isBlank = false;
+            awaitedNs = doubtNs > slowNs ? 0 : awaitedNs;
+            doubtNs = Math.min(doubtNs, slowNs);
+        }
+        if (awaitedNs > 0 && nowNs - awaitedSinceNs >= peers.retentionInForceNs()) {
+            believe(awaitedNs);
+        }
+        // A peer tells of a time up to the tolerance beyond what it believes. Nodes would otherwise talk each other up.
+        long vouchedNs = doubtNs == 0 ? 0 : peers.majorityTimeNs() - believedNs(nowNs);
+        if (vouchedNs > Math.min(2 * TOLERANCE_NS, doubtNs - TOLERANCE_NS)) {
+            believe(doubtNs - vouchedNs < TOLERANCE_NS ? doubtNs : vouchedNs - TOLERANCE_NS);
+        }
+    }
+
+    /** Ends that much of the doubt, oldest first. */
+    private void believe(long byNs) {
+        doubtNs = Math.max(0, doubtNs - byNs);
+        awaitedNs = Math.max(0, awaitedNs - byNs);
+        slowNs = Math.max(0, slowNs - byNs);
+    }
+
+    private void report(long earlierDoubtNs) {
+        if (doubtNs > earlierDoubtNs) {
             LOG.warn(
-                    "The wall clock has stepped {} s ahead; in case that is a mistake, this node keeps messages that much longer."
-                            + " If it has put a slow clock right, do nothing, as what that clock dated is younger than it looks."
-                            + " If the time has really passed, as in a suspension, touch {} in the data folder",
-                    TimeUnit.NANOSECONDS.toSeconds(byNs),
+                    "The wall clock has stepped {} s ahead of the time that this node has seen pass; in case that is a mistake, it keeps"
+                            + " messages that much longer, unless a majority does not. If it has put a slow clock right, do nothing."
+                            + " If the time has really passed, as while all hosts were off, touch {} in the data folder",
+                    TimeUnit.NANOSECONDS.toSeconds(doubtNs),
                     CONFIRMATION);
-        } else if (stepNs > 0) {
-            stepNs = 0;
+        } else if (doubtNs == 0 && earlierDoubtNs > 0) {
             LOG.info("Expiry goes by the wall clock again");
         }
+    }
+
+    private void save(long nowNs) {
+        nextRecordNs = nowNs + RECORD_INTERVAL_NS;
+        record.save(believedNs(nowNs), nowNs, bootId, doubtNs, awaitedNs, nowNs - awaitedSinceNs, slowNs);
     }
 
     private boolean takeConfirmation() {
@@ -116,6 +232,10 @@ public final class ClockGrace {
         }
         disk.syncFolder();
         return true;
+    }
+
+    private long believedNs(long nowNs) {
+        return nowNs + offsetNs - doubtNs;
     }
 
     private long wallNs() {

@@ -30,6 +30,8 @@ public final class PeerArchives {
     private volatile long agedEnd;
     private volatile long retentionInForceNs = Long.MAX_VALUE;
     private volatile long latestClockOffsetNs = Long.MAX_VALUE;
+    private volatile long inheritedDoubtNs;
+    private volatile long lastStampNs;
 
     public PeerArchives(Context node) {
         this.node = node;
@@ -93,8 +95,28 @@ public final class PeerArchives {
         return nowNs + Math.min(wallNs - nowNs, latestClockOffsetNs);
     }
 
-    void setLatestClockOffset(long offsetNs) {
-        latestClockOffsetNs = offsetNs;
+    void setClock(long latestOffsetNs, long newInheritedDoubtNs, long newLastStampNs) {
+        latestClockOffsetNs = latestOffsetNs;
+        inheritedDoubtNs = newInheritedDoubtNs;
+        lastStampNs = newLastStampNs;
+    }
+
+    /**
+     * What a node on a new folder may believe, or 0: the latest time of any peer on an older folder, or else the earliest of all.
+     * A peer that knows of no earlier retention may be new too, and so still go by its wall clock.
+     */
+    synchronized long timeForNewcomerNs() {
+        long latestNs = 0;
+        long earliestNs = Long.MAX_VALUE;
+        for (int id = 0; id < accounts.length; id++) {
+            Account peer = live(id);
+            if (peer != null) {
+                long timeNs = peer.keepsFromNs() + node.settings().retentionNs() + node.nowNs() - heardNs[id];
+                latestNs = known(peer.graceNs()) == peer.graceNs() ? Math.max(latestNs, timeNs) : latestNs;
+                earliestNs = Math.min(earliestNs, timeNs);
+            }
+        }
+        return latestNs > 0 || earliestNs == Long.MAX_VALUE ? latestNs : earliestNs;
     }
 
     /** How much longer than that this node keeps the stream for now: see {@link RetentionGrace}. */
@@ -123,9 +145,13 @@ public final class PeerArchives {
         return medianTimeNs(keepsFromNs() - graceNs(), peer -> peer.keepsFromNs() - peer.graceNs());
     }
 
-    /** As {@link #majorityTimeNs}, but only to explain what is gone already: a node with no record of an earlier retention goes by its setting. */
+    /**
+     * As {@link #majorityTimeNs}, but only to explain what is gone already. A node with no record of an earlier retention goes by its
+     * setting, and the time for which the hosts were off counts, up to the log's last stamp: a backup has not seen it pass.
+     */
     long majorityTimeByKnownRetentionsNs() {
-        return medianTimeNs(keepsFromNs() - knownGraceNs(), peer -> peer.keepsFromNs() - known(peer.graceNs()));
+        long timeNs = medianTimeNs(keepsFromNs() - knownGraceNs(), peer -> peer.keepsFromNs() - known(peer.graceNs()));
+        return timeNs == 0 ? 0 : timeNs + Math.clamp(lastStampNs - timeNs, 0, inheritedDoubtNs);
     }
 
     long knownGraceNs() {
@@ -139,7 +165,7 @@ public final class PeerArchives {
 
     /** Whether a majority already lets go what this node's setting would, allowing for the age of its accounts. */
     boolean majorityKeepsNoMore() {
-        return believedTimeNs() - majorityTimeNs() <= silenceNs();
+        return node.host().wallClock().nanoTime() - majorityTimeNs() <= silenceNs();
     }
 
     private synchronized long medianTimeNs(long ownKeepsFromNs, ToLongFunction<Account> keepsFromNs) {

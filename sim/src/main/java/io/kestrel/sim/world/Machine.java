@@ -85,6 +85,10 @@ public final class Machine {
         return world.nowNs() + clockOffsetNs;
     }
 
+    long bootId() {
+        return clockOffsetNs | 1;
+    }
+
     long wallTimeNs() {
         return world.nowNs() + wallOffsetNs;
     }

@@ -11,9 +11,11 @@ final class SimMemory implements Memory {
     /** The shared regions that this process has made and still maps. */
     final List<UnsafeBuffer> created = new ArrayList<>();
 
+    private final long bootId;
     private final Map<String, byte[]> regions;
 
     SimMemory(Machine machine) {
+        this.bootId = machine.bootId();
         this.regions = machine.regions;
     }
 
@@ -34,6 +36,11 @@ final class SimMemory implements Memory {
     public Region open(String name, boolean writable) {
         byte[] bytes = regions.get(name);
         return bytes == null ? null : new Mapping(new UnsafeBuffer(bytes));
+    }
+
+    @Override
+    public long bootId() {
+        return bootId;
     }
 
     @Override
