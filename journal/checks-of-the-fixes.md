@@ -28,7 +28,7 @@ Independent checks found 63 bugs in 9013643, about 20 more while those were bein
 | Clients' records under 36 faults, 500,000 acknowledgments | f6c839c2 | No rule was broken |
 | The 168 cases, on a crowded host | f6c839c2 | 166 held, and two could not run |
 | 24,000 new simulator seeds, from 940000001 | f6c839c2 | In 940013367 a live subscriber was told that it fell behind at a message 14 ms old, after three restarts of every node and a handover. It is not traced. The rest passed |
-| 70,000 new simulator seeds, from 950000001 | 62f997a1 | None broke a rule of safety. 950046855 gave another such notice. Four did not settle within 5 s of the last fault: in 950018350 and 950028315 uploads had waited for a roll call; 950047114, where publishers had not finished, and 950051728, where two nodes were still recovering, are not traced |
+| 70,000 new simulator seeds, from 950000001 | 62f997a1 | None broke a rule of safety. 950046855 gave another such notice. Four did not settle within 5 s of the last fault: 950028315 and 950047114 were [wrong-75](wrong-75-openings-were-ordered-by-a-clock-that-steps.md), 950051728 was [hang-75](hang-75-a-fresh-copy-with-nothing-to-copy.md), and 950018350 was [hang-76](hang-76-the-lease-went-to-a-node-that-was-cut-off.md) |
 | The 168 cases' controls | 62f997a1 | 167 held, and one could not run |
 
 The model has five new rules for standing, and fails without each. It now has the wait for the cold tier's comparison too, but not `--trust-disk`. `--accept-loss` has a model of its own, without a cold tier or old copies.

@@ -11,11 +11,14 @@ Only clients know better, and a cluster cannot wait for clients that may never c
 
 **The runbook led there**, as an independent check found. It said to give each node its best folder. With backups on two of three, `--accept-loss` found that the cluster could go on, changed nothing, and 199 lost positions were used again.
 The flag cannot be taken as the word that the folders are old: it must change nothing after a power loss ([loss-14](loss-14-a-left-over-flag.md)), and the backups may have elected a leader before it is given.
-So that word is now an option of its own, `--from-backup`, which the runbook prescribes for every backup. It marks the disk as lost, just as its witness would have without a reboot, and the mark outlasts restarts. A disk that its witness bears out is left alone.
+So that word is now an option of its own, `--from-backup`, which the runbook prescribes for every backup. It marks the disk as lost, just as its witness would have without a reboot, and the mark outlasts restarts. A disk that its witness shows to be no backup is left alone.
 `RestoreTest.backupsOnAMajorityUseNoLostPositionAgain` shows it. The cost is one option; if it is left in on a majority, the next power loss needs `--accept-loss`.
 
-**The flag came too late, and nothing said so**, in a further check: backups that had once been started without it had made witnesses, and 199 lost positions were used again. The flag cannot outrank the witness,
-as one that is left in looks just the same, and would cost a majority its standing at any restart. The node now warns, and names the way back, which is to put the backups back again (`RestoreTest.wordOfABackupThatComesAStartTooLate...`).
-That is no fix: the loss stays open.
+**The flag came too late, and nothing said so**, in a further check: backups that had once been started without it had made witnesses, and 199 lost positions were used again. The flag cannot simply outrank the witness,
+as one that is left in would then cost a majority its standing at any restart. But the two differ in how the folder came to this boot. The witness now notes whether it came with a log that nothing marked as lost. If so, the flag counts at any later start, and once:
+a flag that was left in has marked the disk at the boot's first start, so it finds no such note. In the model this is a loss like any other that is marked (`BACKUPS=1`), so no rule of standing has changed.
 
-**Tests.** `DiskEvidenceTest.backupsThatArePutBackOnRebootedHostsAreFoundOut` and `RestoreTest.wordOfABackupCountsAtItsSecondStart`, both expected to fail.
+What was published in between has still used lost positions, and nodes that are given the flag one at a time take each other in again; the warning says both.
+The cost is a word in the witness, and that the flag, given by mistake to a majority at once on hosts that have been rebooted, needs `--accept-loss`, as it did at a boot's first start.
+
+**Tests.** `RestoreTest.wordOfABackupCountsAtItsSecondStart` and `wordThatCameAtTheSecondStartCountsOnlyOnce`. `DiskEvidenceTest.backupsThatArePutBackOnRebootedHostsAreFoundOut`, in which the flag is never given, is expected to fail.

@@ -10,8 +10,10 @@ If they were put back only for `--accept-loss`, an old copy founded a history th
 **Fix.** What a node knows to be committed now outranks an epoch. While the leader owes its comparison with the cold tier, a follower gives up nothing committed, and waits. When a loss is accepted, a log that ends before
 another node's commit is not the longest, an election that it would win does not count as going on, and it is set aside.
 
-**What is left.** With no cold tier ahead of the old copies, or with `--skip-cold-check`, their leader is believed, and a current folder that joins it copies afresh. That is a part of [loss-25](loss-25-old-copies-on-rebooted-hosts.md).
+**With no cold tier** ahead of the old copies, or with `--skip-cold-check`, their leader was still believed, and a current folder that joined it copied afresh, which destroyed the last copy. A follower had to allow for its own idea of the commit being wrong,
+as a start believes the segment with which it begins. The file `committed` leaves no such doubt, and every true leader has what it names. A follower whose leader provably lacks that now keeps its log, stays recovering, and logs what to do.
+It does not stop, as a leader that has been deposed may look the same for a moment. That only takes steps away from the model. The old copies still go on by themselves, which is [loss-25](loss-25-old-copies-on-rebooted-hosts.md).
 
 **Test.** `OldCopiesTest`.
 
-**Cost.** After a total power loss, a node whose log cannot be matched with the leader's waits for the store before it copies, as publishers do.
+**Cost.** After a total power loss, a node whose log cannot be matched with the leader's waits for the store before it copies, as publishers do. A node whose folder is ahead of a cluster of old copies waits for an operator.

@@ -49,10 +49,11 @@ public final class Retention {
     /** The majority's time is made of accounts of different ages, and so wavers by less than this. */
     private static final long TIME_JITTER_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Within this, a majority's clocks and settings agree with this node's. */
+    private static final long MAX_MAJORITY_LAG_NS = 3 * TIME_JITTER_NS;
+
     /** Faults that strike reads at random pass each such test at most one time in four. */
     private static final int READS_TO_CONVICT = 16;
-
-    private static final int SIGHTINGS_PER_RETENTION = 16;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -78,9 +79,6 @@ public final class Retention {
         }
     }
 
-    /** The log was committed up to there at that time, by the monotonic clock. */
-    private record Sighting(long end, long atNs) {}
-
     /** What must have happened to a segment before it may go. Each answer is cheap. */
     public interface Custody {
         /** The chain covers all before this, so it can go on without those bytes. */
@@ -103,6 +101,11 @@ public final class Retention {
         /** Another node holds the upload lease, and so has had no trouble with the store. */
         default boolean isPeerUploading() {
             return false;
+        }
+
+        /** How much longer a majority keeps the stream than this node's own clock and setting would. */
+        default long majorityLagNs() {
+            return 0;
         }
 
         /** No peer that answers has anything before this on its disk; negative if none answers. */
@@ -128,7 +131,7 @@ public final class Retention {
     /** When the last few segments went, oldest first. */
     private final Deque<Long> recycledNs = new ArrayDeque<>();
 
-    private final Deque<Sighting> sightings = new ArrayDeque<>();
+    private final Sightings sightings;
     private final StallTimer checking = new StallTimer();
     private final StallTimer sealing = new StallTimer();
 
@@ -140,6 +143,7 @@ public final class Retention {
     private volatile long measuredNs;
     private volatile long dueEnd;
     private volatile long outlastedEnd;
+    private volatile long provenOldEnd;
     private volatile long soonDueEnd;
     private long agedEnd;
     private long agedBeforeNs;
@@ -174,6 +178,7 @@ public final class Retention {
         this.wallClock = wallClock;
         this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
+        this.sightings = new Sightings(segments, memory);
         this.dates = newDates();
         this.asideDates = newDates();
         this.startDates = newDates();
@@ -212,14 +217,22 @@ public final class Retention {
         return dueEnd;
     }
 
-    /** For any thread: at the present rate, the segments before this fall due within seconds. */
+    /**
+     * For any thread: at the present rate, the segments before this fall due within seconds. Something committed lies beyond it, as a
+     * copy that starts there gains no standing while it is empty.
+     */
     public long soonDueEnd() {
         return soonDueEnd;
     }
 
-    /** For any thread: this process has itself known all before this to be committed for a whole retention, whatever any wall clock says. */
+    /** For any thread: this node has itself known all before this to be committed for a whole retention, whatever any wall clock says. */
     public long outlastedEnd() {
         return outlastedEnd;
+    }
+
+    /** For any thread: {@link #outlastedEnd}, as long as a majority keeps the stream no longer than this node would; otherwise 0. */
+    public long provenOldEnd() {
+        return provenOldEnd;
     }
 
     /** All before this has gone and was found too old, and a majority's clocks and settings have not gone back on that. */
@@ -242,7 +255,8 @@ public final class Retention {
         long excusedEnd = custody.heldEnd() < 0 ? segments.expiry().end() : NEVER;
         segments.skipMissingBefore(Math.min(mayGoEnd, custody.peersOldest()), excusedEnd, resets);
         measureRoom(durable, nowNs);
-        noteSighting(nowNs);
+        outlastedEnd = sightings.review(reader.commit(), policy.ageNs(), nowNs);
+        provenOldEnd = custody.majorityLagNs() < MAX_MAJORITY_LAG_NS ? outlastedEnd : 0;
         long next = segments.oldest() + geometry.segmentBytes();
         long filesEnd = filesEnd(durable);
         long keptBytes = geometry.segmentStart(usableBytes) - geometry.segmentStart(usableBytes / RESERVE_DIVISOR);
@@ -284,7 +298,8 @@ public final class Retention {
             agedEnd = oldest;
             agedBeforeNs = keepsFromNs();
         }
-        soonDueEnd = segments.oldest() + bytes(recycledNs.size());
+        long lastSegment = geometry.segmentStart(Math.max(0, Math.min(durable, reader.commit()) - 1));
+        soonDueEnd = Math.min(segments.oldest() + bytes(recycledNs.size()), lastSegment);
         long wantedBytes = filesEnd - segments.oldest();
         boolean isOverBudget = policy.expireBySize()
                 && (wantedBytes + segments.aside().bytesBefore(NEVER) > sizeLimitBytes()
@@ -352,17 +367,7 @@ public final class Retention {
 
     /** Each remembers one search. */
     private SegmentDates newDates() {
-        return new SegmentDates(
-                geometry, stride, at -> reader.read(at, stride) > 0, reader::commit, this::outlastedEnd);
-    }
-
-    private void noteSighting(long nowNs) {
-        if (sightings.isEmpty() || nowNs - sightings.getLast().atNs() > policy.ageNs() / SIGHTINGS_PER_RETENTION) {
-            sightings.add(new Sighting(reader.commit(), nowNs));
-        }
-        while (nowNs - sightings.getFirst().atNs() > policy.ageNs()) {
-            outlastedEnd = sightings.remove().end();
-        }
+        return new SegmentDates(geometry, stride, at -> reader.read(at, stride) > 0, reader::commit, this);
     }
 
     private boolean startedLongAgo(long segment) {
@@ -408,9 +413,9 @@ public final class Retention {
         long keepsFromNs = keepsFromNs();
         // Its timestamps may have been held back, and its date is in the next segment, unless that has expired too.
         return timeNs == Long.MIN_VALUE
-                || (timeNs < keepsFromNs
-                        && (next <= segments.expiry().end()
-                                || asideDates.beganBefore(Math.max(next, segments.oldest()), keepsFromNs)));
+                || (timeNs < keepsFromNs && next <= segments.expiry().end())
+                || ((timeNs < keepsFromNs || next <= provenOldEnd)
+                        && asideDates.beganBefore(Math.max(next, segments.oldest()), keepsFromNs));
     }
 
     /** Of the last intact batch in a file that was set aside: the least value if it has none, the greatest if unreadable. */

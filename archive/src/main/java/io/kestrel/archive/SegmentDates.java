@@ -9,7 +9,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Tells the age of the stream, for expiry. All that lies before a segment is at least as old as that segment's
- * {@linkplain Checkpoint#dateNs date}, and as any later segment's. Later ones are tried by exponential search, which passes
+ * {@linkplain Checkpoint#dateNs date} or timestamp, whichever is later, and as any later segment's. Later ones are tried by exponential search, which passes
  * over segments that cannot be read and over dates from a clock that was ahead. It belongs to one thread.
  */
 public final class SegmentDates {
@@ -17,7 +17,7 @@ public final class SegmentDates {
     private final UnsafeBuffer stride;
     private final LongPredicate read;
     private final LongSupplier commit;
-    private final LongSupplier outlastedEnd;
+    private final Retention retention;
     private final Batch batch = new Batch();
 
     private long searchedFrom = -1;
@@ -27,18 +27,17 @@ public final class SegmentDates {
     private long stampNs;
 
     private long earliestStampNs;
+    /** Of the dates as they were written. {@link #earliestDateNs} takes none to be earlier than its timestamp. */
+    private long earliestWrittenNs;
 
     /**
      * @param read fills {@code stride} from that position, and returns whether it could
-     * @param outlastedEnd as {@link Retention#outlastedEnd}. Up to there the timestamps will do, as no later segment may come to correct a date.
+     * @param retention up to its {@link Retention#outlastedEnd} the timestamps will do, as no later segment may come to correct a date.
+     *     Up to its {@link Retention#provenOldEnd} so will the dates, as clocks that were ahead for a moment leave all later timestamps ahead.
      */
     public SegmentDates(
-            Geometry geometry,
-            UnsafeBuffer stride,
-            LongPredicate read,
-            LongSupplier commit,
-            LongSupplier outlastedEnd) {
-        this.outlastedEnd = outlastedEnd;
+            Geometry geometry, UnsafeBuffer stride, LongPredicate read, LongSupplier commit, Retention retention) {
+        this.retention = retention;
         this.geometry = geometry;
         this.stride = stride;
         this.read = read;
@@ -52,16 +51,23 @@ public final class SegmentDates {
             aheadBytes = 0;
             earliestDateNs = Long.MAX_VALUE;
             earliestStampNs = Long.MAX_VALUE;
+            earliestWrittenNs = Long.MAX_VALUE;
             stampNs = Long.MIN_VALUE;
         }
-        while (stampNs < timeNs && earliestDateNs >= timeNs && segment + aheadBytes < commit.getAsLong()) {
+        boolean isProvenOld = segment <= retention.provenOldEnd();
+        while ((stampNs < timeNs || (isProvenOld && earliestWrittenNs >= timeNs))
+                && earliestDateNs >= timeNs
+                && segment + aheadBytes < commit.getAsLong()) {
             if (read.test(segment + aheadBytes)) {
                 stampNs = batch.wrap(stride, 0).timeNs();
+                long dateNs = Checkpoint.dateNs(batch);
                 earliestStampNs = Math.min(earliestStampNs, stampNs);
-                earliestDateNs = Math.min(earliestDateNs, Checkpoint.dateNs(batch));
+                earliestWrittenNs = Math.min(earliestWrittenNs, dateNs);
+                earliestDateNs = Math.min(earliestDateNs, Math.max(stampNs, dateNs));
             }
             aheadBytes = 2 * aheadBytes + geometry.segmentBytes();
         }
-        return (segment <= outlastedEnd.getAsLong() ? earliestStampNs : earliestDateNs) < timeNs;
+        return (isProvenOld && earliestWrittenNs < timeNs)
+                || (segment <= retention.outlastedEnd() ? earliestStampNs : earliestDateNs) < timeNs;
     }
 }

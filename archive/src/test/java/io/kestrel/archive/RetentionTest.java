@@ -205,6 +205,14 @@ class RetentionTest {
         assertThat(retention.copyEnd()).isEqualTo(10L * SEGMENT);
     }
 
+    @Test
+    void copyThatStartsAheadOfTheRecyclingHasSomethingToCopy() {
+        Retention retention = review(new Retention.Policy(NEVER, 6L * SEGMENT, true, 1));
+
+        assertThat(archive.segments.oldest()).isEqualTo(5L * SEGMENT);
+        assertThat(retention.soonDueEnd()).isLessThan(archive.end());
+    }
+
     private void fail(Retention retention, long nowNs) {
         archive.counters.increment(Counter.COLD_FAILURES);
         retention.review(archive.writer.durable(), nowNs);

@@ -235,6 +235,29 @@ class ClockGraceTest {
         assertThat(keepsTheFirstSegmentFor(25)).isFalse();
     }
 
+    /** Timestamps never go back, so all later ones are a year ahead. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void briefStepAheadDoesNotStopExpiry(boolean restarts) {
+        cluster.world.runFor(20 * SECOND);
+        stepAllClocks(YEAR_NS);
+        cluster.writer(3).publish(100);
+        cluster.world.runFor(2 * SECOND);
+        stepAllClocks(-YEAR_NS);
+        cluster.world.runFor(2 * SECOND);
+        String later = publishAndNameASegment();
+
+        cluster.world.runFor(45 * SECOND);
+        if (restarts) {
+            restartAllAfter(false, () -> {});
+        }
+        cluster.world.runFor(10 * SECOND);
+        assertThat(cluster.bucket.objects()).containsKey(later);
+
+        cluster.world.runFor(40 * SECOND);
+        assertThat(cluster.bucket.objects()).doesNotContainKey(later);
+    }
+
     private void restartAllAfter(boolean reboots, Runnable meanwhile) {
         cluster.sites.forEach(reboots ? site -> site.host.losePower() : Site::kill);
         meanwhile.run();

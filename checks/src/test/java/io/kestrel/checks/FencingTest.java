@@ -98,6 +98,54 @@ class FencingTest {
     }
 
     @Test
+    void openingThatBeganLaterIsNotFencedBecauseTheClocksWentBack() {
+        first.awaitOpen(first.client.gateway(1));
+        rig.world.runFor(100 * MS);
+        Desk later = new Desk(rig, 60 * SECOND).cutOff();
+        Caller newer = later.client.gateway(1);
+        rig.hosts.forEach(host -> host.jumpWallClock(-500 * MS));
+        rig.world.runFor(SECOND);
+
+        later.mend();
+
+        assertThat(later.publish(newer, "fresh")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void openingThatWasHeldUpFencesNoNewerOneBecauseTheClocksWentAhead() {
+        Desk patient = new Desk(rig, 60 * SECOND).cutOff();
+        Caller older = patient.client.gateway(1);
+        older.publish(Desk.message("stale"));
+        rig.world.runFor(100 * MS);
+        Caller newer = second.awaitOpen(second.client.gateway(1));
+        rig.hosts.forEach(host -> host.jumpWallClock(10 * SECOND));
+        rig.world.runFor(SECOND);
+
+        patient.mend();
+        patient.awaitLast(older);
+
+        assertThat(second.publish(newer, "fresh")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    @KnownIssue("wrong-75")
+    void norDoesItIfTheLeaderChangesToo() {
+        Desk patient = new Desk(rig, 60 * SECOND).cutOff();
+        Caller older = patient.client.gateway(1);
+        older.publish(Desk.message("stale"));
+        rig.world.runFor(3 * SECOND);
+        Caller newer = second.awaitOpen(second.client.gateway(1));
+        rig.hosts.forEach(host -> host.jumpWallClock(10 * SECOND));
+        rig.programs[rig.leader()].kill();
+        rig.world.runFor(SECOND);
+
+        patient.mend();
+        patient.awaitLast(older);
+
+        assertThat(second.publish(newer, "fresh")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
     void openingThatHasTimedOutFencesNobodyUntilItsGatewayIsUsedAgain() {
         Caller live = first.awaitOpen(first.client.gateway(1));
         Caller failed = second.cutOff().client.gateway(1);

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.client.PlainClient;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Program;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +54,38 @@ class OldCopiesTest extends LossScenario {
 
         acceptTheLossOn(0);
         requireKept(writer);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400})
+    void soDoesOneWithNoColdTierToSpeakForIt(int publishedMeanwhile) {
+        begin(1, false);
+        List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
+        writer.publish(100).program.kill();
+        cluster.world.runFor(SECOND);
+        Folder latest = site(2).backUp();
+        cluster.sites.forEach(site -> site.comeBackWith(old.get(site.id)));
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+        // Positions are used again here, which is loss-25, so the outcomes are not looked at.
+        Program meanwhile = cluster.outside.start("publisher");
+        PlainClient.Caller gateway = cluster.plainClient(meanwhile, 5).gateway(5);
+        for (int i = 0; i < publishedMeanwhile; i++) {
+            gateway.publish(new byte[300]);
+            cluster.await("it has an outcome", gateway.outcomes.getLast()::isDone);
+        }
+        cluster.world.runFor(SECOND);
+        meanwhile.kill();
+
+        site(2).comeBackWith(latest);
+        site(2).start();
+        cluster.world.runFor(5 * SECOND);
+
+        site(2).kill();
+        List.of(site(0), site(1)).forEach(Site::wipe);
+        acceptTheLossOn(2);
+        requireKept(writer);
+        assertThat(cluster.trace).anyMatch(line -> line.contains("others run on old copies"));
     }
 
     @ParameterizedTest

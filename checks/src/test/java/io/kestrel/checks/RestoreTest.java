@@ -81,9 +81,9 @@ class RestoreTest extends LossScenario {
     }
 
     @Test
-    void wordOfABackupThatComesAStartTooLateIsAnsweredWithTheWayBack() {
+    void backupsThatWereStartedWithoutTheWordMayBePutBackAgain() {
         List<Folder> backups = startBackupsPlainlyAndThenAsBackups();
-        assertThat(cluster.trace).anyMatch(line -> line.contains("--from-backup changes nothing"));
+        assertThat(cluster.trace).anyMatch(line -> line.contains("has already run on this backup without"));
 
         for (Site site : cluster.sites) {
             site.comeBackWith(backups.get(site.id));
@@ -94,12 +94,22 @@ class RestoreTest extends LossScenario {
         requireNoPositionIsUsedAgain();
     }
 
-    /** The nodes see just what they would if the flag had been left in after a restore. */
-    @KnownIssue("loss-25")
     @Test
     void wordOfABackupCountsAtItsSecondStart() {
         startBackupsPlainlyAndThenAsBackups();
         flag(0);
+
+        requireNoPositionIsUsedAgain();
+    }
+
+    @Test
+    void wordThatCameAtTheSecondStartCountsOnlyOnce() {
+        startBackupsPlainlyAndThenAsBackups();
+        flag(0);
+        cluster.awaitHealthy();
+        cluster.sites.forEach(Site::kill);
+
+        cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.NORMAL.fromBackup()));
 
         requireNoPositionIsUsedAgain();
     }

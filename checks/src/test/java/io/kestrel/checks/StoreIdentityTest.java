@@ -405,6 +405,32 @@ class StoreIdentityTest {
     }
 
     @Test
+    void drillWhoseCallTheRealClusterCannotReadIsAnsweredAllTheSame() {
+        publish(3000);
+        Map<String, byte[]> before = Map.copyOf(visible);
+        cluster.bucket.refuseReads(bytes -> bytes.length == Long.BYTES);
+        Disaster drill = startDrill();
+
+        runBeside(drill, 20);
+
+        assertThat(drill.hasLeader()).isFalse();
+        assertThat(withoutRollCall()).isEqualTo(before);
+    }
+
+    @Test
+    void callThatNoNodeCanReadDoesNotStopUploadsAfterAPowerLoss() {
+        publish(10);
+        cluster.sites.forEach(site -> site.host.losePower());
+        visible.put(RollCall.NAME, new byte[1]);
+        cluster.bucket.refuseReads(bytes -> bytes.length == 1);
+        cluster.sites.forEach(Site::start);
+
+        publish(100);
+
+        cluster.await("it is uploaded", () -> visible.containsKey(Index.name(0)));
+    }
+
+    @Test
     void lossIsAcceptedOnAStoreThatTakesNoWrites() {
         publish(3000);
         cluster.sites.forEach(Site::wipe);

@@ -16,6 +16,11 @@ public final class Client {
     /** Whether this node appended the last fence. */
     boolean fenceIsOwn;
 
+    /** This node's stamping clock less its monotonic one, when it noted {@code beganNs}, and at its last fence. */
+    private long beganOffsetNs;
+
+    private long fenceOffsetNs;
+
     /** The ID of the key that made all of its fences, or 0. */
     long opener;
     /** The position of the revocation that has freed it, if one has. */
@@ -80,15 +85,26 @@ public final class Client {
 
     /**
      * By this node's clock, the newest holder did not begin to open before this time; 0 if an earlier release did not note
-     * it. Another leader's clock may have been as far ahead of the majority's as this node's is behind it.
+     * it. Another leader's clock may have been as far ahead of the majority's as this node's is behind it. This node's own may have
+     * stepped since, and the time then moves with it.
+     *
+     * @param offsetNs the stamping clock less the monotonic one
      */
-    public long beganNs() {
-        return beganIsByOwnClock ? beganNs : Math.max(0, beganNs - 2 * MajorityClock.TOLERANCE_NS);
+    public long beganNs(long offsetNs) {
+        return beganIsByOwnClock
+                ? beganNs + offsetNs - beganOffsetNs
+                : Math.max(0, beganNs - 2 * MajorityClock.TOLERANCE_NS);
     }
 
     /** The same for a time that came with the last fence. */
-    public long byOwnClockNs(long timeNs) {
-        return fenceIsOwn ? timeNs : timeNs - 2 * MajorityClock.TOLERANCE_NS;
+    public long byOwnClockNs(long timeNs, long offsetNs) {
+        return fenceIsOwn ? timeNs + offsetNs - fenceOffsetNs : timeNs - 2 * MajorityClock.TOLERANCE_NS;
+    }
+
+    /** This node has appended a fence with its clocks that far apart. A resumption keeps the time that was noted before. */
+    public void onOwnFence(long offsetNs, boolean isResumption) {
+        fenceOffsetNs = offsetNs;
+        beganOffsetNs = isResumption ? beganOffsetNs : offsetNs;
     }
 
     public long lastSeq() {

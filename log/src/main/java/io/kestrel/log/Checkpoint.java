@@ -22,11 +22,12 @@ public record Checkpoint(int version, int segmentBytes, long clusterId, long com
     }
 
     /**
-     * The latest time at which the segment that this batch opens can have been begun. One slow clock can hold the timestamps back, but
-     * not this. The batch must be looked at from before its first frame. Earlier releases wrote no date.
+     * The latest time that a majority's clocks may have shown when the segment that this batch opens was begun. One slow clock can hold the
+     * timestamps back, but not this; and unlike them, it goes back with a majority's clocks. The batch must be looked at from before its
+     * first frame. Earlier releases wrote no date, and the timestamp then stands in.
      */
     public static long dateNs(Batch first) {
-        return Math.max(first.timeNs(), first.nextFrame() && first.type() == Frame.CHECKPOINT ? first.seq() : 0);
+        return first.nextFrame() && first.type() == Frame.CHECKPOINT && first.seq() > 0 ? first.seq() : first.timeNs();
     }
 
     /** How far the log was committed when the checkpoint with that payload was written. */

@@ -184,6 +184,11 @@ final class Keeping implements Retention.Custody {
     }
 
     @Override
+    public long majorityLagNs() {
+        return peers.keepsFromNs() + node.settings().retentionNs() - peers.majorityTimeNs();
+    }
+
+    @Override
     public boolean isPeerUploading() {
         return peers.anyHoldsLease();
     }

@@ -24,6 +24,7 @@ final class Matching {
 
     private long refutedEnd = -1;
     private boolean hasWarned;
+    private boolean hasRefused;
 
     Matching(Context node, Replica replica, Peers peers, CatchUp catchUp, int leader, int epoch) {
         this.catchUp = catchUp;
@@ -80,6 +81,19 @@ final class Matching {
                         node.id());
             }
             hasWarned = true;
+            return false;
+        }
+        if (match.sharedEpoch() != 0 && shared < replica.provenCommit() && !replica.hasStanding()) {
+            if (!hasRefused) {
+                LOG.error(
+                        "Node {} has the stream committed up to position {}, and its leader's differs from position {} at the latest, so the"
+                                + " others run on old copies. It keeps its log, and does not join them. Stop them, keep their folders aside, and"
+                                + " accept the loss with this folder and empty ones; or, to give this folder's messages up, start it on an empty one",
+                        node.id(),
+                        replica.history().positionOf(replica.provenCommit()),
+                        replica.history().positionOf(shared));
+            }
+            hasRefused = true;
             return false;
         }
         boolean empty = replica.logEnd().equals(LogEnd.EMPTY);

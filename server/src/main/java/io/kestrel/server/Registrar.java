@@ -19,6 +19,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.EpochNanoClock;
+import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -48,6 +49,7 @@ final class Registrar {
     private final StepDown stepDown;
     private final Appender appender;
     private final EpochNanoClock stamps;
+    private final NanoClock monotonic;
     private final UnsafeBuffer terms;
     private final int epoch;
     /** How far fences may go on after messages are refused. Any publisher can cause them, so they too must end. */
@@ -90,6 +92,7 @@ final class Registrar {
         this.stepDown = stepDown;
         this.appender = appender;
         this.stamps = stamps;
+        this.monotonic = node.host().clock();
         this.terms = appender.buffer();
         this.epoch = epoch;
         this.geometry = node.geometry();
@@ -229,7 +232,10 @@ final class Registrar {
         if (Open.has(in, at, Open.ONLY_ASKS)) {
             return client != null && client.isHeldBy(token) ? Answer.DONE : Answer.FENCED;
         }
+        // The monotonic clock is read on both sides, so that a pause can only make a holder look older.
+        long beforeNs = monotonic.nanoTime();
         long timeNs = stamps.nanoTime();
+        long offsetNs = timeNs - monotonic.nanoTime();
         long issuedNs = Math.min(timeNs, Open.issuedNs(ticket, timeNs));
         long waitedNs = Math.max(0, Open.waitedNs(in, at));
         if (Open.generation(ticket) != generation || timeNs - issuedNs > Open.validNs(in, at)) {
@@ -239,11 +245,11 @@ final class Registrar {
         value = client == null ? 0 : client.lastSeq();
         boolean holds = client != null && client.isHeldBy(token);
         // A time that is yet to come was from a wrong clock, and shows nothing.
-        long holderBeganNs = client == null || client.beganNs() > timeNs ? 0 : client.beganNs();
+        long holderBeganNs = client == null || client.beganNs(offsetNs) > timeNs ? 0 : client.beganNs(offsetNs);
         // To all others a resumed publisher is as old as ever. Only its own sessions are ordered by when they began.
         boolean resumes = Open.has(in, at, Open.RESUMES);
         boolean isResumed = resumes && hasResumeCodeOf(client, token);
-        long resumedNs = isResumed ? client.byOwnClockNs(Open.resumedNs(client.token(), timeNs)) : 0;
+        long resumedNs = isResumed ? client.byOwnClockNs(Open.resumedNs(client.token(), timeNs), offsetNs) : 0;
         long rivalBeganNs = Math.max(holderBeganNs, resumedNs > timeNs ? 0 : resumedNs);
         // The holder may be this very resumption, under the token of an earlier ticket whose answer was lost.
         long ownNs = Open.resumedNs(token, timeNs);
@@ -277,6 +283,7 @@ final class Registrar {
             boolean notesKey = client != null || !isNarrow || !ledger.isCrowded();
             ledger.appendFence(appender, id, holds ? client.token() : token, beganNs, notesKey ? keyId : 0);
         }
+        ledger.client(id).onOwnFence(timeNs - beforeNs, isResumed);
         if (client != null && !holds) {
             takenOver.addLong((long) id << Integer.SIZE | client.generation());
         }

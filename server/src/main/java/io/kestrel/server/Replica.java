@@ -96,6 +96,14 @@ final class Replica {
         return new LogEnd(ledger.epochs().before(commit()), commit());
     }
 
+    /** How far this log is committed beyond all doubt. {@link #commit} also believes the segment with which a start began. */
+    long provenCommit() {
+        LogEnd recorded = storage.recordedCommit();
+        boolean isHeld =
+                recorded.position() <= commit() && ledger.epochs().before(recorded.position()) == recorded.epoch();
+        return isHeld ? recorded.position() : 0;
+    }
+
     /** Whether this log has the batch that ends there, and so all before it. */
     boolean holds(LogEnd other) {
         return isBatchEnd(other.position()) && ledger.epochs().before(other.position()) == other.epoch();

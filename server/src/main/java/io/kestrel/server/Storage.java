@@ -74,6 +74,8 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     private Cut cut = Cut.NONE;
     private LogEnd stored = LogEnd.EMPTY;
     private Set<Long> holes = Set.of();
+    private LogEnd recordedCommit = LogEnd.EMPTY;
+    private long recordedHistory;
     private long knownEnd;
     private volatile long sealsErasedFrom;
     private volatile History history = History.ORIGINAL;
@@ -144,6 +146,11 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     /** How far a witness, the disk or the cold tier showed the stream to have reached, whatever is left of it. */
     long knownEnd() {
         return knownEnd;
+    }
+
+    /** What the start found recorded as committed in the present history; or empty. */
+    LogEnd recordedCommit() {
+        return recordedHistory == history.id() ? recordedCommit : LogEnd.EMPTY;
     }
 
     /** For any thread: the history that is on disk. */
@@ -230,13 +237,18 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         setHistory(state.history());
         Witness.Testimony testimony = witness.resume();
         witnessed = found != null && testimony != null && bearsOut(testimony);
+        if (witnessed && mode.isFromBackup() && witness.mayBeBackup()) {
+            witnessed = false;
+            LOG.warn(
+                    "Node {} has already run on this backup without --from-backup. If the others have too, stop them all before any is"
+                            + " started with the flag, and accept the loss: what was published since has used lost positions again",
+                    node.id());
+        }
         if (witnessed) {
             vouching = testimony.vouching();
             if (mode.isFromBackup()) {
                 LOG.warn(
-                        "--from-backup changes nothing, as node {} has already been in good standing on this folder. If it is a"
-                                + " backup that was started without the flag, lost positions may be used again: stop the nodes, keep"
-                                + " their folders aside, put the backups back again, and give the flag at their first start",
+                        "--from-backup changes nothing, as this host has seen node {} bring its folder up to date; leave the flag out",
                         node.id());
             }
             if (guard != null && witness.clearedStore() == storeHash()) {
@@ -250,6 +262,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             if (found != null && found.disk() != state.disk()) {
                 identity.save(state);
             }
+            witness.setMayBeBackup(state.disk() == DiskState.INTACT);
         }
         recovery.finish(cut);
         takeRecordedCommit();
@@ -299,6 +312,8 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         long position = record.position(history.id());
         if (position <= chain.position() && ledger.epochs().before(position) == record.epoch(history.id())) {
             ledger.onCommit(position);
+            recordedCommit = new LogEnd(record.epoch(history.id()), position);
+            recordedHistory = history.id();
         }
     }
 

@@ -34,6 +34,7 @@ final class Witness implements AutoCloseable {
     private static final int BOOT = 16;
     private static final int OWES_COMPARISON = 24;
     private static final int CLEARED_STORE = 28;
+    private static final int MAY_BE_BACKUP = 32;
     private static final int SLOTS = 64;
     private static final int SLOT_BYTES = 96;
 
@@ -68,6 +69,7 @@ final class Witness implements AutoCloseable {
     private volatile boolean unlinked;
     private boolean diskHasFailed;
     private boolean owesComparison = true;
+    private boolean mayBeBackup;
 
     Witness(Memory memory, long clusterId, int id) {
         this.memory = memory;
@@ -96,6 +98,7 @@ final class Witness implements AutoCloseable {
             buffer.putLong(BOOT, bootId);
         }
         owesComparison = buffer.getInt(OWES_COMPARISON) != 0;
+        mayBeBackup = buffer.getInt(MAY_BE_BACKUP) != 0;
         int slot = buffer.getInt(SELECTOR);
         int at = offsetOf(slot);
         return new Testimony(
@@ -119,6 +122,18 @@ final class Witness implements AutoCloseable {
         owesComparison = owes;
         if (region != null) {
             region.buffer().putInt(OWES_COMPARISON, owes ? 1 : 0);
+        }
+    }
+
+    /** The folder came to this boot with a log, and nothing showed or said whether that was current. */
+    boolean mayBeBackup() {
+        return mayBeBackup;
+    }
+
+    void setMayBeBackup(boolean may) {
+        mayBeBackup = may;
+        if (region != null) {
+            region.buffer().putInt(MAY_BE_BACKUP, may ? 1 : 0);
         }
     }
 
@@ -214,6 +229,7 @@ final class Witness implements AutoCloseable {
         created.buffer().putLong(BOOT, bootId);
         region = created;
         setOwesComparison(owesComparison);
+        setMayBeBackup(mayBeBackup);
     }
 
     /**

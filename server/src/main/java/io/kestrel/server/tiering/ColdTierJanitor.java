@@ -104,7 +104,7 @@ public final class ColdTierJanitor {
                 stride,
                 at -> at < segments.oldest() ? cold.read(at, stride) : reader.read(at, stride) > 0,
                 reader::commit,
-                retention::outlastedEnd);
+                retention);
         this.segmentBytes = node.geometry().segmentBytes();
     }
 
@@ -289,10 +289,12 @@ public final class ColdTierJanitor {
         return deleted > 0;
     }
 
-    /** Its timestamps may have been held back, and its date is in the next segment, unless that has expired too. */
+    /** Its timestamps may have been held back or put ahead, and its date is in the next segment, unless that has expired too. */
     private boolean isOlder(Index index, long timeNs) {
         long next = index.imprint().end();
-        return index.endTimeNs() < timeNs && (next < segments.expiry().end() || dates.beganBefore(next, timeNs));
+        boolean looksOld = index.endTimeNs() < timeNs;
+        return (looksOld && next < segments.expiry().end())
+                || ((looksOld || next <= retention.provenOldEnd()) && dates.beganBefore(next, timeNs));
     }
 
     /**

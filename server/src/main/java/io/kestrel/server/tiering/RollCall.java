@@ -26,6 +26,9 @@ public final class RollCall {
 
     private static final long LEAST_SILENCE_NS = 6 * LOOK_GAP_NS;
     private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
+    /** An object that so many looks in a row cannot read, as one with another owner, is answered or replaced unread. */
+    private static final int LOOKS_UNTIL_UNREADABLE = 3;
+
     private static final long NONE = 0;
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -46,6 +49,7 @@ public final class RollCall {
     private long answeredForNs;
 
     private long warningDueNs = Long.MIN_VALUE;
+    private int failedLooks;
 
     RollCall(Context node, Store store) {
         this.node = node;
@@ -78,9 +82,13 @@ public final class RollCall {
         }
         long gapNs = LOOK_GAP_NS;
         try {
-            if (!isCleared) {
+            boolean isUnreadable = failedLooks >= LOOKS_UNTIL_UNREADABLE;
+            failedLooks = isUnreadable ? 0 : failedLooks;
+            if (!isCleared && isUnreadable) {
+                makeCall();
+            } else if (!isCleared) {
                 gapNs = Math.max(gapNs, listen());
-            } else if (hasLeader && read() != NONE) {
+            } else if (hasLeader && (isUnreadable || read() != NONE)) {
                 store.delete(NAME);
             }
         } catch (UncheckedIOException e) {
@@ -104,13 +112,17 @@ public final class RollCall {
         if (isSilent && found != NONE) {
             clear();
         } else if (found == NONE) {
-            long number = node.host().random().nextLong() | 1;
-            buffer.putLong(0, number);
-            store.put(NAME, buffer, Long.BYTES);
-            call = number;
-            silenceNs = 0;
+            makeCall();
         }
         return 0;
+    }
+
+    private void makeCall() {
+        long number = node.host().random().nextLong() | 1;
+        buffer.putLong(0, number);
+        store.put(NAME, buffer, Long.BYTES);
+        call = number;
+        silenceNs = 0;
     }
 
     private void onAnswer() {
@@ -130,6 +142,9 @@ public final class RollCall {
 
     private long read() {
         buffer.putLong(0, NONE);
-        return store.get(NAME, 0, buffer, Long.BYTES) == Store.MISSING ? NONE : buffer.getLong(0) | 1;
+        failedLooks++;
+        boolean isMissing = store.get(NAME, 0, buffer, Long.BYTES) == Store.MISSING;
+        failedLooks = 0;
+        return isMissing ? NONE : buffer.getLong(0) | 1;
     }
 }

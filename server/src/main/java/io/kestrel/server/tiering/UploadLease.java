@@ -216,7 +216,8 @@ public final class UploadLease {
         long behindBytes = peers.furthest(Account::agreedEnd) - agreedEnd;
         boolean isNear =
                 behindBytes <= (long) MAX_SEGMENTS_BEHIND * node.geometry().segmentBytes();
-        if (behindBytes <= 0 || (isNear && (hasWork || agreedEnd > lastAgreedEnd))) {
+        // A holder may finish what it has. Any other node would take the lease only to pass it on.
+        if (behindBytes <= 0 || (isNear && ((hasWork && number > 0) || agreedEnd > lastAgreedEnd))) {
             keptUpNs = nowNs;
         }
         boolean isCutOff = nowNs - keptUpNs > timeoutsNs(TIMEOUTS_UNTIL_CUT_OFF);

@@ -250,6 +250,18 @@ class UploadLeaseTest {
         assertThat(uploaders()).containsExactly(2);
     }
 
+    @Test
+    void vacantLeaseDoesNotGoToANodeThatLacksTheStream() {
+        members.forEach(member -> member.storedEnd = -1);
+        members.get(1).agreedEnd -= SEGMENT;
+        pass(30);
+
+        members.forEach(member -> member.storedEnd = 0);
+        pass(10);
+
+        assertThat(uploaders()).containsExactly(2);
+    }
+
     /** The stream goes at the holder's pace. Returns the holders, in order. */
     private List<Integer> flow(int seconds) {
         List<Integer> holders = new ArrayList<>();

@@ -41,6 +41,7 @@ public final class Bucket {
     private Predicate<Machine> affected = machine -> false;
     private Predicate<Machine> isUnmounted = machine -> false;
     private Predicate<String> isHeld = name -> false;
+    private Predicate<byte[]> isUnreadable = bytes -> false;
     private Predicate<Machine> hasSlowDownloads = machine -> false;
     private long downloadNs;
     private ToLongFunction<Machine> uploadNs = machine -> 0;
@@ -102,6 +103,11 @@ public final class Bucket {
     /** Objects of those names can never be deleted. */
     public void hold(Predicate<String> names) {
         isHeld = names;
+    }
+
+    /** Objects with those bytes cannot be read, as if they had another owner. They can be replaced or deleted. */
+    public void refuseReads(Predicate<byte[]> contents) {
+        isUnreadable = contents;
     }
 
     /** From now on each deletion holds its thread up for that long. */
@@ -181,6 +187,9 @@ public final class Bucket {
         public int get(String name, long offset, UnsafeBuffer into, int length) {
             step();
             byte[] bytes = seen().get(name);
+            if (bytes != null && isUnreadable.test(bytes)) {
+                throw new UncheckedIOException("permission denied", new IOException());
+            }
             int count = bytes == null ? MISSING : Math.clamp(bytes.length - offset, 0, length);
             if (count > 0) {
                 into.putBytes(0, bytes, (int) offset, count);
