@@ -27,7 +27,9 @@ with the monotonic clock and the boot's ID. On the same boot it measures the gap
 
 A confirmation no longer counts for as much as the clock was seen to go back, so it cannot expire what slow clocks dated.
 
-**Tests.** `ClockGraceTest`. The simulator's scenarios that use a step to let days pass confirm it, as an operator would. Simulated hosts now have boot IDs.
+**Still open, as no fix is possible.** Clocks that were slow from the founding on were never seen to go back. Their step looks just like a suspension, or across a reboot like an outage, and a confirmation says that it was one. Without the confirmation nothing is lost.
+
+**Tests.** `ClockGraceTest`, of which `norDoesItIfTheClocksWereAlwaysSlow` is expected to fail. The simulator's scenarios that use a step to let days pass confirm it, as an operator would. Simulated hosts now have boot IDs.
 
 **Cost.** After a majority of hosts were off together, messages are kept that much longer, and up to a minute more, for one or two retentions of running time, unless the operator confirms. Disks without a cold tier need that room.
 A clock that is set right while its host is off cannot be told from one that is only partly set back, so the time since the step stays in doubt. A file, `time`, and one small write a minute; an earlier release ignores it.

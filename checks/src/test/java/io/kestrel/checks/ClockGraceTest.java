@@ -223,6 +223,18 @@ class ClockGraceTest {
         assertThat(cluster.bucket.objects()).containsKey(young);
     }
 
+    /** The nodes see just what they do in {@link #stepThatTheOperatorConfirmsIsFollowed}. */
+    @Test
+    @KnownIssue("loss-24")
+    void norDoesItIfTheClocksWereAlwaysSlow() {
+        stepAllClocks(YEAR_NS);
+        cluster.world.runFor(2 * SECOND);
+
+        touch(ClockGrace.CONFIRMATION);
+
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+    }
+
     @Test
     void briefStepBackDoesNotHoldUpExpiry() {
         cluster.world.runFor(50 * SECOND);
