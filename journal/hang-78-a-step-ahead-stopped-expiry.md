@@ -11,4 +11,4 @@ That knowledge, by the monotonic clock, now outlasts a restart (`Sightings`). St
 
 **Test.** `ClockGraceTest.briefStepAheadDoesNotStopExpiry`.
 
-**Cost.** A file, `sightings`, and one small write a minute. After such a step, messages are kept up to a sixteenth longer, and for as long again as the node was down; a node on a new folder keeps what it has copied for a whole retention.
+**Cost.** A file, `sightings`, and one small write every 1 to 10 minutes. After such a step, messages are kept up to a sixteenth longer, and for as long again as the node was down; a node on a new folder keeps what it has copied for a whole retention.

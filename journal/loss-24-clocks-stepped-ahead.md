@@ -17,7 +17,7 @@ starts the wait again, and the wait is timed by the clock that is believed. A co
 A second check found that the warning and the runbook advised a confirmation just when it does harm, after slow clocks are set right; they now say to confirm only time that has really passed. It also found that looking for the file
 listed the whole folder every second, and stopped a node that had no descriptor to spare. The look is now one `stat`, and may fail. And a shortened `retention` ended the doubt at once; that now goes by the retention in force.
 
-**A start.** A node still believed the clock that it started with, as a year's step looks just like a year's outage. The two need not be told apart: keeping messages longer loses nothing. A node now records the time that it believes, every minute,
+**A start.** A node still believed the clock that it started with, as a year's step looks just like a year's outage. The two need not be told apart: keeping messages longer loses nothing. A node now records the time that it believes, every 10 minutes (more often if the retention is short),
 with the monotonic clock and the boot's ID. On the same boot it measures the gap. After a reboot the whole gap is a step like any other. With no record it goes by the log's last timestamp, and on an empty folder by its peers. Four rules keep the cost down:
 
 - A doubt ends as far as a majority believes that time anyway, so hosts that are rebooted in turn keep nothing longer.
@@ -31,5 +31,5 @@ A confirmation no longer counts for as much as the clock was seen to go back, so
 
 **Tests.** `ClockGraceTest`, of which `norDoesItIfTheClocksWereAlwaysSlow` is expected to fail. The simulator's scenarios that use a step to let days pass confirm it, as an operator would. Simulated hosts now have boot IDs.
 
-**Cost.** After a majority of hosts were off together, messages are kept that much longer, and up to a minute more, for one or two retentions of running time, unless the operator confirms. Disks without a cold tier need that room.
-A clock that is set right while its host is off cannot be told from one that is only partly set back, so the time since the step stays in doubt. A file, `time`, and one small write a minute; an earlier release ignores it.
+**Cost.** After a majority of hosts were off together, messages are kept that much longer, and up to 10 minutes more, for one or two retentions of running time, unless the operator confirms. Disks without a cold tier need that room.
+A clock that is set right while its host is off cannot be told from one that is only partly set back, so the time since the step stays in doubt. A file, `time`, and one small write at that interval; an earlier release ignores it.

@@ -19,6 +19,7 @@ as one that is left in would then cost a majority its standing at any restart. B
 a flag that was left in has marked the disk at the boot's first start, so it finds no such note. In the model this is a loss like any other that is marked (`BACKUPS=1`), so no rule of standing has changed.
 
 What was published in between has still used lost positions, and nodes that are given the flag one at a time take each other in again; the warning says both.
+A further check found that putting the backups back again did not give that up with a cold tier, whose objects passed for the rest of the true stream. Nothing tells them from that, so the runbook now has them moved aside (`RestoreTest.whatBackupsPublishedWithoutTheWord...`).
 The cost is a word in the witness, and that the flag, given by mistake to a majority at once on hosts that have been rebooted, needs `--accept-loss`, as it did at a boot's first start.
 
 **Tests.** `RestoreTest.wordOfABackupCountsAtItsSecondStart` and `wordThatCameAtTheSecondStartCountsOnlyOnce`. `DiskEvidenceTest.backupsThatArePutBackOnRebootedHostsAreFoundOut`, in which the flag is never given, is expected to fail.

@@ -55,6 +55,10 @@ public final class Retention {
     /** Faults that strike reads at random pass each such test at most one time in four. */
     private static final int READS_TO_CONVICT = 16;
 
+    private static final int RECORDS_PER_RETENTION = 100;
+    private static final long MIN_RECORD_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
+    private static final long MAX_RECORD_INTERVAL_NS = TimeUnit.MINUTES.toNanos(10);
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
@@ -178,7 +182,7 @@ public final class Retention {
         this.wallClock = wallClock;
         this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
-        this.sightings = new Sightings(segments, memory);
+        this.sightings = new Sightings(segments, memory, policy.ageNs());
         this.dates = newDates();
         this.asideDates = newDates();
         this.startDates = newDates();
@@ -188,6 +192,11 @@ public final class Retention {
             // Without a cold tier, an earlier build recorded expiry only by moving the log's start.
             segments.expiry().extendTo(segments.oldest());
         }
+    }
+
+    /** How often a node records the time that it has seen pass. A restart may keep messages this much longer. */
+    public static long recordIntervalNs(long retentionNs) {
+        return Math.clamp(retentionNs / RECORDS_PER_RETENTION, MIN_RECORD_INTERVAL_NS, MAX_RECORD_INTERVAL_NS);
     }
 
     /** For any thread. */
@@ -255,7 +264,7 @@ public final class Retention {
         long excusedEnd = custody.heldEnd() < 0 ? segments.expiry().end() : NEVER;
         segments.skipMissingBefore(Math.min(mayGoEnd, custody.peersOldest()), excusedEnd, resets);
         measureRoom(durable, nowNs);
-        outlastedEnd = sightings.review(reader.commit(), policy.ageNs(), nowNs);
+        outlastedEnd = sightings.review(reader.commit(), nowNs);
         provenOldEnd = custody.majorityLagNs() < MAX_MAJORITY_LAG_NS ? outlastedEnd : 0;
         long next = segments.oldest() + geometry.segmentBytes();
         long filesEnd = filesEnd(durable);

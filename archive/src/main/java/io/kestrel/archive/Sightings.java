@@ -3,7 +3,6 @@ package io.kestrel.archive;
 import io.kestrel.log.Memory;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.TimeUnit;
 
 /**
  * How long this node has known the log to be committed, by the monotonic clock. The record outlasts a restart, but the time for
@@ -15,23 +14,23 @@ final class Sightings {
     /** Room for a retention's worth, with one at either end. A longer list loses its newest. */
     private static final int RECORDED = PER_RETENTION + 2;
 
-    private static final long RECORD_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
-
     /** The log was committed up to there at that time. */
     private record Sighting(long end, long atNs) {}
 
     private final Bookmark record;
+    private final long retentionNs;
     private final Deque<Sighting> recent = new ArrayDeque<>();
 
     private Sighting outlasted;
     private long recordDueNs;
 
-    Sightings(Segments segments, Memory memory) {
+    Sightings(Segments segments, Memory memory, long retentionNs) {
+        this.retentionNs = retentionNs;
         this.record = segments.bookmark("sightings", 2 * RECORDED, memory);
     }
 
     /** Returns how far the log has been known to be committed for longer than the retention. */
-    long review(long commit, long retentionNs, long nowNs) {
+    long review(long commit, long nowNs) {
         if (outlasted == null) {
             resume(nowNs);
         }
@@ -51,7 +50,7 @@ final class Sightings {
 
     private void resume(long nowNs) {
         outlasted = new Sighting(0, nowNs);
-        recordDueNs = nowNs + RECORD_INTERVAL_NS;
+        recordDueNs = nowNs + Retention.recordIntervalNs(retentionNs);
         for (int i = 0; i < RECORDED; i++) {
             if (record.get(2 * i) > 0) {
                 recent.add(new Sighting(record.get(2 * i), nowNs - record.get(2 * i + 1)));
@@ -60,7 +59,7 @@ final class Sightings {
     }
 
     private void save(long nowNs) {
-        recordDueNs = nowNs + RECORD_INTERVAL_NS;
+        recordDueNs = nowNs + Retention.recordIntervalNs(retentionNs);
         long[] words = new long[2 * RECORDED];
         words[0] = outlasted.end();
         words[1] = nowNs - outlasted.atNs();

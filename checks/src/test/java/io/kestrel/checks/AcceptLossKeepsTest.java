@@ -15,6 +15,7 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Program;
 import java.util.SortedMap;
@@ -45,6 +46,27 @@ class AcceptLossKeepsTest extends LossScenario {
         site(2).start();
 
         requireKept(writer.acknowledged);
+    }
+
+    @Test
+    void norDoesOneThatNamesTheHistoryWhichTheColdTierTellsOf() {
+        begin(1, true);
+        acceptTheLossOfEveryDisk();
+        Writer later = cluster.writer(2).publish(200);
+        cluster.world.runFor(6 * SECOND);
+        long history = site(2).state().history();
+        site(2).kill();
+        site(0).wipe();
+        site(1).wipe();
+        site(1).start();
+        site(0).start(cluster.cluster, StartMode.acceptLossIn(history));
+        cluster.world.runFor(30 * SECOND);
+
+        site(2).start();
+
+        cluster.world.runFor(15 * SECOND);
+        assertThat(site(2).runs()).as(describe()).isTrue();
+        requireKept(later.acknowledged);
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.HistoryStore;
+import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
@@ -112,6 +113,31 @@ class RestoreTest extends LossScenario {
         cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.NORMAL.fromBackup()));
 
         requireNoPositionIsUsedAgain();
+    }
+
+    /** As the runbook says. What went to the store meanwhile would pass for the rest of the true stream. */
+    @Test
+    void whatBackupsPublishedWithoutTheWordIsGivenUpOnceTheStoresObjectsAreMovedAside() {
+        begin(1, true);
+        List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();
+        long lastSegment = site(0).state().durable() / SEGMENT_BYTES * SEGMENT_BYTES;
+        writer.program.kill();
+        cluster.sites.forEach(site -> site.comeBackWith(backups.get(site.id)));
+        cluster.sites.forEach(Site::start);
+        Disaster.Writer meanwhile = cluster.writer(3).publish(200);
+        cluster.world.runFor(5 * SECOND);
+        meanwhile.program.kill();
+        cluster.sites.forEach(site -> site.comeBackWith(backups.get(site.id)));
+
+        assertThat(cluster.bucket.objects().keySet().removeIf(name -> Index.segmentOf(name) >= lastSegment))
+                .isTrue();
+        cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.NORMAL.fromBackup()));
+        flag(0);
+
+        requireKept(writer.acknowledged);
+        long reused = meanwhile.acknowledged.firstKey();
+        assertThat(cluster.reader(From.position(reused)).awaitOrError(reused).error)
+                .contains("was lost");
     }
 
     private List<Folder> startBackupsPlainlyAndThenAsBackups() {

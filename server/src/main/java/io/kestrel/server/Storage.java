@@ -241,7 +241,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             witnessed = false;
             LOG.warn(
                     "Node {} has already run on this backup without --from-backup. If the others have too, stop them all before any is"
-                            + " started with the flag, and accept the loss: what was published since has used lost positions again",
+                            + " started with the flag, and accept the loss: what was published since has used lost positions again, and the runbook says how to give that up",
                     node.id());
         }
         if (witnessed) {

@@ -23,12 +23,9 @@ record Survivors(List<Announcement> present, int clusterSize) {
         return present.size() == clusterSize;
     }
 
-    /** Empty folders are in the first history, whichever the cluster is in. */
+    /** Empty folders are in the first history, whichever the cluster is in, or in one that only the cold tier has told of. */
     boolean knowTheirHistory() {
-        return count(it -> it.history().id() != 0
-                        || it.disk() == DiskState.INTACT
-                        || !it.log().equals(LogEnd.EMPTY))
-                > 0;
+        return count(it -> it.disk() == DiskState.INTACT || !it.log().equals(LogEnd.EMPTY)) > 0;
     }
 
     /** Whether a node has seen more in the cold tier than the longest log holds. */

@@ -2,6 +2,7 @@ package io.kestrel.server.tiering;
 
 import io.kestrel.archive.Bookmark;
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.Retention;
 import io.kestrel.archive.Segments;
 import io.kestrel.server.Context;
 import java.io.UncheckedIOException;
@@ -28,9 +29,6 @@ public final class ClockGrace {
 
     private static final long LOOK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A reboot puts up to this much in doubt that was seen to pass. */
-    private static final long RECORD_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
-
     /** The words of the record. The first three are the time that was believed, and when, by which boot's monotonic clock. */
     private static final int BELIEVED = 0;
 
@@ -48,6 +46,7 @@ public final class ClockGrace {
     private final Bookmark record;
     private final LongSupplier lastStampNs;
     private final long bootId;
+    private final long recordIntervalNs;
 
     /** The wall clock less the monotonic one, as of the last step either way. */
     private long offsetNs;
@@ -90,6 +89,7 @@ public final class ClockGrace {
         this.peers = peers;
         this.disk = disk;
         this.lastStampNs = lastStampNs;
+        this.recordIntervalNs = Retention.recordIntervalNs(node.settings().retentionNs());
         this.bootId = node.host().memory().bootId();
         this.record = segments.bookmark("time", WORDS, node.host().memory());
         long nowNs = node.nowNs();
@@ -109,7 +109,7 @@ public final class ClockGrace {
         this.offsetNs = (believedNs <= 0 ? wallNs() : believedNs + doubtNs) - nowNs;
         this.inheritedNs = Long.MAX_VALUE;
         this.nextLookNs = nowNs;
-        this.nextRecordNs = nowNs + RECORD_INTERVAL_NS;
+        this.nextRecordNs = nowNs + recordIntervalNs;
         review();
     }
 
@@ -169,7 +169,7 @@ public final class ClockGrace {
             inheritedNs += believedNs(nowNs) - peersNs;
             doubtNs += believedNs(nowNs) - peersNs;
         }
-        nextRecordNs = lastStampNs.getAsLong() > 0 ? nextRecordNs : nowNs + RECORD_INTERVAL_NS;
+        nextRecordNs = lastStampNs.getAsLong() > 0 ? nextRecordNs : nowNs + recordIntervalNs;
         isBlank = nowNs < nextRecordNs;
     }
 
@@ -216,7 +216,7 @@ public final class ClockGrace {
     }
 
     private void save(long nowNs) {
-        nextRecordNs = nowNs + RECORD_INTERVAL_NS;
+        nextRecordNs = nowNs + recordIntervalNs;
         record.save(believedNs(nowNs), nowNs, bootId, doubtNs, awaitedNs, nowNs - awaitedSinceNs, slowNs);
     }
 
