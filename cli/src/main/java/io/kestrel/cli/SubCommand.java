@@ -76,13 +76,17 @@ final class SubCommand implements Runnable {
     @Option(
             names = "--timeout",
             paramLabel = "TIME",
-            description = "How long --to-end waits for a leader (default 5s), and then for each message (15s).")
+            description =
+                    "How long --to-end waits for a leader (default 5s), and then for each message (15s). Without it, how long to wait for a start.")
     Duration timeout;
 
     @Mixin
     Output output;
 
     private boolean wasTurnedAway;
+    /** Null once it has warned. */
+    private Deadline sharesMemoryBy = new Deadline(LEADER_PATIENCE);
+
     private Deadline nextEarlyAsk = new Deadline(EARLY_ASK_GAP);
 
     static From parsePlace(String text) {
@@ -152,6 +156,7 @@ final class SubCommand implements Runnable {
             ProgressLine progress) {
         Duration patience = Objects.requireNonNullElse(timeout, SOURCE_PATIENCE);
         Deadline stalled = new Deadline(patience);
+        Deadline admitted = new Deadline(Objects.requireNonNullElse(timeout, LEADER_PATIENCE));
         Deadline lookAround = new Deadline(LOOK_AROUND);
         long reached = -1;
         while (!printer.isDone(subscriber) && !out.isAbandoned()) {
@@ -167,8 +172,9 @@ final class SubCommand implements Runnable {
                     reached = subscriber.position();
                     stalled = new Deadline(patience);
                 } else {
-                    requireHope(subscriber, stalled.hasPassed());
+                    requireHope(subscriber, stalled.hasPassed(), admitted.hasPassed());
                 }
+                warnIfLiveOverUdp(subscriber);
                 settleEndTime(host, survey, printer);
                 lookAround = new Deadline(LOOK_AROUND);
             }
@@ -176,11 +182,12 @@ final class SubCommand implements Runnable {
         }
     }
 
-    /** A quiet stream is no failure, unless more is known to be in it. */
-    private void requireHope(Subscriber subscriber, boolean stalled) {
+    /** A quiet stream is no failure, unless more is known to be in it. Anyone can call a key bad, so that only explains a start that is overdue. */
+    private void requireHope(Subscriber subscriber, boolean stalled, boolean startIsOverdue) {
         Rejection rejection = subscriber.rejection().orElse(null);
         boolean hopeless = stalled && (toEnd || !subscriber.isLocated());
-        if (rejection == Rejection.REVOKED || rejection == Rejection.BAD_KEY || (hopeless && rejection != null)) {
+        boolean isShutOut = rejection == Rejection.BAD_KEY && startIsOverdue && !subscriber.isLocated();
+        if (rejection == Rejection.REVOKED || isShutOut || (hopeless && rejection != null)) {
             throw new KestrelException("A node turned this subscriber away, as " + rejection.advice() + ".");
         }
         boolean isTurnedAway = stalled && rejection != null && !subscriber.hasSource();
@@ -192,6 +199,18 @@ final class SubCommand implements Runnable {
             throw new KestrelException(subscriber
                     .whyNoSharedMemory()
                     .orElse("No node or relay supplied the stream in time; check `kestrel status`."));
+        }
+    }
+
+    private void warnIfLiveOverUdp(Subscriber subscriber) {
+        if (via != Via.SHM || sharesMemoryBy == null) {
+            return;
+        }
+        if (subscriber.via() == Via.SHM || !subscriber.isLocated() || !subscriber.hasSource()) {
+            sharesMemoryBy = new Deadline(LEADER_PATIENCE);
+        } else if (sharesMemoryBy.hasPassed() && subscriber.lagBytes() == 0) {
+            Errors.say("Reading over UDP, as no node or relay on this host shares a current stream with this user.");
+            sharesMemoryBy = null;
         }
     }
 
