@@ -12,6 +12,7 @@ another node's commit is not the longest, an election that it would win does not
 
 **With no cold tier** ahead of the old copies, or with `--skip-cold-check`, their leader was still believed, and a current folder that joined it copied afresh, which destroyed the last copy. A follower had to allow for its own idea of the commit being wrong,
 as a start believes the segment with which it begins. The file `committed` leaves no such doubt, and every true leader has what it names. A follower whose leader provably lacks that now keeps its log, stays recovering, and logs what to do.
+Nor does it take their seals in place of its own before its log has matched, as its next start would then call its own segments forged.
 It does not stop, as a leader that has been deposed may look the same for a moment. That only takes steps away from the model. The old copies still go on by themselves, which is [loss-25](loss-25-old-copies-on-rebooted-hosts.md).
 
 **Test.** `OldCopiesTest`.

@@ -174,10 +174,18 @@ final class Notary implements Worker {
         }
         parts.peers.onAccount(heard);
         try {
-            parts.agreement.onAccount(heard);
+            if (!mayBeOfAnotherStream(heard.imprint())) {
+                parts.agreement.onAccount(heard);
+            }
         } catch (UncheckedIOException e) {
             complain(e);
         }
+    }
+
+    /** Until this node's log has matched a leader's, peers with other seals may be old copies that have gone on by themselves. */
+    private boolean mayBeOfAnotherStream(Imprint theirs) {
+        Imprint ours = theirs == null || parts.storage.knownCommit() > 0 ? null : sealer.get(theirs.segment());
+        return ours != null && !ours.equals(theirs);
     }
 
     private void complain(UncheckedIOException e) {
