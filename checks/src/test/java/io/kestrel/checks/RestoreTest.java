@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.HistoryStore;
+import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
@@ -82,9 +83,9 @@ class RestoreTest extends LossScenario {
     }
 
     @Test
-    void wordOfABackupThatComesAStartTooLateIsAnsweredWithTheWayBack() {
+    void backupsThatWereStartedWithoutTheWordMayBePutBackAgain() {
         List<Folder> backups = startBackupsPlainlyAndThenAsBackups();
-        assertThat(cluster.trace).anyMatch(line -> line.contains("--from-backup changes nothing"));
+        assertThat(cluster.trace).anyMatch(line -> line.contains("has already run on this backup without"));
 
         for (Site site : cluster.sites) {
             site.comeBackWith(backups.get(site.id));
@@ -95,14 +96,49 @@ class RestoreTest extends LossScenario {
         requireNoPositionIsUsedAgain();
     }
 
-    /** The nodes see just what they would if the flag had been left in after a restore. */
-    @KnownIssue("loss-25")
     @Test
     void wordOfABackupCountsAtItsSecondStart() {
         startBackupsPlainlyAndThenAsBackups();
         flag(0);
 
         requireNoPositionIsUsedAgain();
+    }
+
+    @Test
+    void wordThatCameAtTheSecondStartCountsOnlyOnce() {
+        startBackupsPlainlyAndThenAsBackups();
+        flag(0);
+        cluster.awaitHealthy();
+        cluster.sites.forEach(Site::kill);
+
+        cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.NORMAL.fromBackup()));
+
+        requireNoPositionIsUsedAgain();
+    }
+
+    /** As the runbook says. What went to the store meanwhile would pass for the rest of the true stream. */
+    @Test
+    void whatBackupsPublishedWithoutTheWordIsGivenUpOnceTheStoresObjectsAreMovedAside() {
+        begin(1, true);
+        List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();
+        long lastSegment = site(0).state().durable() / SEGMENT_BYTES * SEGMENT_BYTES;
+        writer.program.kill();
+        cluster.sites.forEach(site -> site.comeBackWith(backups.get(site.id)));
+        cluster.sites.forEach(Site::start);
+        Disaster.Writer meanwhile = cluster.writer(3).publish(200);
+        cluster.world.runFor(5 * SECOND);
+        meanwhile.program.kill();
+        cluster.sites.forEach(site -> site.comeBackWith(backups.get(site.id)));
+
+        assertThat(cluster.bucket.objects().keySet().removeIf(name -> Index.segmentOf(name) >= lastSegment))
+                .isTrue();
+        cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.NORMAL.fromBackup()));
+        flag(0);
+
+        requireKept(writer.acknowledged);
+        long reused = meanwhile.acknowledged.firstKey();
+        assertThat(cluster.reader(From.position(reused)).awaitOrError(reused).error)
+                .contains("was lost");
     }
 
     private List<Folder> startBackupsPlainlyAndThenAsBackups() {
