@@ -364,6 +364,26 @@ class DiskEvidenceTest extends LossScenario {
                 () -> moved.stream().allMatch(site -> count(site, Counter.VOUCHED_UNCONFIRMED) == 0));
     }
 
+    @KnownIssue("hang-95")
+    @Test
+    void threeOfFiveThatAreVouchedForAdmitAReplacedHost() {
+        cluster = new Disaster(1, 5, false);
+        writer = cluster.writer(1).publish(10);
+        cluster.sites.forEach(Site::kill);
+        List<Site> vouched = cluster.sites.subList(0, 3);
+        vouched.forEach(site -> site.comeBackWith(site.backUp()));
+        vouched.forEach(site -> site.start(cluster.cluster, StartMode.TRUST_DISK));
+        writer.publish(10);
+        site(3).wipe();
+        site(3).start();
+        cluster.world.runFor(5 * SECOND);
+
+        site(0).kill();
+        cluster.world.runFor(5 * SECOND);
+
+        assertThat(cluster.hasLeader()).as("three of five have a leader").isTrue();
+    }
+
     /** The folders were copied while the nodes ran, the seals later than the segments. */
     @Test
     void sealsOfALostHistoryAreNotHeldAgainstTheNewOne() {

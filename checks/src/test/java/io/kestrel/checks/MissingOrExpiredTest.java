@@ -124,6 +124,28 @@ class MissingOrExpiredTest {
     }
 
     @Test
+    void upgradeAsksForABudgetBeforeItExpiresWhatAnEarlierBuildKept() {
+        cluster = new Disaster(1, 3, false);
+        publishSlowly(1);
+        for (Site site : cluster.sites) {
+            site.kill();
+            site.drive.folder().lose(Expiry.FILE);
+            site.drive.fill(4L * SEGMENT);
+        }
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            cluster.sites.forEach(site -> start(site, Long.MAX_VALUE, true));
+            cluster.world.runFor(SECOND);
+            assertThat(cluster.sites).allMatch(site -> !site.runs() && site.lastWords.contains("disk_budget"));
+        }
+
+        cluster.sites.forEach(site -> start(site, Long.MAX_VALUE, false));
+        cluster.awaitHealthy();
+        assertThat(cluster.reader(From.START).awaitOrError(acknowledged.lastKey()).delivered)
+                .containsAllEntriesOf(acknowledged);
+    }
+
+    @Test
     void whatANodeKeptWhenItDiedIsNotCalledMissingOnceTheOthersLetItGo() {
         electionTimeoutNs = 500 * MS;
         publishWithBudgets(12, 12, 12);
@@ -856,6 +878,12 @@ class MissingOrExpiredTest {
 
     /** Without a cold tier. */
     private void restart(Site site, long budgetBytes, boolean expireBySize) {
+        start(site, budgetBytes, expireBySize);
+        cluster.world.runFor(SECOND);
+        cluster.awaitHealthy();
+    }
+
+    private void start(Site site, long budgetBytes, boolean expireBySize) {
         Cluster file = cluster.cluster;
         Settings usual = file.settings();
         Settings changed = new Settings(
@@ -880,7 +908,5 @@ class MissingOrExpiredTest {
                 usual.catchUpPriority(),
                 usual.keyBytesPerSecond());
         site.start(new Cluster(file.id(), file.nodes(), file.relays(), changed), StartMode.NORMAL);
-        cluster.world.runFor(SECOND);
-        cluster.awaitHealthy();
     }
 }

@@ -165,6 +165,18 @@ class StoreIdentityTest {
     }
 
     @Test
+    void norDoesItIfThePresentStoresRecordOfItsHistoryIsDamaged() {
+        Map<String, byte[]> present = new TreeMap<>(acceptTheLossOnAGivenUpStore());
+        cluster.awaitHealthy();
+        present.put(HistoryStore.HISTORY, new byte[] {1, 2, 3});
+
+        mount(present);
+
+        cluster.await("all stop", () -> cluster.sites.stream().noneMatch(Site::runs));
+        assertThat(cluster.sites).allMatch(site -> site.lastWords.contains("holds more of the stream"));
+    }
+
+    @Test
     void norDoesItOnceASecondLossIsAcceptedBeyondThePresentStoresEnd() {
         Map<String, byte[]> present = acceptTheLossOnAGivenUpStore();
         cluster.awaitHealthy();

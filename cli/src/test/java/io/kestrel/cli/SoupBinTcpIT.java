@@ -361,6 +361,31 @@ class SoupBinTcpIT {
         }
     }
 
+    @Test
+    void aLoginThatWaitedAtAPausedRelayFencesNoLaterPublisher() throws Exception {
+        addUser("paused", "--role=publish", "--client=79");
+        try (Socket first = new Socket();
+                Socket held = new Socket();
+                Kestrel kestrel = cluster.connect(Via.UDP)) {
+            Gateway standby;
+            relay.signal("STOP");
+            try {
+                first.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1));
+                held.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1));
+                held.getOutputStream().write(loginRequest("paused", "79"));
+                // The length of the pause: within a round trip the order would be open.
+                Thread.sleep(1000);
+                standby = kestrel.gateway(79);
+            } finally {
+                relay.signal("CONT");
+            }
+            DataInputStream in = new DataInputStream(held.getInputStream());
+            assertThat(nextPacket(in)).endsWith("log in at once.");
+            assertThat(nextPacket(in)).isEqualTo("JS");
+            assertThat(standby.publish(new byte[1])).isInstanceOf(Outcome.Sequenced.class);
+        }
+    }
+
     /** The gateway stands for a login at a relay that was cut off from the nodes. */
     @Test
     void aLoginOnASpareConnectionIsNotFencedByAnOpeningThatBeganBeforeIt() throws IOException {

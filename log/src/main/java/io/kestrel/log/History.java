@@ -2,6 +2,7 @@ package io.kestrel.log;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -55,12 +56,12 @@ public record History(List<Jump> jumps, int epoch, long end) {
         return jumps.isEmpty() ? 0 : jumps.getLast().offset;
     }
 
-    /** The offset from which a log of that earlier history may hold other bytes than one of this. */
+    /** The offset from which a log of that earlier history may hold other bytes than one of this: the first jump that only one has. */
     public long startAfter(History earlier) {
-        return jumps.stream()
-                .filter(jump -> !earlier.jumps.contains(jump))
+        return Stream.concat(jumps.stream(), earlier.jumps.stream())
+                .filter(jump -> !jumps.contains(jump) || !earlier.jumps.contains(jump))
                 .mapToLong(Jump::offset)
-                .findFirst()
+                .min()
                 .orElse(start());
     }
 

@@ -51,4 +51,13 @@ class HistoryTest {
         assertThat(History.read(buffer, 0, second.bytes())).isEqualTo(second);
         assertThat(History.read(buffer, 0, second.bytes() - Long.BYTES)).isNull();
     }
+
+    @Test
+    void historiesPartAtTheFirstJumpThatOnlyOneOfThemHas() {
+        History fromLongerCopy = History.ORIGINAL.then(new History.Jump(1600, 9, 91_600), 3, 1600);
+
+        assertThat(fromLongerCopy.startAfter(first)).isEqualTo(800);
+        assertThat(fromLongerCopy.sharedEnd(first, 4)).isEqualTo(800);
+        assertThat(second.startAfter(first)).isEqualTo(2000);
+    }
 }

@@ -285,6 +285,11 @@ public final class Node implements AutoCloseable {
         StreamReader reader = storage.ownReader(ReadGate.OPEN);
         Retention retention = new Retention(
                 storage.segments, policy, keeping, reader, host.memory(), archives::majorityTimeNs, counters);
+        if (retention.wouldCutInheritedLog(writer.durable(), node.nowNs())) {
+            throw new KestrelException("With expire_by_size and no disk_budget, this build would at once delete the"
+                    + " oldest messages beyond two thirds of the disk, which earlier builds kept; set a disk_budget, or"
+                    + " turn expire_by_size off.");
+        }
         boolean isFounding = storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0;
         ClockGrace clockGrace = new ClockGrace(node, archives, storage.segments, disk);
         RetentionGrace grace = new RetentionGrace(node, archives, storage.segments, disk, isFounding);

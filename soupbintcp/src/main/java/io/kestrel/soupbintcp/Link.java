@@ -50,8 +50,8 @@ final class Link implements AutoCloseable {
 
     record Packet(int type, byte[] payload) {}
 
-    /** By {@link System#nanoTime}. */
-    final long acceptedNs = System.nanoTime();
+    /** The earliest that the connection may have been made, by {@link System#nanoTime}. */
+    final long connectedNs;
 
     private final Socket socket;
     private DataInputStream in;
@@ -62,6 +62,11 @@ final class Link implements AutoCloseable {
     private volatile long writingSinceNs;
 
     Link(Socket socket) throws IOException {
+        this(socket, System.nanoTime());
+    }
+
+    Link(Socket socket, long connectedNs) throws IOException {
+        this.connectedNs = connectedNs;
         this.socket = socket;
         this.in = new DataInputStream(socket.getInputStream());
         this.out = new DataOutputStream(new TimedOutput(socket.getOutputStream()));
@@ -97,7 +102,7 @@ final class Link implements AutoCloseable {
 
     /** Whether the last packet came well after the connection was made. */
     boolean isLate() {
-        return heardNs - acceptedNs > ROUND_TRIP_NS;
+        return heardNs - connectedNs > ROUND_TRIP_NS;
     }
 
     /**

@@ -95,9 +95,10 @@ public final class SoupServer implements AutoCloseable {
     }
 
     private void acceptAll() {
+        Backlog backlog = new Backlog(listener, Lobby.PLACES);
         while (!listener.isClosed()) {
             try {
-                Link link = new Link(listener.accept());
+                Link link = backlog.accept();
                 links.add(link);
                 lobby.enter(link);
                 Thread.ofPlatform().name("soup-out").daemon().start(() -> serve(link));
@@ -196,7 +197,7 @@ public final class SoupServer implements AutoCloseable {
         } else {
             try (Kestrel kestrel = Kestrel.connect(cluster, key, OPTIONS)) {
                 cluster.relays().forEach(kestrel::trustOwnRelay);
-                kestrel.dateGateways(link.acceptedNs, link.heardNs());
+                kestrel.dateGateways(link.connectedNs, link.heardNs());
                 Service service = reads
                         ? new Reading(kestrel, streamName, login.next())
                         : new Publishing(kestrel, name, login.next(), link.isLate());

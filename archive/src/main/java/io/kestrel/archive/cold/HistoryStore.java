@@ -129,7 +129,7 @@ public final class HistoryStore implements Store {
             if (firstOfLaterHistory(geometry.segmentStart(own.start())) != null) {
                 throw damaged();
             }
-            return true;
+            stored = latestWithObjects(own);
         }
         if (stored.id() < own.id()) {
             // Where the log ended is known only of the latest loss.
@@ -137,7 +137,19 @@ public final class HistoryStore implements Store {
             requireNothingBeyond(firstUnknown < own.start() ? firstUnknown : own.end(), stored);
             return true;
         }
-        return stored.id() == own.id() && !found.isSound();
+        return stored.id() == own.id() && (found.history() == null || !found.isSound());
+    }
+
+    /** The store is told of a history before it takes an object of it, so it has known this one, of those that led to {@code own}. */
+    private History latestWithObjects(History own) {
+        for (int jumps = own.jumps().size(); jumps > 0; jumps--) {
+            History past = new History(own.jumps().subList(0, jumps), 0, 0);
+            ColdReader cold = new ColdReader(new HistoryStore(store, geometry, memory, () -> past), geometry, memory);
+            if (cold.nextListed(geometry.segmentStart(past.start())) >= 0) {
+                return past;
+            }
+        }
+        return History.ORIGINAL;
     }
 
     /** A loss is accepted on all that the store has, so one with more is not the store in which the founders looked. */
