@@ -202,7 +202,9 @@ public final class Retention {
      * limit without a budget, and left no record of expiry.
      */
     public boolean wouldCutInheritedLog(long durable, long nowNs) {
-        if (!policy.expireBySize() || policy.budgetBytes() != NEVER || segments.expiry().hasFile()) {
+        if (!policy.expireBySize()
+                || policy.budgetBytes() != NEVER
+                || segments.expiry().hasFile()) {
             return false;
         }
         measureRoom(durable, nowNs);
