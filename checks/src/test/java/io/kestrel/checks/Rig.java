@@ -219,11 +219,15 @@ final class Rig {
 
     /** Windows and lanes as in production, and segments large enough that only flow control limits what is uncommitted. */
     static Settings realisticSettings(Map<Long, Long> keyBytesPerSecond) {
+        return realisticSettings(keyBytesPerSecond, 30 * World.MS);
+    }
+
+    static Settings realisticSettings(Map<Long, Long> keyBytesPerSecond, long electionTimeoutNs) {
         return new Settings(
                 4 << 20,
                 4,
                 1500,
-                30 * World.MS,
+                electionTimeoutNs,
                 2,
                 0,
                 256 << 10,

@@ -146,6 +146,12 @@ final class Intake {
         int quantumBytes = toldCreditBytes == 0
                 ? handoff.quantumBytes
                 : Math.min(handoff.quantumBytes, toldCreditBytes / ENVELOPES_PER_CREDIT);
+        // The sequencer pays by the envelope. Small ones, which go first, could keep it behind for good, so as in
+        // Nagle's algorithm they then wait for the answer to the last.
+        boolean awaitsAnswer = unanswered > 0 && reign != null && reign.epoch == epoch;
+        if (awaitsAnswer && reign.isSequencerBehind && available > 0 && available < quantumBytes) {
+            return Progress.HELD;
+        }
         int taken = 0;
         Progress progress = Progress.DRAINED;
         while (available >= Request.HEADER_BYTES) {

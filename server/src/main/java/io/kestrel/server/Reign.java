@@ -22,6 +22,8 @@ final class Reign {
     volatile int creditCeilingBytes = Request.FIRST_CREDIT_BYTES;
     /** The most that may be on its way to one follower. */
     volatile long maxInFlightBytes = Integer.MAX_VALUE;
+    /** Whether envelopes have lately waited for nothing but the sequencer's own time. */
+    volatile boolean isSequencerBehind;
 
     Reign(int epoch, History history, long end) {
         this.history = history;

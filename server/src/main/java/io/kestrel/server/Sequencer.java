@@ -190,6 +190,10 @@ final class Sequencer {
                     : appender.position() >= creditLimit ? ofCommits : heldBy;
             heldUntilNs = appender.position() >= creditLimit ? nowNs + HELD_NS : heldUntilNs;
         }
+        boolean isBehind = queue.isOverloaded(nowNs) && nowNs >= heldUntilNs;
+        if (reign.isSequencerBehind != isBehind) {
+            reign.isSequencerBehind = isBehind;
+        }
         flushLanes();
         appender.flush();
         if (replica.end() > before) {

@@ -23,6 +23,7 @@ public final class Task {
     private long dueNs = NEVER;
     private long heldUntilNs;
     private long storeAnswersNs;
+    private long workNs;
     private boolean inCycle;
     private boolean woken;
     private int sleeplessCycles;
@@ -47,6 +48,11 @@ public final class Task {
     /** Keeps this one thread off the processor. */
     public void hold(long durationNs) {
         heldUntilNs = Math.max(heldUntilNs, world.nowNs() + durationNs);
+    }
+
+    /** From now on, each unit of work that a cycle reports takes this long. */
+    public void chargeForWork(long eachNs) {
+        workNs = eachNs;
     }
 
     /** Cuts a hold short, or makes it last, so that it ends after that time. */
@@ -162,7 +168,9 @@ public final class Task {
     private void work() {
         woken = false;
         network.endSleep();
-        if (worker.doWork() > 0) {
+        int done = worker.doWork();
+        if (done > 0) {
+            hold(done * workNs);
             sleeplessCycles = 0;
             runWithin(WAKE_NS);
             return;

@@ -1,0 +1,44 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The leader's processor is the limit, as it can be at peak. All times are virtual. */
+class SlowSequencerTest {
+    private static final int PAYLOAD_BYTES = 120;
+    private static final int LIGHT_GATEWAYS = 100;
+    private static final long LIGHT_GAP_NS = 500_000;
+    private static final long HEAVY_GAP_NS = 20_000;
+    private static final long ENVELOPE_NS = Long.getLong("env");
+
+    private final Rig rig = new Rig(Rig.realisticSettings(Map.of(), 500 * MS));
+
+    /** It can carry all the messages, but not if each of the light gateways' comes in an envelope of its own. */
+    @Test
+    void loneMessagesDoNotKeepItBehind() {
+        Key key = rig.key(Grant.Role.PUBLISH, 0, LIGHT_GATEWAYS);
+        List<Flow> flows = IntStream.rangeClosed(0, LIGHT_GATEWAYS)
+                .mapToObj(client -> new Flow.Socket(rig, key)
+                        .steady(client, PAYLOAD_BYTES, client == 0 ? HEAVY_GAP_NS : LIGHT_GAP_NS))
+                .toList();
+        rig.world.runFor(200 * MS);
+        rig.programs[rig.leader()].tasks().stream()
+                .filter(task -> task.name().equals("core"))
+                .forEach(task -> task.chargeForWork(ENVELOPE_NS));
+        rig.world.runFor(SECOND);
+
+        flows.forEach(Flow::startMeasuring);
+        rig.world.runFor(SECOND);
+
+        System.out.println("RESULT " + flows.getFirst().bytes() / 120 + " " + flows.getFirst().p99Ns() / MS + " " + flows.getLast().bytes() / 120 + " " + flows.getLast().p99Ns() / MS);
+        assertThat(flows).allSatisfy(flow -> assertThat(flow.p99Ns()).isLessThan(200 * MS));
+    }
+}
