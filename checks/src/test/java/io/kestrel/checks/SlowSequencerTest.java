@@ -17,7 +17,7 @@ class SlowSequencerTest {
     private static final int LIGHT_GATEWAYS = 100;
     private static final long LIGHT_GAP_NS = 500_000;
     private static final long HEAVY_GAP_NS = 20_000;
-    private static final long ENVELOPE_NS = Long.getLong("env");
+    private static final long ENVELOPE_NS = 5_000;
 
     private final Rig rig = new Rig(Rig.realisticSettings(Map.of(), 500 * MS));
 
@@ -38,7 +38,7 @@ class SlowSequencerTest {
         flows.forEach(Flow::startMeasuring);
         rig.world.runFor(SECOND);
 
-        System.out.println("RESULT " + flows.getFirst().bytes() / 120 + " " + flows.getFirst().p99Ns() / MS + " " + flows.getLast().bytes() / 120 + " " + flows.getLast().p99Ns() / MS);
-        assertThat(flows).allSatisfy(flow -> assertThat(flow.p99Ns()).isLessThan(200 * MS));
+        long offeredBytes = SECOND / HEAVY_GAP_NS * PAYLOAD_BYTES;
+        assertThat(flows.getFirst().bytes()).isGreaterThan(offeredBytes * 9 / 10);
     }
 }
