@@ -112,10 +112,13 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-38 and hang-56: old copies that had held an election outranked the current disks](loss-38-old-copies-outranked-current-disks.md)
 - [loss-45: a restore took a store that was given up, and then hid the present one](loss-45-a-given-up-store-was-taken-for-a-restore.md)
 - [loss-46: first files that were put back from a backup were recycled](loss-46-first-files-that-were-put-back-were-recycled.md)
+- [loss-75: with a cold tier, empty folders gave up the survivor](loss-75-empty-folders-gave-up-the-survivor.md)
+- [loss-85: expiry in a folder store removed a link to a subfolder, however much that held](loss-85-expiry-removed-a-link.md)
+- [loss-90: a passing read error was taken for a bad sector](loss-90-a-passing-read-error-taken-for-a-bad-sector.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
-- [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
 - [wrong-3, for publishers: a retry was called expired, and so sequenced, though its first copy was kept](wrong-3-retry-called-expired-though-kept.md)
+- [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
 - [wrong-4: messages were called refused, and were in the stream](wrong-4-refused-but-in-the-stream.md)
 - [wrong-5 and hang-6: a stale source called itself current](wrong-5-stale-source-called-current.md)
 - [wrong-6: a fenced twin was let in again](wrong-6-fenced-twin-came-back.md)
@@ -154,6 +157,18 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-39: damage where no seal was yet was reported, and not mended](wrong-39-damage-in-a-blank-seal.md)
 - [wrong-40: a SoupBinTCP login that the network had held back fenced its client's later session](wrong-40-a-late-login-fenced-its-own-client.md)
 - [wrong-45: expired segments were uploaded again, and left a gap](wrong-45-expired-segments-were-uploaded-again.md)
+- [wrong-70: `verify` passed a store that had lost all that only it held](wrong-70-verify-passed-a-gutted-store.md)
+- [wrong-71: an earlier build's object `history` was believed though it was damaged](wrong-71-a-bare-history-was-believed.md)
+- [wrong-72: `verify` passed the store that a move had given up](wrong-72-verify-passed-a-given-up-store.md)
+- [wrong-75: openings were ordered by a clock that steps](wrong-75-openings-were-ordered-by-a-clock-that-steps.md)
+- [wrong-80: a subscriber was told that it fell behind, after a fail-over that followed lost heartbeats](wrong-80-a-false-notice-after-lost-heartbeats.md)
+- [wrong-81: `verify` named damage that it had not come to](wrong-81-verify-named-a-later-position.md)
+- [wrong-82: a follower that had been cut off served its backlog as new](wrong-82-a-healed-follower-served-stale-untold.md)
+- [wrong-83: after two losses, a subscriber was sent past a whole history](wrong-83-a-second-loss-misdirected-readers.md)
+- [wrong-85: a failed publish did not say that its opening may have fenced the holder](wrong-85-a-failed-publish-had-fenced.md)
+- [wrong-86: clients were misled in five small ways](wrong-86-clients-misled-in-small-ways.md)
+- [wrong-87: after an accepted loss, a gateway whose acknowledged messages were gone carried on untold](wrong-87-a-gateway-was-not-told-of-its-loss.md)
+- [wrong-88: the upgrade's steps did not say that `expire_by_size` now acts without a budget](wrong-88-the-upgrade-did-not-name-a-new-limit.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -181,6 +196,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-8: guesses at a SoupBinTCP password were not limited](access-8-password-guesses-had-no-limit.md)
 - [access-9: an overheard SoupBinTCP login can be used again](access-9-soup-password-in-the-clear.md)
 - [access-10: a leaked nodes' key meant a new cluster](access-10-nodes-key-could-not-be-changed.md)
+- [access-85: a revocation that timed out was not noted in `revoked-keys`](access-85-a-revocation-was-not-noted.md)
 - [hang-1: one slow disk kept a majority from electing a leader, or from keeping one](hang-1-one-slow-disk.md)
 - [hang-2: a leader that served nobody led for ever](hang-2-leader-that-served-nobody.md)
 - [hang-3: readers waited for ever](hang-3-source-that-supplies-nothing.md)
@@ -227,5 +243,15 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-46: a torn block of seals ended sealing and expiry for good](hang-46-a-torn-block-of-seals.md)
 - [hang-47: a relay that has seen a loss accepted does not follow a cluster that is formatted again (open)](hang-47-a-relay-kept-a-later-history.md)
 - [hang-65: one claim from a fast clock made every later store unusable](hang-65-a-claim-from-a-fast-clock.md)
+- [hang-75: a fresh copy had nothing to copy](hang-75-a-fresh-copy-with-nothing-to-copy.md)
+- [hang-76: the upload lease went to a node that was cut off](hang-76-the-lease-went-to-a-node-that-was-cut-off.md)
+- [hang-77: a roll call that could not be read](hang-77-an-unreadable-roll-call.md)
+- [hang-78: clocks that were ahead for a moment stopped expiry](hang-78-a-step-ahead-stopped-expiry.md)
+- [hang-80: a distant subscriber that needs its relay never finished a replay](hang-80-a-distant-relay-seemed-silent.md)
+- [hang-85: `Kestrel.close` could deadlock with a publisher, and a second call returned early](hang-85-close-held-a-monitor.md)
+- [hang-86: a new `shared_memory` strands a publisher that insists on shared memory](hang-86-a-new-shared-memory-folder.md)
+- [hang-87: a client looked for a node's shared memory under the first address of its name](hang-87-shared-memory-under-a-names-first-address.md)
+- [hang-91: disks without inodes passed for a lost majority](hang-91-no-inodes-was-no-majority.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half (open)](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up (open)](slow-3-a-catch-up-on-a-saturated-disk.md)
+- [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)

@@ -21,4 +21,4 @@ So a write of a stride or more now ends with a stride, and needs no copy. The re
 
 **Cost.** One more thread and file, and twice as many syncs. With three nodes on one disk at 100,000 messages a second, the p50 of an acknowledgment rose from 330 and 318 µs to 425 and 412, in two pairs of short runs, and by 13 to 50% in three pairs
 on a crowded host. At peak, on an otherwise idle VM with all three nodes on one disk, the p50 is 10 to 30% higher, and the cluster has less in hand: 6 of 25 runs of 12 s fell behind by 1.9 to 5.6 s before they recovered.
-Without the copy, 1 of 25 did, on a noisy host. Ending long writes with a stride did not cure that: 3 of those 6 runs, of 10, came after it. Nodes with a disk each were not measured.
+Without the copy, 1 of 25 did, on a noisy host. Ending long writes with a stride did not cure that: 3 of those 6 runs, of 10, came after it. That was [slow-4](slow-4-small-envelopes-kept-the-sequencer-behind.md), which is mended. Nodes with a disk each were not measured.
