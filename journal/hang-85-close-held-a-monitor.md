@@ -10,4 +10,4 @@
 
 **Test.** `KestrelTest.publishingDoesNotWaitForTheCallbacksOfAClose` and `secondCloseReturnsOnlyOnceAllHasBeenReported`.
 
-**Cost.** A message that is published during a close may have its outcome before earlier ones. No caller of `close` may hold a lock that a callback needs; before, that was so only for the first.
+**Cost.** A message that is published during a close may have its outcome before earlier ones. The first caller of `close` may hold no lock that a callback needs, and a second that does [waits for 5 s](hang-120-a-second-close-waited-for-good.md).

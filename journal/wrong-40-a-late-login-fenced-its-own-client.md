@@ -18,4 +18,4 @@ A login was sent at some time between its connection and its arrival, so it now 
 release's leader ignores (`SoupBinTcpIT.aLoginOnASpareConnectionIsNotFencedByAnOpeningThatBeganBeforeIt`).
 
 **Open.** If the connection itself reaches the relay late, as through a tunnel, a paused relay or a lost handshake, only the close can give the login away. One whose close is over 100 ms behind it, or that has a message behind it,
-is byte for byte a live client's. A Login Request carries no time, and a standard client answers nothing before it is accepted. A new name for each session would order them, but would shut out a client whose Login Accepted was lost.
+is byte for byte a live client's. A Login Request carries no time, and a standard client answers nothing before it is accepted. A packet sent ahead of Login Accepted would draw a reset from a closed socket, but that is held up wherever the close is, and a tunnel takes the packet itself. A new name for each session would order them, but would shut out a client whose Login Accepted was lost.

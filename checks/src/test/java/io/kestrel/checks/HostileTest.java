@@ -177,8 +177,8 @@ class HostileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void publisherThatInsistsOnSharedMemoryOffersAgainAfterAFailure(boolean inboxWasGone) {
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void publisherThatInsistsOnSharedMemoryOffersAgainAfterAFailure(boolean offerThrows, boolean seesInbox) {
         Rig rig = new Rig();
         Program program = rig.hosts.get(rig.leader()).start("publisher");
         long startNs = rig.world.nowNs();
@@ -190,13 +190,13 @@ class HostileTest {
                     boolean isBroken = rig.world.nowNs() < mendedNs;
                     if (method.getName().equals("offer") && isBroken) {
                         offeredNs.add(rig.world.nowNs());
-                        if (inboxWasGone) {
+                        if (!offerThrows) {
                             return null;
                         }
                         throw new UncheckedIOException(new IOException("Too many open files"));
                     }
                     if (method.getName().equals("hasInbox")) {
-                        return inboxWasGone && !isBroken && real.exists((String) arguments[0]);
+                        return (seesInbox || (!offerThrows && !isBroken)) && real.exists((String) arguments[0]);
                     }
                     return method.invoke(real, arguments);
                 });
@@ -213,7 +213,7 @@ class HostileTest {
         assertThat(rig.world.nowNs()).isBetween(mendedNs, mendedNs + 2 * World.SECOND);
         assertThat(offeredNs.getLast() > startNs + World.SECOND)
                 .as("it goes on making offers, unless it can see that there is no inbox")
-                .isEqualTo(!inboxWasGone);
+                .isEqualTo(offerThrows || seesInbox);
     }
 
     @Test

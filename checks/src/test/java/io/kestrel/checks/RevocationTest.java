@@ -6,7 +6,9 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.server.Node;
 import io.kestrel.server.Relay;
+import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
@@ -55,6 +57,32 @@ class RevocationTest {
         assertThat(revoked).isNotDone();
         assertThatNothingMoreGetsIn(leaked);
         assertThat(revoked).isCompleted();
+    }
+
+    @Test
+    void runningReaderCanSayWhyNoNodeServesItOnceTheNodesKeyHasChanged() {
+        Subscriber reader = rig.subscribe(rig.outside.start("reader"), From.LIVE, Subscriber.Options.DEFAULTS, _ -> {});
+        rig.await("it is served", reader::isLocated);
+        Key changed = Key.found(rig.cluster.id(), rig.world.random());
+
+        for (int id = 0; id < Rig.NODES; id++) {
+            rig.programs[id].kill();
+            Program program = rig.hosts.get(id).start("node " + id);
+            new Node(
+                            program.host(),
+                            rig.cluster,
+                            changed,
+                            id,
+                            rig.drives.get(id).mount(program),
+                            null,
+                            StartMode.NORMAL)
+                    .workers()
+                    .forEach(program::run);
+        }
+        rig.world.runFor(5 * World.SECOND);
+
+        assertThat(reader.hasSource()).isFalse();
+        assertThat(reader.rejection()).contains(Rejection.BAD_KEY);
     }
 
     @Test

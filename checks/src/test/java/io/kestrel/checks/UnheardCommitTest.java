@@ -94,6 +94,42 @@ class UnheardCommitTest {
     }
 
     @Test
+    void orIfADeposedLeaderFindsItsFollowersReportsAfterAPause() {
+        Machine host = rig.hosts.get(leader);
+        Events local = readerOf(leader, false);
+        rig.drives.get(first).delayWritesBy(5 * MS);
+        rig.drives.get(second).delayWritesBy(5 * MS);
+        sender.offer();
+        rig.world.runFor(2 * MS);
+        long commit = rig.nodes[leader].state().commit();
+        host.pause();
+        rig.world.runFor(20 * MS);
+        rig.fabric.machines().forEach(other -> rig.fabric.cut(other, host));
+        requireEach("message");
+        rig.world.runFor(3 * SECOND);
+
+        host.wake(true);
+        rig.world.runFor(500 * MS);
+        assertThat(rig.nodes[leader].state().commit()).isGreaterThan(commit);
+        rig.fabric.machines().forEach(other -> rig.fabric.mend(other, host));
+
+        rig.await("it has the message", () -> local.seen.contains("message"));
+        assertThat(local.seen).startsWith("behind");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orIfTheSubscribersHostWasPaused(boolean isNodes) {
+        requireNoticeAfterPauseOf(isNodes ? rig.hosts.get(first) : rig.fabric.addMachine(), true);
+    }
+
+    @Test
+    @KnownIssue("wrong-120")
+    void evenIfThatHostsClocksStoodStill() {
+        requireNoticeAfterPauseOf(rig.fabric.addMachine(), false);
+    }
+
+    @Test
     void plainFailOverBringsNoNoticeWhateverTheClocksSay() {
         rig.hosts.get(first).jumpWallClock(3600 * SECOND);
         rig.hosts.get(second).jumpWallClock(3600 * SECOND);
@@ -128,6 +164,20 @@ class UnheardCommitTest {
 
         rig.await("it has the message", () -> readers.getFirst().seen.contains("message"));
         assertThat(readers.getFirst().seen).containsExactly("message");
+    }
+
+    private void requireNoticeAfterPauseOf(Machine host, boolean clocksRun) {
+        Events events = new Events();
+        rig.subscribe(host.start("subscriber"), From.LIVE, Subscriber.Options.DEFAULTS, events);
+        rig.world.runFor(SECOND);
+        host.pause();
+        sender.publish(1);
+        rig.world.runFor(3 * SECOND);
+
+        host.wake(clocksRun);
+
+        rig.await("it has the message", () -> events.seen.contains("message"));
+        assertThat(events.seen).startsWith("behind");
     }
 
     private void loseHeartbeatsToFirst() {

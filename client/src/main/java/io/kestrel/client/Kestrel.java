@@ -46,6 +46,8 @@ public final class Kestrel implements AutoCloseable {
 
     private record Running(Dispatcher dispatcher, WorkerThread thread) {}
 
+    private static final long SECOND_CLOSE_PATIENCE_NS = TimeUnit.SECONDS.toNanos(5);
+
     private final Cluster cluster;
     private final Key key;
     private final Options options;
@@ -178,14 +180,17 @@ public final class Kestrel implements AutoCloseable {
 
     /**
      * Ends every gateway and subscription without waiting for the cluster. Whatever is unanswered is reported as unknown, or as refused if it never had a
-     * number. That has been done when any call of this returns, except a callback's.
+     * number. That has been done when any call of this returns, except a callback's. A call that finds another under way waits for
+     * that for 5 s at most, since a callback may be waiting for the caller, as {@link System#exit} waits for a shutdown hook.
      */
     @Override
     public void close() {
         if (beginClosing()) {
             endAll();
         } else if (!owners.contains(Thread.currentThread())) {
-            allEnded.join();
+            allEnded.copy()
+                    .completeOnTimeout(null, SECOND_CLOSE_PATIENCE_NS, TimeUnit.NANOSECONDS)
+                    .join();
         }
     }
 

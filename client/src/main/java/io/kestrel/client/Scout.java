@@ -194,13 +194,13 @@ final class Scout {
     }
 
     Optional<Rejection> rejection() {
-        // Anyone can claim that a key is bad, but one that has opened a session is not. Only a revocation is
+        // Anyone can claim that a key is bad, but one that any source still answers is not. Only a revocation is
         // sealed, so no mere hint may hide it.
         return Arrays.stream(sources)
                 .map(source -> source.handshake.rejection())
                 .filter(Objects::nonNull)
-                .filter(why ->
-                        why != Rejection.BAD_KEY || Arrays.stream(sources).allMatch(it -> it.session == null))
+                .filter(why -> why != Rejection.BAD_KEY
+                        || Arrays.stream(sources).allMatch(it -> fitness(it) == Fitness.SILENT))
                 .min(Comparator.comparing(why -> why != Rejection.REVOKED));
     }
 

@@ -298,7 +298,7 @@ public final class Upstream implements AutoCloseable {
 
     /** What a source has claimed to be wrong with this reader, if any has: a hint for an error message. */
     public Optional<Rejection> rejection() {
-        return scout.rejection();
+        return judge().rejection();
     }
 
     /** The ring is free up to {@code newLimit}, which never goes back within a flow. */

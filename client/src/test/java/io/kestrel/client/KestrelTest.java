@@ -110,6 +110,18 @@ class KestrelTest {
         second.join();
     }
 
+    /** As when a callback calls {@link System#exit}, which waits for a shutdown hook that closes the client. */
+    @Test
+    void butItDoesNotWaitForGoodOnACallbackThatWaitsForIt(@TempDir Path folder) throws InterruptedException {
+        Kestrel kestrel = Kestrel.connect(nobody(folder), key, new Kestrel.Options(Via.UDP, Duration.ofDays(1)));
+        CompletableFuture<Void> release = closeUpToACallback(kestrel, kestrel.gateway(1));
+
+        boolean returned = Thread.ofPlatform().daemon().start(kestrel::close).join(Duration.ofSeconds(30));
+
+        release.complete(null);
+        assertThat(returned).isTrue();
+    }
+
     /** Another thread closes the client. A callback on that thread closes it again, and then waits for the result, as for a lock. */
     private static CompletableFuture<Void> closeUpToACallback(Kestrel kestrel, Gateway gateway) {
         CompletableFuture<Void> entered = new CompletableFuture<>();

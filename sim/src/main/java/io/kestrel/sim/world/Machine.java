@@ -20,6 +20,7 @@ public final class Machine {
     private long clockOffsetNs;
     private long wallOffsetNs;
     private long furthestWallOffsetNs;
+    private long pausedNs;
     private int nextPort = 20_000;
 
     /** What lasts until a host is rebooted: its shared memory, and the origin of its monotonic clock. */
@@ -52,6 +53,20 @@ public final class Machine {
         List.copyOf(programs).forEach(Program::kill);
         regions.clear();
         boot();
+    }
+
+    /** Stops all its processes, until {@link #wake}. */
+    public void pause() {
+        pausedNs = world.nowNs();
+        programs.forEach(Program::pause);
+    }
+
+    /** @param clocksRan false if the pause was hidden from the host, as from a virtual machine's */
+    public void wake(boolean clocksRan) {
+        long hiddenNs = clocksRan ? 0 : world.nowNs() - pausedNs;
+        clockOffsetNs -= hiddenNs;
+        jumpWallClock(-hiddenNs);
+        programs.forEach(Program::resume);
     }
 
     public void jumpWallClock(long byNs) {
