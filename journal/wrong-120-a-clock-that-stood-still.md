@@ -3,7 +3,7 @@
 **Found by** an independent check, from reading, and then shown in the simulated world.
 
 **How it shows.** A host sleeps, or its virtual machine is paused, and its monotonic clock leaves that time out. On waking, a subscriber there, or one that reads from a node or relay there, may get messages that are seconds old before
-it is told that it fell behind, or with no notice if there are no more. Their order and bytes are right. In 96 runs in which the host's processes were stopped and its clock ran on, that never happened.
+it is told that it fell behind, or with no notice if there are no more. Their order and bytes are right. In 94 simulated runs and 8 real pauses in which the host's processes were stopped and its clock ran on, that never happened.
 
 **Cause.** Ages are measured by that clock. Until its next exchange with a source, the host converts the source's times by the offset that held before the pause.
 
