@@ -218,6 +218,53 @@ class AcceptLossTest {
                 .isEqualTo(acknowledged == 0 ? Publisher.State.OPEN : Publisher.State.LOST);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 10})
+    void soIsOneThatHasBeenResumedSince(int acknowledged) {
+        begin(false);
+        Site old = cluster.sites.stream()
+                .filter(site -> site.is(NodeState.Role.LEADER))
+                .findFirst()
+                .orElseThrow();
+        List<Site> others =
+                cluster.sites.stream().filter(site -> !site.equals(old)).toList();
+        others.forEach(Site::kill);
+        writer.send(10, 0);
+        cluster.world.runFor(20 * World.MS);
+        old.kill();
+        writer.program.kill();
+        others.forEach(Site::start);
+        PlainClient.Caller resumed = resume(publishAs(1, acknowledged), 1);
+        assertThat(resumed.lastSequenced()).isEqualTo(100 + acknowledged);
+        others.forEach(Site::wipe);
+
+        acceptLossOn(old.id);
+        cluster.world.runFor(World.SECOND);
+
+        assertThat(publishOne(resumed))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class, no -> assertThat(no.reason()).contains("has lost"));
+    }
+
+    /** What survives is either its first fence and all its messages, or nothing of a client that has no messages. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumedPublisherThatLostOnlyFencesCarriesOn(boolean hasPublished) {
+        begin(false);
+        PlainClient.Caller original = hasPublished ? publishAs(7, 3) : null;
+        cluster.world.runFor(100 * World.MS);
+        Folder copy = settledCopyOf(2);
+        PlainClient.Caller resumed = resume(resume(hasPublished ? original : publishAs(7, 0), 7), 7);
+        cluster.sites.forEach(Site::wipe);
+        site(2).comeBackWith(copy);
+
+        acceptLossOn(0);
+        cluster.world.runFor(World.SECOND);
+
+        assertThat(publishOne(resumed)).isInstanceOf(Outcome.Sequenced.class);
+        assertThat(publishOne(resume(resumed, 7)).seq()).isEqualTo(hasPublished ? 5 : 2);
+    }
+
     @Test
     void clientsThatHeldNothingThatWasLostCarryOn() {
         begin(false);
@@ -445,6 +492,29 @@ class AcceptLossTest {
         writer = cluster.writer(1).publish(100);
         // Until a marker says that they are committed, a lone copy of them could not keep their positions.
         cluster.world.runFor(100 * World.MS);
+    }
+
+    private PlainClient.Caller publishAs(int client, int count) {
+        PlainClient.Caller gateway =
+                cluster.plainClient(cluster.outside.start("gateway"), client).gateway(client);
+        cluster.await("it is open", gateway::hasOpened);
+        for (int i = 0; i < count; i++) {
+            assertThat(publishOne(gateway)).isInstanceOf(Outcome.Sequenced.class);
+        }
+        return gateway;
+    }
+
+    private PlainClient.Caller resume(PlainClient.Caller earlier, int client) {
+        PlainClient.Caller resumed =
+                cluster.plainClient(cluster.outside.start("resumed"), client).resume(earlier);
+        cluster.await("it is open", resumed::hasOpened);
+        return resumed;
+    }
+
+    private Outcome publishOne(PlainClient.Caller gateway) {
+        gateway.publish(new byte[1]);
+        cluster.await("it has its outcome", gateway.outcomes.getLast()::isDone);
+        return gateway.outcomes.getLast().join();
     }
 
     private void loseTwoDisksWhileNodeTwoIsStale(boolean formatsThem) {

@@ -362,6 +362,25 @@ class SoupBinTcpIT {
     }
 
     @Test
+    void aLateLoginByNameIsToldThatAStandbyHadTakenOverBeforeItsConnection() throws IOException {
+        addUser("tardy", "--role=publish", "--client=183");
+        String name;
+        try (SoupClient first = logIn("tardy", "183", 0)) {
+            name = first.session;
+        }
+        logIn("tardy", "183", 0).close();
+        // These logins are rejected, and only pass the time: each takes longer than a round trip.
+        logIn("tardy", name, 0).close();
+        try (Socket late = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {
+            logIn("tardy", name, 0).close();
+            logIn("tardy", name, 0).close();
+            late.getOutputStream().write(loginRequest("tardy", name));
+
+            assertThat(nextPacket(new DataInputStream(late.getInputStream()))).startsWith("+fenced");
+        }
+    }
+
+    @Test
     void aLoginThatWaitedAtAPausedRelayFencesNoLaterPublisher() throws Exception {
         addUser("paused", "--role=publish", "--client=79");
         try (Socket first = new Socket();

@@ -54,6 +54,10 @@ final class Dispatch implements Publisher.Listener {
         return opening.mayFence();
     }
 
+    boolean isNotResumed() {
+        return opening.isNotResumed;
+    }
+
     long lastSequenced() {
         return lastSequenced;
     }
@@ -193,7 +197,7 @@ final class Dispatch implements Publisher.Listener {
     private String whyEnded() {
         return switch (publisher.state()) {
             case FENCED -> Failure.FENCED.reason();
-            case LOST -> Failure.LOST.reason();
+            case LOST -> publisher.whyLost();
             default -> opening.obstacle;
         };
     }

@@ -122,6 +122,9 @@ final class Dispatcher implements Worker {
             if (dispatch.mayFence()) {
                 throw new UnsettledOpeningException(message + " Whoever had the client ID may have been fenced.");
             }
+            if (dispatch.isNotResumed()) {
+                throw new NotResumedException(message);
+            }
             throw claimed == null ? new KestrelException(message) : new TurnedAwayException(message, claimed);
         }
     }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * The plain form of the client, for ordinary threaded code. Its gateways share one connection and one thread.
@@ -230,9 +231,13 @@ public final class Kestrel implements AutoCloseable {
 
     private Running start() {
         Dispatcher started = new Dispatcher(host, cluster, key, options, owners);
-        return new Running(
-                started,
-                WorkerThread.start(started, 0, e -> started.end("the client failed (" + e + "); connect again")));
+        Consumer<Throwable> onFailure = e -> started.end("the client failed (" + e + "); connect again");
+        try {
+            return new Running(started, WorkerThread.start(started, 0, onFailure));
+        } catch (OutOfMemoryError noThread) {
+            onFailure.accept(noThread);
+            throw noThread;
+        }
     }
 
     private void requireOpen() {

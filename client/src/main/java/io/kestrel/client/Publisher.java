@@ -289,16 +289,17 @@ public final class Publisher {
             isReopening = true;
             long lastSeq = Math.max(lastSequenced, highestAtLeader);
             opening.firstSeq = !twin && lastSeq > lastBeforeFence ? BEYOND_ALL : lastSeq + 1;
+            opening.needsOwnRecord = lastSeq > 0;
             connection.attendTo(this);
         }
     }
 
     /**
      * The leader has denied an opening, and named the client's last number. If that is too low, the next message shows the loss. Otherwise
-     * nothing would, as a predecessor's messages have the lost numbers.
+     * nothing would, as a predecessor's messages have the lost numbers. The same may be so if it has been resumed, and its first fence is gone.
      */
     void onOpeningDenied(long lastSeq) {
-        if (isReopening && opening.firstSeq == BEYOND_ALL && !isInStream(lastSeq + 1)) {
+        if (isReopening && (opening.isNotResumed || (opening.firstSeq == BEYOND_ALL && !isInStream(lastSeq + 1)))) {
             end(State.LOST);
         }
     }
@@ -326,6 +327,14 @@ public final class Publisher {
         String loss = ", and earlier ones may be among the acknowledged messages that the cluster has lost";
         return Failure.SKIPS_AHEAD.reason() + (connection.hasSeenLoss() ? loss : "") + "; the client's next number is "
                 + (lastSeq + 1);
+    }
+
+    /** A resumed publisher cannot know which of its client's messages were its own. */
+    String whyLost() {
+        return opening.isNotResumed
+                ? "the cluster has lost its record of this publisher, and with that any messages of it that it had acknowledged;"
+                        + " reconcile them, then open the client ID again and go on from its last number"
+                : Failure.LOST.reason();
     }
 
     /** What to say of an opening that was told that another has the ID. */

@@ -12,6 +12,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.IntUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -42,17 +43,25 @@ final class Agent {
         ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
         server.bind(UnixDomainSocketAddress.of(socket));
         Store store = new S3Store(args[0], args[1], () -> PACER.orElse(IntUnaryOperator.identity()));
-        Thread.ofPlatform().daemon().start(() -> accept(server, store));
+        Thread.ofPlatform()
+                .daemon()
+                .start(() -> accept(server, store, Thread.ofPlatform().daemon().factory()));
         System.out.println(socket);
         System.out.close();
         System.in.transferTo(OutputStream.nullOutputStream());
         System.exit(0);
     }
 
-    private static void accept(ServerSocketChannel server, Store store) {
+    static void accept(ServerSocketChannel server, Store store, ThreadFactory threads) {
         try {
             while (true) {
-                Thread.ofPlatform().daemon().start(new Agent(store, server.accept())::serve);
+                SocketChannel channel = server.accept();
+                try {
+                    threads.newThread(new Agent(store, channel)::serve).start();
+                } catch (OutOfMemoryError noThread) {
+                    // The node sees a call that has failed, and makes it again.
+                    channel.close();
+                }
             }
         } catch (IOException e) {
             System.exit(1);

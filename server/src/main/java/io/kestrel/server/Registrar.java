@@ -263,6 +263,7 @@ final class Registrar {
             return Answer.GAP;
         }
         if (resumes && !isResumed) {
+            value = Open.NOT_RESUMED;
             return Answer.FENCED;
         }
         if (client == null && ledger.isBeingFreed(id)) {

@@ -4,6 +4,7 @@ import io.kestrel.client.Failure;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.NotResumedException;
 import io.kestrel.client.Outcome;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -88,7 +89,7 @@ final class Publishing implements Service {
             return gateway.lastSequenced();
         } catch (KestrelException e) {
             boolean isFenced = String.valueOf(e.getMessage()).contains(Failure.FENCED.reason());
-            if (isFenced && isLate) {
+            if (isFenced && isLate && !(e instanceof NotResumedException)) {
                 throw new KestrelException(
                         "This login came too long after its connection to be ordered against another publisher's; connect again, and log in at once.",
                         e);

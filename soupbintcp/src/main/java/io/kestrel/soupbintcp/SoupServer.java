@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -50,6 +51,7 @@ public final class SoupServer implements AutoCloseable {
     private final LongPredicate isRevoked;
     private final Map<Link, Long> keyIds = new ConcurrentHashMap<>();
     private final String streamName;
+    private final ThreadFactory threads;
     private final ServerSocket listener;
     private final Lobby lobby = new Lobby();
     private final LoginLimit limit = new LoginLimit();
@@ -59,6 +61,16 @@ public final class SoupServer implements AutoCloseable {
 
     /** The cluster lists one relay, which is this process. Sessions read from that if they can, and otherwise from its nodes. */
     public SoupServer(Cluster cluster, long address, Users users, LongPredicate isRevoked) {
+        this(
+                cluster,
+                address,
+                users,
+                isRevoked,
+                Thread.ofPlatform().name("soup-out").daemon().factory());
+    }
+
+    SoupServer(Cluster cluster, long address, Users users, LongPredicate isRevoked, ThreadFactory threads) {
+        this.threads = threads;
         this.isRevoked = isRevoked;
         this.cluster = cluster;
         this.users = users;
@@ -101,11 +113,24 @@ public final class SoupServer implements AutoCloseable {
                 Link link = backlog.accept();
                 links.add(link);
                 lobby.enter(link);
-                Thread.ofPlatform().name("soup-out").daemon().start(() -> serve(link));
+                startServing(link);
             } catch (IOException e) {
                 LOG.debug("Cannot accept a connection: {}", e.getMessage());
                 LockSupport.parkNanos(ACCEPT_RETRY_NS);
             }
+        }
+    }
+
+    /** The host may be short of threads for a moment, which must cost only this connection. */
+    private void startServing(Link link) {
+        try {
+            threads.newThread(() -> serve(link)).start();
+        } catch (OutOfMemoryError e) {
+            LOG.warn("Cannot serve {}: {}", link, e.getMessage());
+            lobby.leave(link);
+            links.remove(link);
+            link.close();
+            LockSupport.parkNanos(ACCEPT_RETRY_NS);
         }
     }
 

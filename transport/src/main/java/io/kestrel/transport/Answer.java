@@ -23,7 +23,7 @@ public enum Answer {
     GAP,
     /** The archive, or the table of revoked keys, has no room. */
     FULL,
-    /** Another publisher has the client ID. The value is the client's last number. */
+    /** Another publisher has the client ID. The value is the client's last number, or {@link Open#NOT_RESUMED}. */
     FENCED,
     /** The leader must look at its archive first: begin again soon. For a message, the value is its client's last number. */
     AGAIN,

@@ -18,6 +18,9 @@ public final class Open {
     /** An option: the request takes nothing over unless the holder's token has the same {@link #resumeCode} as its own. */
     public static final int RESUMES = 1;
 
+    /** The value of an {@link Answer#FENCED} that a resumption gets only because the holder has another resume code, or there is none. */
+    public static final long NOT_RESUMED = -1;
+
     /** An option: a new client ID may take a place in the table's reserve. The key's grant must be {@link Grant#isNarrow}. */
     public static final int USES_RESERVE = 2;
 

@@ -42,10 +42,15 @@ final class HostName {
         return lookup;
     }
 
+    /** If the host has no thread to spare just now, the next call tries again. */
     void refresh() {
         if (isInUse) {
             isInUse = false;
-            var _ = lookUp();
+            try {
+                var _ = lookUp();
+            } catch (OutOfMemoryError noThread) {
+                isInUse = true;
+            }
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
@@ -39,6 +40,24 @@ class HostNamesTest {
     @AfterEach
     void endSlowLookups() {
         dns.values().forEach(answer -> answer.complete(HostNames.NO_IP));
+    }
+
+    @Test
+    void aLookUpThatGetsNoThreadIsMadeAtTheNextRefresh() {
+        AtomicBoolean isAtLimit = new AtomicBoolean(true);
+        HostName name = new HostName("a", _ -> SECOND_IP, task -> {
+            if (isAtLimit.getAndSet(false)) {
+                throw new OutOfMemoryError("unable to create native thread");
+            }
+            task.run();
+        });
+        name.use();
+
+        // JUnit would end the whole run if the error reached it.
+        CompletableFuture.runAsync(name::refresh).join();
+        name.refresh();
+
+        assertThat(name.ip()).isEqualTo(SECOND_IP);
     }
 
     @Test
