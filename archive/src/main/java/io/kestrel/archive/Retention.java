@@ -110,6 +110,11 @@ public final class Retention {
             return false;
         }
 
+        /** The ID of the log's history. */
+        default long history() {
+            return 0;
+        }
+
         /** How much longer a majority keeps the stream than this node's own clock and setting would. */
         default long majorityLagNs() {
             return 0;
@@ -292,7 +297,7 @@ public final class Retention {
         long excusedEnd = custody.heldEnd() < 0 ? segments.expiry().end() : NEVER;
         segments.skipMissingBefore(Math.min(mayGoEnd, custody.peersOldest()), excusedEnd, resets);
         measureRoom(durable, nowNs);
-        outlastedEnd = sightings.review(reader.commit(), nowNs);
+        outlastedEnd = sightings.review(custody.history(), reader.commit(), nowNs);
         provenOldEnd = custody.majorityLagNs() < MAX_MAJORITY_LAG_NS ? outlastedEnd : 0;
         long next = segments.oldest() + geometry.segmentBytes();
         long filesEnd = filesEnd(durable);

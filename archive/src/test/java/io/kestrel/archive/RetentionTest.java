@@ -19,6 +19,7 @@ class RetentionTest {
         private final long sealedEnd;
         private final long heldEnd;
         private long storedEnd;
+        private long history;
 
         Custody(long sealedEnd, long heldEnd, long storedEnd) {
             this.sealedEnd = sealedEnd;
@@ -44,6 +45,11 @@ class RetentionTest {
         @Override
         public long storedEnd() {
             return storedEnd;
+        }
+
+        @Override
+        public long history() {
+            return history;
         }
     }
 
@@ -88,6 +94,21 @@ class RetentionTest {
 
         review(new Retention.Policy(ageOfNextNs - 1, NEVER, false, 1));
         assertThat(archive.segments.oldest()).isEqualTo(2L * SEGMENT);
+    }
+
+    @Test
+    void timeForWhichTheLogWasKnownOutlastsARestartButNotAnAcceptedLoss() {
+        Retention.Policy policy = new Retention.Policy(60 * SECOND, NEVER, false, 1);
+        Retention first = review(policy);
+        first.review(archive.writer.durable(), 61 * SECOND);
+        Retention restarted = review(policy);
+        assertThat(restarted.outlastedEnd()).isPositive();
+
+        custody.history = 1;
+        restarted.review(archive.writer.durable(), SECOND);
+
+        assertThat(restarted.outlastedEnd()).isZero();
+        assertThat(review(policy).outlastedEnd()).isZero();
     }
 
     @Test

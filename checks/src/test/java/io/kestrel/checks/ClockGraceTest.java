@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
+import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
 import io.kestrel.server.tiering.ClockGrace;
 import io.kestrel.server.tiering.RetentionGrace;
+import io.kestrel.sim.world.Folder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -268,6 +270,128 @@ class ClockGraceTest {
 
         cluster.world.runFor(40 * SECOND);
         assertThat(cluster.bucket.objects()).doesNotContainKey(later);
+    }
+
+    @Test
+    void retentionThatIsLengthenedNodeByNodeDoesNotEndTheDoubt() {
+        stepAllClocks(YEAR_NS);
+        cluster.world.runFor(2 * SECOND);
+        Cluster longer = new Cluster(
+                cluster.cluster.id(),
+                cluster.cluster.nodes(),
+                cluster.cluster.relays(),
+                Disaster.settings(true, 3600 * SECOND, Disaster.SEGMENT_BYTES));
+
+        for (Site site : cluster.sites) {
+            site.start(longer, StartMode.NORMAL);
+            cluster.awaitHealthy();
+            cluster.world.runFor(3 * SECOND);
+        }
+
+        assertThat(keepsTheFirstSegmentFor(75)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void timestampsThatAreAheadAtAnUpgradeExcuseNoLaterStep(boolean whileStopped) {
+        putTheTimestampsAhead();
+        restartAllAfter(false, () -> cluster.sites.forEach(site -> site.drive.folder().lose("time")));
+        cluster.world.runFor(2 * SECOND);
+
+        stepAhead(whileStopped);
+
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoTheyOnNewFoldersThatAreRestartedSoon(boolean whileStopped) {
+        putTheTimestampsAhead();
+        cluster.sites.forEach(this::replaceDisk);
+        if (!whileStopped) {
+            restartAllAfter(false, () -> {});
+        }
+
+        stepAhead(whileStopped);
+        cluster.world.runFor(2 * SECOND);
+
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+    }
+
+    @Test
+    void nodeOnANewFolderMakesNoMajorityWithOneThatBelievesAWrongClock() {
+        stepAllClocks(YEAR_NS);
+        cluster.sites.getFirst().drive.folder().touch(ClockGrace.CONFIRMATION);
+        cluster.world.runFor(2 * SECOND);
+
+        replaceDisk(cluster.sites.getLast());
+
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void startsWithClocksAheadDoNotPassLostObjectsOffAsExpired(int starts) {
+        cluster.bucket.objects().keySet().removeIf(name -> Index.segmentOf(name) == 0);
+        for (int i = 0; i < starts; i++) {
+            restartAllAfter(true, () -> stepAllClocks(YEAR_NS));
+            cluster.writer(2 + i).publish(100);
+        }
+        cluster.world.runFor(12 * SECOND);
+
+        Disaster.Reader reader = cluster.reader(From.START);
+
+        cluster.await("it reads or fails", () -> reader.error != null || !reader.delivered.isEmpty());
+        assertThat(reader.delivered).isEmpty();
+    }
+
+    /** The store's last stamp is from before the expiry, and so does not explain it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatExpiredInAQuietSpellIsNotMissedAfterARestore(boolean hasBackup) {
+        cluster.world.runFor(40 * SECOND);
+        cluster.writer(2).publish(3000);
+        cluster.world.runFor(SECOND);
+        Folder backup = cluster.sites.getFirst().backUp();
+        assertThat(keepsTheFirstSegmentFor(45)).isFalse();
+        cluster.sites.forEach(Site::wipe);
+        cluster.bucket.objects().keySet().removeIf(name -> name.endsWith("start"));
+        if (hasBackup) {
+            cluster.sites.getFirst().comeBackWith(backup);
+        }
+
+        StartMode accept = hasBackup ? StartMode.ACCEPT_LOSS : StartMode.acceptLossIn(0);
+        cluster.sites.forEach(site -> site.start(cluster.cluster, site.id == 0 ? accept : StartMode.NORMAL));
+        cluster.awaitHealthy();
+        cluster.world.runFor(2 * SECOND);
+        Disaster.Reader reader = cluster.reader(From.START);
+
+        cluster.await("it reads or fails", () -> reader.error != null || !reader.delivered.isEmpty());
+        assertThat(reader.error).isNull();
+    }
+
+    private void putTheTimestampsAhead() {
+        stepAllClocks(YEAR_NS);
+        cluster.world.runFor(2 * SECOND);
+        cluster.writer(3).publish(1);
+        stepAllClocks(-YEAR_NS);
+        cluster.world.runFor(2 * SECOND);
+    }
+
+    private void stepAhead(boolean whileStopped) {
+        if (whileStopped) {
+            restartAllAfter(true, () -> stepAllClocks(YEAR_NS));
+        } else {
+            stepAllClocks(YEAR_NS);
+        }
+    }
+
+    private void replaceDisk(Site site) {
+        site.wipe();
+        site.drive.folder().touch(RetentionGrace.CONFIRMATION);
+        site.start();
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
     }
 
     private void restartAllAfter(boolean reboots, Runnable meanwhile) {

@@ -22,6 +22,7 @@ import java.util.List;
  * @param imprint that of the segment asked about, or else its newest; null if it has none
  * @param storeClaimNs the time of the latest claim that it has seen in the store, or 0
  * @param latelyRead segments whose objects it has just read in full, or known to have just been read
+ * @param retentionNs its setting; 0 if it has no imprint, or is of an earlier build
  */
 public record Account(
         int node,
@@ -44,7 +45,8 @@ public record Account(
         long asked,
         Imprint imprint,
         long storeClaimNs,
-        Span latelyRead) {
+        Span latelyRead,
+        long retentionNs) {
     /** From one position up to another. */
     public record Span(long from, long end) {
         public static final Span NONE = new Span(0, 0);

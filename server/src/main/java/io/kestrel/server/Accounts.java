@@ -124,7 +124,8 @@ public final class Accounts {
                 account.asked(),
                 wire.restBytes() >= Imprint.BYTES ? Imprint.read(wire.in(), wire.restOffset()) : null,
                 wordAfterImprint(0),
-                new Account.Span(wordAfterImprint(1), wordAfterImprint(2))));
+                new Account.Span(wordAfterImprint(1), wordAfterImprint(2)),
+                wordAfterImprint(3)));
     }
 
     /** Earlier builds neither write these nor look for them, and one that is absent is 0. */

@@ -184,6 +184,11 @@ final class Keeping implements Retention.Custody {
     }
 
     @Override
+    public long history() {
+        return storage.history().id();
+    }
+
+    @Override
     public long majorityLagNs() {
         return peers.keepsFromNs() + node.settings().retentionNs() - peers.majorityTimeNs();
     }

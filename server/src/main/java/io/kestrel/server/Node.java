@@ -296,7 +296,12 @@ public final class Node implements AutoCloseable {
         retention.review(writer.durable(), node.nowNs());
         Bookmark sizeLimits =
                 storage.segments.bookmark("size-limits", node.cluster().size(), host.memory());
+        boolean hadLog = vitals.lastStampNs() > 0;
+        long historyAtStart = storage.history().id();
         Runnable reviewRecords = () -> {
+            if (hadLog && storage.history().id() != historyAtStart) {
+                archives.onLossAccepted();
+            }
             if (storage.guard != null) {
                 storage.guard.record();
             }

@@ -253,12 +253,11 @@ final class Notary implements Worker {
         }
         if (imprint != null) {
             imprint.write(wire.out(), wire.extend(Imprint.BYTES));
-        }
-        if (imprint != null && tier != null) {
-            Account.Span read = parts.scrub.latelyRead();
-            wire.out().putLong(wire.extend(Long.BYTES), parts.storage.guard.latestClaimNs());
+            Account.Span read = tier == null ? Account.Span.NONE : parts.scrub.latelyRead();
+            wire.out().putLong(wire.extend(Long.BYTES), tier == null ? 0 : parts.storage.guard.latestClaimNs());
             wire.out().putLong(wire.extend(Long.BYTES), read.from());
             wire.out().putLong(wire.extend(Long.BYTES), read.end());
+            wire.out().putLong(wire.extend(Long.BYTES), node.settings().retentionNs());
         }
         wire.send(socket, to, seal);
     }

@@ -98,7 +98,8 @@ class AgreementTest {
                 sealer.frontier(),
                 theirs,
                 0,
-                Account.Span.NONE));
+                Account.Span.NONE,
+ 0));
     }
 
     private static Imprint imprint(long index) {

@@ -40,6 +40,9 @@ public final class ClockGrace {
     private static final int SLOW = 6;
     private static final int WORDS = 7;
 
+    /** In place of the time waited: the record is of a node that {@link #isBlank}. */
+    private static final long BLANK = -1;
+
     private final Context node;
     private final PeerArchives peers;
     private final Disk disk;
@@ -68,7 +71,7 @@ public final class ClockGrace {
     /** Believed before the clock went back, and no later than anything that has been dated since. */
     private long floorNs;
 
-    /** The folder said nothing of the time, so the peers' doubts stand in until the first record. */
+    /** The folder said nothing of the time, so the peers' doubts stand in until the node has run with a log for a while. */
     private boolean isBlank;
 
     private long nextLookNs;
@@ -94,14 +97,20 @@ public final class ClockGrace {
         this.record = segments.bookmark("time", WORDS, node.host().memory());
         long nowNs = node.nowNs();
         long believedNs = record.get(BELIEVED);
-        if (believedNs == 0) {
+        boolean hasRecord = believedNs != 0;
+        boolean wasBlank = record.get(WAITED) == BLANK;
+        if (!hasRecord) {
             // An earlier release recorded only a step, and the time that it believed then.
             Bookmark earlier = segments.bookmark("clock", 2, node.host().memory());
             believedNs = earlier.get(0) > 0 ? earlier.get(1) : lastStampNs.getAsLong();
         } else if (bootId != 0 && bootId == record.get(BOOT)) {
             believedNs += Math.max(0, nowNs - record.get(MONOTONIC));
         }
-        this.isBlank = believedNs <= 0 && !isFounding;
+        if (wasBlank && lastStampNs.getAsLong() > 0) {
+            // The node may have heard from no peer, and its log may since have come from the cold tier.
+            believedNs = Math.min(believedNs, lastStampNs.getAsLong());
+        }
+        this.isBlank = (wasBlank || believedNs <= 0) && !isFounding;
         this.doubtNs = record.get(DOUBT);
         this.awaitedNs = record.get(AWAITED);
         this.awaitedSinceNs = nowNs - record.get(WAITED);
@@ -111,6 +120,11 @@ public final class ClockGrace {
         this.nextLookNs = nowNs;
         this.nextRecordNs = nowNs + recordIntervalNs;
         review();
+        if ((!hasRecord || wasBlank) && !isFounding) {
+            // Timestamps stay ahead once clocks have been. So the last one excuses no later step, and no later start goes by it.
+            floorNs = 0;
+            save(node.nowNs());
+        }
     }
 
     public void review() {
@@ -162,7 +176,7 @@ public final class ClockGrace {
         doubtNs = Math.max(0, doubtNs - byNs);
     }
 
-    /** The first record is due only once the node has a log, and so has heard from a peer that knows the time. */
+    /** This goes on until the node has had a log for a while, and so has heard from the peers that know the time. */
     private void takePeersDoubt(long nowNs) {
         long peersNs = peers.timeForNewcomerNs();
         if (peersNs > 0 && believedNs(nowNs) - peersNs > 2 * TOLERANCE_NS) {
@@ -181,6 +195,7 @@ public final class ClockGrace {
                         CONFIRMATION,
                         TimeUnit.NANOSECONDS.toSeconds(slowNs));
             }
+            nextRecordNs = isBlank ? nowNs : nextRecordNs;
             isBlank = false;
             awaitedNs = doubtNs > slowNs ? 0 : awaitedNs;
             doubtNs = Math.min(doubtNs, slowNs);
@@ -189,7 +204,7 @@ public final class ClockGrace {
             believe(awaitedNs);
         }
         // A peer tells of a time up to the tolerance beyond what it believes. Nodes would otherwise talk each other up.
-        long vouchedNs = doubtNs == 0 ? 0 : peers.majorityTimeNs() - believedNs(nowNs);
+        long vouchedNs = doubtNs == 0 ? 0 : peers.vouchedTimeNs() - believedNs(nowNs);
         if (vouchedNs > Math.min(2 * TOLERANCE_NS, doubtNs - TOLERANCE_NS)) {
             believe(doubtNs - vouchedNs < TOLERANCE_NS ? doubtNs : vouchedNs - TOLERANCE_NS);
         }
@@ -217,7 +232,8 @@ public final class ClockGrace {
 
     private void save(long nowNs) {
         nextRecordNs = nowNs + recordIntervalNs;
-        record.save(believedNs(nowNs), nowNs, bootId, doubtNs, awaitedNs, nowNs - awaitedSinceNs, slowNs);
+        long waitedNs = isBlank ? BLANK : nowNs - awaitedSinceNs;
+        record.save(believedNs(nowNs), nowNs, bootId, doubtNs, awaitedNs, waitedNs, slowNs);
     }
 
     private boolean takeConfirmation() {

@@ -233,7 +233,7 @@ public final class ColdTierJanitor {
         }
         // To pass what the store still has takes the same proof as to delete it.
         long timeNs = segment < first
-                ? parts.peers().majorityTimeByKnownRetentionsNs()
+                ? parts.peers().timeForRecordOfExpiryNs()
                 : parts.peers().majorityTimeNs();
         if (dates.beganBefore(next, timeNs - node.settings().retentionNs())) {
             agedEnd = next;

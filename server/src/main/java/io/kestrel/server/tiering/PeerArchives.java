@@ -32,6 +32,7 @@ public final class PeerArchives {
     private volatile long latestClockOffsetNs = Long.MAX_VALUE;
     private volatile long inheritedDoubtNs;
     private volatile long lastStampNs;
+    private volatile boolean hasSeenLoss;
 
     public PeerArchives(Context node) {
         this.node = node;
@@ -101,22 +102,38 @@ public final class PeerArchives {
         lastStampNs = newLastStampNs;
     }
 
+    /** The log has gone on in a new history since this node started with it, so the latest record of expiry may be lost. */
+    public void onLossAccepted() {
+        hasSeenLoss = true;
+    }
+
     /**
-     * What a node on a new folder may believe, or 0: the latest time of any peer on an older folder, or else the earliest of all.
-     * A peer that knows of no earlier retention may be new too, and so still go by its wall clock.
+     * What a node on a new folder may believe, or 0: a time that a majority has reached without it, or else that of all who answer.
+     * Were it to follow fewer, it would make a majority with peers that believe a wrong clock.
      */
     synchronized long timeForNewcomerNs() {
-        long latestNs = 0;
-        long earliestNs = Long.MAX_VALUE;
+        int answering = 0;
         for (int id = 0; id < accounts.length; id++) {
             Account peer = live(id);
             if (peer != null) {
-                long timeNs = peer.keepsFromNs() + node.settings().retentionNs() + node.nowNs() - heardNs[id];
-                latestNs = known(peer.graceNs()) == peer.graceNs() ? Math.max(latestNs, timeNs) : latestNs;
-                earliestNs = Math.min(earliestNs, timeNs);
+                long retentionNs = peer.retentionNs() > 0 ? peer.retentionNs() : node.settings().retentionNs();
+                times[answering++] = peer.keepsFromNs() + retentionNs + node.nowNs() - heardNs[id];
             }
         }
-        return latestNs > 0 || earliestNs == Long.MAX_VALUE ? latestNs : earliestNs;
+        Arrays.sort(times, 0, answering);
+        return answering == 0 ? 0 : times[Math.max(0, answering - 1 - accounts.length / 2)];
+    }
+
+    /**
+     * A time that a majority believes, or 0. Unlike {@link #majorityTimeNs}, it is no later for this node's having a longer
+     * retention than its peers.
+     */
+    long vouchedTimeNs() {
+        return Math.max(
+                0,
+                median(
+                        believedTimeNs() - graceNs(),
+                        peer -> peer.retentionNs() == 0 ? 0 : peer.keepsFromNs() + peer.retentionNs() - peer.graceNs()));
     }
 
     /** How much longer than that this node keeps the stream for now: see {@link RetentionGrace}. */
@@ -150,8 +167,20 @@ public final class PeerArchives {
      * setting, and the time for which the hosts were off counts, up to the log's last stamp: a backup has not seen it pass.
      */
     long majorityTimeByKnownRetentionsNs() {
-        long timeNs = medianTimeNs(keepsFromNs() - knownGraceNs(), peer -> peer.keepsFromNs() - known(peer.graceNs()));
+        long timeNs = seenTimeByKnownRetentionsNs();
         return timeNs == 0 ? 0 : timeNs + Math.clamp(lastStampNs - timeNs, 0, inheritedDoubtNs);
+    }
+
+    /**
+     * The time by which a gap at the store's start is put on record as expired. Wrong clocks write the last stamp too, so time that
+     * nobody saw pass counts only where the record may have been lost. Otherwise some node has recorded whatever has expired.
+     */
+    long timeForRecordOfExpiryNs() {
+        return hasSeenLoss ? majorityTimeByKnownRetentionsNs() : seenTimeByKnownRetentionsNs();
+    }
+
+    private long seenTimeByKnownRetentionsNs() {
+        return medianTimeNs(keepsFromNs() - knownGraceNs(), peer -> peer.keepsFromNs() - known(peer.graceNs()));
     }
 
     long knownGraceNs() {
@@ -168,14 +197,19 @@ public final class PeerArchives {
         return node.host().wallClock().nanoTime() - majorityTimeNs() <= silenceNs();
     }
 
-    private synchronized long medianTimeNs(long ownKeepsFromNs, ToLongFunction<Account> keepsFromNs) {
+    private long medianTimeNs(long ownKeepsFromNs, ToLongFunction<Account> keepsFromNs) {
+        return Math.max(0, median(ownKeepsFromNs, keepsFromNs) + node.settings().retentionNs());
+    }
+
+    /** A silent peer counts as the least. */
+    private synchronized long median(long own, ToLongFunction<Account> field) {
         for (int id = 0; id < times.length; id++) {
             Account peer = live(id);
-            times[id] = peer == null ? Long.MIN_VALUE : keepsFromNs.applyAsLong(peer);
+            times[id] = peer == null ? Long.MIN_VALUE : field.applyAsLong(peer);
         }
-        times[node.id()] = ownKeepsFromNs;
+        times[node.id()] = own;
         Arrays.sort(times);
-        return Math.max(0, times[times.length / 2] + node.settings().retentionNs());
+        return times[times.length / 2];
     }
 
     public boolean allAnswer() {

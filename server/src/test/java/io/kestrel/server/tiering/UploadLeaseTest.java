@@ -71,7 +71,8 @@ class UploadLeaseTest {
                     0,
                     null,
                     0,
-                    Account.Span.NONE);
+                    Account.Span.NONE,
+ 0);
         }
     }
 
