@@ -141,6 +141,52 @@ class RestoreTest extends LossScenario {
                 .contains("was lost");
     }
 
+    @Test
+    void currentFolderIsNotOverwrittenWithWhatBackupsHaveUploadedSince() {
+        begin(1, true);
+        List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();
+        long lastSegment = site(0).state().durable() / SEGMENT_BYTES * SEGMENT_BYTES;
+        writer.publish(1).program.kill();
+        cluster.world.runFor(SECOND);
+        assertThat(site(0).state().durable()).isLessThan(lastSegment + SEGMENT_BYTES);
+        Folder current = site(0).backUp();
+        cluster.sites.forEach(site -> site.comeBackWith(backups.get(site.id)));
+        cluster.sites.forEach(Site::start);
+        Disaster.Writer meanwhile = cluster.writer(3).publish(200);
+        cluster.world.runFor(5 * SECOND);
+        meanwhile.program.kill();
+        cluster.sites.forEach(Site::wipe);
+        site(0).comeBackWith(current);
+        site(1).start();
+        site(2).start();
+
+        flag(0);
+
+        cluster.await("it refuses", () -> !site(0).runs());
+        assertThat(site(0).lastWords).contains("hold different streams");
+        cluster.bucket.objects().keySet().removeIf(name -> Index.segmentOf(name) >= lastSegment);
+        flag(0);
+        requireKept(writer.acknowledged);
+    }
+
+    @Test
+    void holeBetweenABackupAndAnOlderCopyOfTheStoreIsNamed() {
+        begin(1, true);
+        writer.publish(3000).program.kill();
+        cluster.world.runFor(5 * SECOND);
+        Folder backup = site(0).backUp();
+        cluster.sites.forEach(Site::wipe);
+        cluster.bucket.objects().keySet().removeIf(name -> Index.segmentOf(name) >= 2 * SEGMENT_BYTES);
+        site(0).comeBackWith(backup);
+        site(1).start();
+        site(2).start();
+
+        site(0).start(cluster.cluster, StartMode.ACCEPT_LOSS.fromBackup());
+
+        cluster.awaitHealthy();
+        assertThat(cluster.trace).anyMatch(line -> line.contains("cold tier lacks " + Index.name(2 * SEGMENT_BYTES)));
+    }
+
     private List<Folder> startBackupsPlainlyAndThenAsBackups() {
         begin(1, false);
         List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();

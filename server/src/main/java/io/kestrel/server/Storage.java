@@ -416,7 +416,8 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                             + " node's cluster file, as it cannot change, and use new data folders in place of any that were made with another.");
         }
         ColdImport cold = new ColdImport(store, segments, node.host().memory(), ledger.commit());
-        if (cold.hasParted()) {
+        StreamReader own = new StreamReader(terms, segments, node.geometry(), ReadGate.OPEN, ledger::commit);
+        if (cold.hasParted(own)) {
             throw new KestrelException(
                     "This disk and the cold tier hold different streams; keep the folder aside and accept"
                             + " the loss on an empty one, or move the cold tier's objects aside to keep this disk's stream.");
@@ -431,8 +432,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                     + " every object with that ID in its name.");
         }
         Packer packer = new Packer(store, node.geometry(), node.host().memory(), node.id(), () -> {});
-        if (cold.uploadWhatOnlyTheDiskHas(
-                packer, new StreamReader(terms, segments, node.geometry(), ReadGate.OPEN, ledger::commit))) {
+        if (cold.uploadWhatOnlyTheDiskHas(packer, own)) {
             cold = new ColdImport(store, segments, node.host().memory(), ledger.commit());
         }
         knownEnd = Math.max(knownEnd, cold.furthestEnd());
@@ -451,12 +451,6 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                 stored = new LogEnd(cold.lastEpoch(), cold.end());
                 return;
             }
-            long hole = cold.recentHole();
-            if (hole >= 0) {
-                LOG.error(
-                        "The cold tier lacks {}, and replays will fail there until it is put back; run `kestrel verify`",
-                        Index.name(hole));
-            }
             LOG.warn(
                     "The cold tier reaches position {}, and this disk is committed only to {}; copying",
                     cold.end(),
@@ -471,7 +465,14 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             cut = recovery.findCut(history.id());
             recovery.finish(cut);
         }
-        holes = state.disk() == DiskState.RESTORED ? cold.holesBeforeTheLog() : holes;
+        Set<Long> lacking = cold.holesBeforeTheLog();
+        lacking.stream()
+                .filter(segment -> segment >= segments.expiry().end())
+                .min(Long::compare)
+                .ifPresent(segment -> LOG.error(
+                        "The cold tier lacks {}, and replays will fail there until it is put back; run `kestrel verify`",
+                        Index.name(segment)));
+        holes = state.disk() == DiskState.RESTORED ? lacking : holes;
         ledger.onCommit(Math.min(cold.end(), chain.position()));
     }
 }

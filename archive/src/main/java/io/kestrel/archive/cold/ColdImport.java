@@ -5,6 +5,7 @@ import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.log.Batch;
+import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import java.io.IOException;
@@ -81,12 +82,7 @@ public final class ColdImport {
         return start == committed ? -1 : onlyOnDisk;
     }
 
-    /** A segment not long before {@link #end} that neither the store nor the disk has; or -1. Only a full check finds older ones. */
-    public long recentHole() {
-        return firstMissing(Math.max(Math.max(committed, cold.first()), end - bytes(SEGMENTS_SEARCHED_FOR_HOLES)), end);
-    }
-
-    /** The segments not long before the disk's oldest that the store lacks. */
+    /** The segments not long before the disk's oldest that the store lacks. Only a full check finds older holes. */
     public Set<Long> holesBeforeTheLog() {
         long from = Math.max(cold.first(), segments.oldest() - bytes(SEGMENTS_SEARCHED_FOR_HOLES));
         return LongStream.iterate(from, segment -> segment < segments.oldest(), segment -> segment + bytes(1))
@@ -95,12 +91,33 @@ public final class ColdImport {
                 .collect(Collectors.toSet());
     }
 
-    /** Whether the disk's last committed segment is in the store with other bytes. */
-    public boolean hasParted() {
+    /** Whether the store has other bytes in the disk's last whole segment, or up to its last committed message. */
+    public boolean hasParted(StreamReader disk) {
         long last = committed - bytes(1);
-        Index theirs = last < 0 ? null : cold.index(last);
-        Imprint ours = segments.catalog(memory).read(last);
-        return theirs != null && ours != null && !ours.equals(theirs.imprint());
+        Index index = last < 0 ? null : cold.index(last);
+        Imprint seal = segments.catalog(memory).read(last);
+        boolean differs = index != null && seal != null && !seal.equals(index.imprint());
+        UnsafeBuffer ours = memory.allocate(geometry.strideBytes());
+        UnsafeBuffer theirs = memory.allocate(geometry.strideBytes());
+        for (long at = committed; !differs && at < Math.min(disk.commit(), end); at += ours.capacity()) {
+            int bytes = endOfMessages(ours, Math.min(disk.read(at, ours), disk.commit() - at));
+            differs = bytes > 0
+                    && cold.read(at, theirs)
+                    && !new UnsafeBuffer(ours, 0, bytes).equals(new UnsafeBuffer(theirs, 0, bytes));
+        }
+        return differs;
+    }
+
+    /** Old copies commit markers of their own before the store shows them up, and those may go. */
+    private static int endOfMessages(UnsafeBuffer stride, long bytes) {
+        Batch batch = new Batch();
+        int end = 0;
+        for (int offset = 0; offset < bytes; offset += batch.length()) {
+            for (batch.wrap(stride, offset); batch.nextFrame(); ) {
+                end = batch.type() == Frame.MESSAGE ? offset + batch.length() : end;
+            }
+        }
+        return end;
     }
 
     /**
