@@ -13,7 +13,8 @@ The third [miscounted the room, and stopped at the next file of seals](hang-91-n
 **Fix, for copy-on-write and quotas.** A write or a creation that fails with `ENOSPC` or `EDQUOT` is `Disk.NoRoom`, and no failure of the disk. The writer takes the refused step again every 50 ms, be it a write of the log, a vote or
 a fresh start of the log. Expiry and repair wait too. Each such step had to be safe to repeat: `Slots` and `TailCopy` moved on to their other slot even after a failure, so that the next write covered the only good one.
 
-**What still stops a node.** A sync that fails, for whatever reason, as it may have dropped the writes; so does a rename. A start that must save its ballot exits on a disk that takes no write, and harms nothing.
+**What still stops a node.** A sync that fails, for whatever reason, as it may have dropped the writes, and a second one would not say so. So does a rename that sets the log aside, and a start that must record something new, such as damage,
+on a disk that takes no write. None of them harms anything, and each has a test in `CopyOnWriteTest` that is expected to fail. [Other renames and starts wait](crash-92-a-rename-or-a-start-without-room.md). Publishers [are not told of the lack of room](hang-94-a-disk-that-takes-no-write.md).
 
 **Tests.** `CopyOnWriteTest`, `InodesTest`, `FolderDiskTest`. On real btrfs, filled and freed at random under load, no node stopped and nothing was lost. Quotas were tried only in the simulator.
 

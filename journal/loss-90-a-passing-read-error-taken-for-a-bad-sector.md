@@ -14,7 +14,7 @@
 **Fix.** A block is bad only if it also fails 16 reads between which a written block of `start` or `ballot` is read without fail. Otherwise the error is thrown: a start fails before it has marked anything, and the seals' thread tries again later.
 Every read at a start that acts on an absence goes by this one rule.
 
-**Limit.** An error that keeps to some blocks for that long is a bad sector to all appearances, and is treated as one.
+**Limit.** An error that keeps to some blocks for that long is a bad sector to all appearances, and is treated as one. That is [hang-93](hang-93-one-garbled-read-at-a-start.md), with reads that come back garbled.
 
 **Test.** `PassingReadErrorTest`.
 

@@ -252,7 +252,7 @@ public final class Catalog {
         return (long) fileBytes / Imprint.BYTES * segmentBytes;
     }
 
-    private int offset(long segment) {
+    int offset(long segment) {
         return (int) (segment % span() / segmentBytes) * Imprint.BYTES;
     }
 

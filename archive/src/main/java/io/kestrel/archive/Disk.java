@@ -13,7 +13,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public interface Disk {
     /**
-     * A write or a creation was refused for lack of space, and may be made again. Reserved space is no guard against this on a
+     * A write, a creation or a rename was refused for lack of space, and may be made again. Reserved space is no guard against this on a
      * copy-on-write file system, and {@link #freeBytes} knows nothing of a quota. A sync never fails so: whatever its reason,
      * it may have dropped the writes.
      */

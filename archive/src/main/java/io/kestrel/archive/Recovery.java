@@ -7,6 +7,7 @@ import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.MarkerMac;
 import io.kestrel.log.Memory;
+import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
 import java.util.HashSet;
 import java.util.Set;
@@ -81,15 +82,10 @@ public final class Recovery {
     }
 
     private void findEnd(TermBuffers terms, Chain chain, Listener listener) {
-        int forgedBefore;
-        do {
-            // A segment can be judged only once it has been loaded, so the log is then read again without it.
-            forgedBefore = forged.size();
-            long newest = newestIntact(Long.MAX_VALUE);
-            while (!attempt(newest, terms, chain, listener)) {
-                newest = newestIntact(chain.position() - 1);
-            }
-        } while (forged.size() > forgedBefore);
+        long newest = newestIntact(Long.MAX_VALUE);
+        while (!attempt(newest, terms, chain, listener)) {
+            newest = newestIntact(chain.position() - 1);
+        }
         end = chain.position();
     }
 
@@ -202,57 +198,97 @@ public final class Recovery {
      * older copy, from a tail that was truncated, so what is left of the log must choose again.
      */
     private boolean attempt(long newest, TermBuffers terms, Chain chain, Listener listener) {
-        long commit = newest < 0 ? -1 : checkpoint(newest).commit();
+        Checkpoint latest = newest < 0 ? null : checkpoint(newest);
+        if (newest >= 0 && latest == null) {
+            return attempt(newestIntact(newest), terms, chain, listener);
+        }
+        long commit = latest == null ? -1 : latest.commit();
         // Without its record, the oldest file is not known to be committed.
         boolean usable = newest >= 0 && (segments.startWasRecorded() || commit >= segments.oldest());
         long first = usable ? newestIntact(Math.max(commit, segments.oldest())) : -1;
         long segment = Math.max(first, 0);
         terms.restartAt(segment);
         chain.startAt(segment);
+        Chain scout = new Chain(geometry);
+        scout.startAt(segment);
         lastEpoch = 0;
         markersHaveMacs = false;
         listener.onStart(segment);
-        while (first >= 0 && load(segment, terms, chain, listener)) {
+        while (first >= 0 && load(segment, terms, scout, chain, listener)) {
             segment += geometry.segmentBytes();
         }
         return first <= 0 || chain.position() > newest;
     }
 
-    /** Returns whether the log goes on past this segment. */
-    private boolean load(long segment, TermBuffers terms, Chain chain, Listener listener) {
+    /**
+     * Returns whether the log goes on past this segment. The scout reads it into memory first, so that neither the chain nor the
+     * listener learns anything from a segment that its seal then rejects.
+     */
+    private boolean load(long segment, TermBuffers terms, Chain scout, Chain chain, Listener listener) {
         try (Disk.File file = segments.disk().open(Segments.name(segment))) {
             if (file == null || forged.contains(segment)) {
                 return false;
             }
             Imprint seal = catalog.read(segment);
-            hasher.reset();
             // A killed process may have left writes that can be read but would not survive a power loss.
             file.sync();
-            for (long start = segment; start < segment + geometry.segmentBytes(); start = chain.position()) {
-                int bytes = read(file, start - segment, (int)
-                        Math.min(strides.capacity(), segment + geometry.segmentBytes() - start));
-                int offset = 0;
-                while (chain.extend(strides, offset, bytes - offset) == Chain.Link.JOINED) {
-                    lastEpoch = chain.batch().epoch();
-                    lastCrc = chain.batch().crc();
-                    listener.onBatch(chain.batch());
-                    noteMarkers(chain.batch().wrap(strides, offset));
-                    offset = (int) (chain.position() - start);
-                }
-                terms.reserve(chain.position());
-                terms.ring().put(start, strides, 0, offset);
-                if (offset == 0 || offset < bytes || offset % geometry.strideBytes() != 0) {
-                    return false;
-                }
-                hasher.add(strides, seal == null ? 0 : offset);
-            }
-            if (seal != null && !seal.digest().equals(hasher.finish())) {
-                LOG.warn("The segment at position {} is not the one that was sealed, so the log ends there", segment);
+            if (fetch(file, segment, terms, scout) && seal != null && !matches(seal, terms.ring())) {
+                LOG.warn(
+                        "The segment at position {} is not the one that was sealed, so the log ends there. If no node has another"
+                                + " copy, the seal at byte {} of {} may be what is wrong; the runbook says what to do",
+                        segment,
+                        catalog.offset(segment),
+                        catalog.name(segment));
                 segments.countForged();
                 forged.add(segment);
+                return false;
             }
-            return true;
         }
+        Ring ring = terms.ring();
+        while (chain.extend(ring.buffer(), ring.offset(chain.position()), scout.position() - chain.position())
+                == Chain.Link.JOINED) {
+            lastEpoch = chain.batch().epoch();
+            lastCrc = chain.batch().crc();
+            listener.onBatch(chain.batch());
+            noteMarkers(
+                    chain.batch().wrap(ring.buffer(), ring.offset(chain.batch().position())));
+        }
+        return chain.position() == segment + geometry.segmentBytes();
+    }
+
+    /** Returns whether the segment is whole. A read may be garbled on its way, so a break counts only if a second read has it too. */
+    private boolean fetch(Disk.File file, long segment, TermBuffers terms, Chain scout) {
+        long segmentEnd = segment + geometry.segmentBytes();
+        while (scout.position() < segmentEnd) {
+            long start = geometry.strideStart(scout.position());
+            int wanted = (int) Math.min(strides.capacity(), segmentEnd - start);
+            long reached = take(read(file, start - segment, wanted), terms, scout);
+            if (reached < start + wanted
+                    && take(readWhatCanBe(file, geometry.strideStart(reached) - segment), terms, scout) == reached) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** That many bytes have been read, from the start of the scout's stride. Copies those that join it, and returns where they end. */
+    private long take(int bytes, TermBuffers terms, Chain scout) {
+        long from = scout.position();
+        int first = (int) (from - geometry.strideStart(from));
+        int offset = first;
+        while (scout.extend(strides, offset, bytes - offset) == Chain.Link.JOINED) {
+            offset += scout.batch().length();
+        }
+        terms.reserve(scout.position());
+        terms.ring().put(from, strides, first, offset - first);
+        return scout.position();
+    }
+
+    private boolean matches(Imprint seal, Ring ring) {
+        int bytes = geometry.segmentBytes();
+        hasher.reset();
+        hasher.add(new UnsafeBuffer(ring.buffer(), ring.offset(seal.segment()), bytes), bytes);
+        return seal.digest().equals(hasher.finish());
     }
 
     private void noteMarkers(Batch batch) {
@@ -384,12 +420,12 @@ public final class Recovery {
         Chain chain = new Chain(geometry);
         chain.startAt(segment);
         try (Disk.File file = segments.disk().open(Segments.name(segment))) {
-            int bytes = file == null ? 0 : read(file, 0, geometry.strideBytes());
-            if (chain.extend(strides, 0, bytes) != Chain.Link.JOINED) {
-                return null;
+            // The second read is for one that was garbled on its way.
+            for (int reads = 0; file != null && reads < 2 && chain.position() == segment; reads++) {
+                chain.extend(strides, 0, read(file, 0, geometry.strideBytes()));
             }
         }
-        Checkpoint checkpoint = Checkpoint.of(chain.batch());
+        Checkpoint checkpoint = chain.position() == segment ? null : Checkpoint.of(chain.batch());
         if (checkpoint == null) {
             return null;
         }

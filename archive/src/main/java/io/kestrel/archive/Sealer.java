@@ -191,7 +191,7 @@ public final class Sealer {
                 !own.digest().equals(agreed.digest()) && segments.strideHashes().has(own.segment());
         record(agreed);
         if (isForged) {
-            segments.condemn(own.segment(), resets);
+            segments.condemnInMemoryToo(own.segment(), resets);
         }
     }
 

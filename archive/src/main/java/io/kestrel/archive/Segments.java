@@ -40,6 +40,9 @@ public final class Segments implements Shelf {
     private final CommitRecord commitRecord;
     private final SetAside aside;
     private final Bookmark givenUp;
+    /** Only for the names of its files. */
+    private final Catalog seals;
+
     private final NavigableSet<Long> files = new TreeSet<>();
     private final StrideSet damaged;
     private final StrideHashes strideHashes;
@@ -75,6 +78,7 @@ public final class Segments implements Shelf {
         this.commitRecord = new CommitRecord(disk, memory);
         this.aside = new SetAside(disk, geometry);
         this.givenUp = bookmark(GIVEN_UP, 1, memory);
+        this.seals = catalog(memory);
         List<String> names = disk.list();
         for (String name : names) {
             aside.onListed(name);
@@ -248,6 +252,14 @@ public final class Segments implements Shelf {
                 damaged.add(stride);
             }
         }
+    }
+
+    /** As {@link #condemn}, for bytes that may have been wrong in memory too, wherever they came from. */
+    synchronized void condemnInMemoryToo(long segment, int expectedResets) {
+        if (resets == expectedResets) {
+            forgedInMemoryEnd = Math.max(forgedInMemoryEnd, segment + geometry.segmentBytes());
+        }
+        condemn(segment, expectedResets);
     }
 
     void countForged() {
@@ -500,7 +512,7 @@ public final class Segments implements Shelf {
 
     /** Turns an expired file into that segment's, if there is one. */
     synchronized boolean recycleAs(long segment) {
-        if (!hasExpiredFile() || !install(name(files.first()), segment)) {
+        if (!hasExpiredFile() || isKeptForSeals(files.first()) || !install(name(files.first()), segment)) {
             return false;
         }
         counters.increment(Counter.SEGMENTS_RECYCLED);
@@ -524,6 +536,11 @@ public final class Segments implements Shelf {
         }
     }
 
+    /** Whether that is the last file that can be {@linkplain #handOver handed over}, as the seals need a new one before any other can expire. */
+    private boolean isKeptForSeals(long expired) {
+        return expired + geometry.segmentBytes() == oldest && !disk.canCreate(0) && !disk.has(seals.name(oldest));
+    }
+
     /** How long the log can be in the files that it has, if the disk can make no other; otherwise {@link Long#MAX_VALUE}. */
     long limitByInodes() {
         if (disk.canCreate(0)) {
@@ -542,7 +559,8 @@ public final class Segments implements Shelf {
 
     /** Deletes an expired file if more than that many are waiting. */
     synchronized boolean dropExpiredBeyond(int kept) {
-        boolean surplus = files.headSet(oldest).stream().skip(kept).findAny().isPresent();
+        boolean surplus =
+                files.headSet(oldest).stream().skip(kept).findAny().isPresent() && !isKeptForSeals(files.first());
         if (surplus) {
             disk.delete(name(files.pollFirst()));
         }

@@ -95,14 +95,18 @@ public final class SetAside {
         }
     }
 
-    /** The caller syncs the folder. */
+    /** The caller syncs the folder. A lack of room is a failure here, as files that were left behind would pass for expired ones. */
     synchronized void add(long segment) {
         String name;
         int copy = 0;
         do {
             name = prefix(segment) + "." + copy++ + ".aside";
         } while (names.contains(name));
-        disk.rename(Segments.name(segment), name);
+        try {
+            disk.rename(Segments.name(segment), name);
+        } catch (Disk.NoRoom e) {
+            throw new UncheckedIOException(e.getMessage(), e.getCause());
+        }
         names.add(name);
     }
 

@@ -175,8 +175,11 @@ public final class Slots {
         block.putInt(VALUES + count * Long.BYTES, checksum(count));
     }
 
+    /** A read may be garbled on its way, so a slot that is not intact is read once more. */
     private int readSlot(Disk.File file, int slot) {
-        return BadSectors.readBlock(disk, file, (long) slot * block.capacity(), block, 0);
+        long offset = (long) slot * block.capacity();
+        int bytes = BadSectors.readBlock(disk, file, offset, block, 0);
+        return bytes == block.capacity() && !isIntact() ? BadSectors.readBlock(disk, file, offset, block, 0) : bytes;
     }
 
     private boolean isIntact() {

@@ -8,9 +8,11 @@ import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Slots;
 import io.kestrel.checks.Disaster.Site;
+import io.kestrel.client.Failure;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Program;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,6 +160,125 @@ class CopyOnWriteTest {
         assertThat(cluster.sites).allMatch(Site::runs);
         cluster.sites.forEach(site -> site.drive.makeRoom());
         requireAllSurvivesAPowerLoss(cluster, cluster.writer(2).publish(10), writer);
+    }
+
+    @Test
+    void nodesThatAreRebootedMeanwhileWaitToo() {
+        Disaster cluster = new Disaster(1, 3, false);
+        Disaster.Writer writer = cluster.writer(1).publish(100);
+        for (Site site : cluster.sites) {
+            fill(site);
+            site.host.losePower();
+            site.diskMayFail = true;
+        }
+
+        cluster.sites.forEach(Site::start);
+        cluster.world.runFor(2 * SECOND);
+
+        assertThat(cluster.sites).allMatch(Site::runs);
+        cluster.sites.forEach(site -> site.drive.makeRoom());
+        assertThat(writer.publish(10).acknowledged).hasSize(110);
+        requireAllSurvivesAPowerLoss(cluster, writer);
+    }
+
+    @Test
+    @KnownIssue("crash-17")
+    void soDoesOneThatMustRecordDamage() {
+        Disaster cluster = new Disaster(1, 3, false);
+        long last = cluster.writer(1).publish(100).acknowledged.lastKey();
+        Site site = cluster.sites.getFirst();
+        cluster.world.runFor(SECOND);
+        site.kill();
+        site.drive.folder().flipBit(Segments.name(last & -Disaster.SEGMENT_BYTES), 0, 0);
+        fill(site);
+        site.diskMayFail = true;
+
+        site.start();
+
+        assertThat(site.runs()).isTrue();
+    }
+
+    @Test
+    void recyclingWaitsForRoomToRename() {
+        Disaster cluster = new Disaster(1, 3, true);
+        Disaster.Writer writer = cluster.writer(1).publish(1000);
+        cluster.sites.forEach(site -> site.drive.fillFolder());
+
+        for (int sent = 1000; writer.acknowledged.size() == sent; sent++) {
+            writer.send(1, 600);
+            cluster.world.runFor(SECOND / 10);
+        }
+        cluster.world.runFor(2 * SECOND);
+
+        assertThat(cluster.sites).allMatch(Site::runs);
+        int acknowledged = writer.acknowledged.size();
+        cluster.sites.forEach(site -> site.drive.makeRoom());
+        assertThat(writer.publish(10).acknowledged).hasSize(acknowledged + 11);
+        requireAllSurvivesAPowerLoss(cluster, writer);
+    }
+
+    /** The files that it has not yet moved would pass for expired ones, were it to go on. */
+    @Test
+    void nodeThatHasNoRoomToSetItsLogAsideKeepsEveryFile() {
+        Disaster cluster = new Disaster(1, 3, true);
+        Site behind = leaveBehind(cluster);
+        List<String> files = behind.drive.folder().names();
+
+        behind.start();
+        cluster.world.runFor(5 * SECOND);
+
+        assertThat(behind.drive.folder().names())
+                .containsAll(
+                        files.stream().filter(name -> name.endsWith(".segment")).toList());
+        behind.drive.makeRoom();
+        behind.start();
+        cluster.awaitHealthy();
+    }
+
+    @Test
+    @KnownIssue("crash-17")
+    void andWaits() {
+        Disaster cluster = new Disaster(1, 3, true);
+        Site behind = leaveBehind(cluster);
+
+        behind.start();
+        cluster.world.runFor(5 * SECOND);
+
+        assertThat(behind.runs()).isTrue();
+    }
+
+    /** The simulated error is not the same, but a node does not ask why a sync has failed. */
+    @Test
+    @KnownIssue("crash-17")
+    void nodeWaitsIfTheLackOfRoomShowsOnlyInASync() {
+        Disaster cluster = new Disaster(1, 3, false);
+        Disaster.Writer writer = cluster.writer(1).publish(100);
+        cluster.sites.getFirst().drive.fail(1, 0);
+
+        writer.publish(10);
+
+        assertThat(cluster.sites).allMatch(Site::runs);
+    }
+
+    @Test
+    @KnownIssue("hang-94")
+    void publishersAreToldThatThereIsNoRoom() {
+        Disaster cluster = new Disaster(1, 3, false);
+        Disaster.Writer writer = cluster.writer(1).publish(100);
+        cluster.sites.forEach(CopyOnWriteTest::fill);
+        writer.publish(1);
+
+        assertThat(writer.publish(1).failures).last().isEqualTo(Failure.FULL);
+    }
+
+    /** Stops a node that can rename nothing, until the others have recycled what it lacks. */
+    private static Site leaveBehind(Disaster cluster) {
+        Disaster.Writer writer = cluster.writer(1).publish(100);
+        Site behind = cluster.sites.getFirst();
+        behind.kill();
+        writer.publish(1500);
+        behind.drive.fillFolder();
+        return behind;
     }
 
     private static void fill(Site site) {

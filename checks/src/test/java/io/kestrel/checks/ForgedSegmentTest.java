@@ -2,13 +2,18 @@ package io.kestrel.checks;
 
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.kestrel.archive.Segments;
+import io.kestrel.client.NodeState;
+import io.kestrel.log.Batch;
 import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.World;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +21,11 @@ import org.junit.jupiter.api.Test;
 class ForgedSegmentTest extends LossScenario {
     /** CRC32C's polynomial. Flipping its bits anywhere in a batch leaves the checksum as it was. */
     private static final long POLYNOMIAL = 0x1_05EC_76F1L;
+
+    /** Where a batch has its timestamp, and a frame its sequence number. */
+    private static final int TIME = 24;
+
+    private static final int SEQ = 8;
 
     private long position;
 
@@ -87,12 +97,97 @@ class ForgedSegmentTest extends LossScenario {
         requireTrueReplayFrom(From.position(position));
     }
 
+    @Test
+    void soIsItOnANodeThatHasCopiedItMeanwhile() {
+        cluster = new Disaster(1, 5, false);
+        writer = cluster.writer(1).publish(5);
+        site(1).kill();
+        publishInto(SEGMENT_BYTES);
+        position = writer.acknowledged.lastKey();
+        cluster.world.runFor(World.SECOND);
+        site(0).kill();
+        forge();
+        site(0).start();
+        makeNodeZeroLead();
+        site(1).start();
+        cluster.awaitHealthy();
+
+        publishInto(2 * SEGMENT_BYTES);
+        cluster.world.runFor(World.SECOND);
+
+        for (Disaster.Reader reader : cluster.readersOnEveryPath(From.START).subList(2, 7)) {
+            assertThat(reader.awaitOrError(position).delivered)
+                    .containsEntry(position, writer.acknowledged.get(position));
+        }
+    }
+
+    @Test
+    void startTakesNoTimeFromASegmentThatItRejects() {
+        forgeLastSealedSegment(batch -> batch + TIME + 3);
+        site(0).start();
+
+        makeNodeZeroLead();
+        long last = writer.publish(1).acknowledged.lastKey();
+        cluster.world.runFor(World.SECOND);
+
+        assertThat(timeOfBatchWith(last)).isCloseTo(timeOfBatchWith(position), within(1000 * World.SECOND));
+    }
+
+    @Test
+    void norDoesItStopAtWhatThatSegmentSays() {
+        forgeLastSealedSegment(batch -> (int) (position % SEGMENT_BYTES) + SEQ);
+
+        site(0).start();
+        cluster.awaitHealthy();
+
+        requireTrueReplayFrom(From.position(position));
+    }
+
+    /** Stops node 0, and changes the last message's batch there at an offset in the file, which is found from the batch's own. */
+    private void forgeLastSealedSegment(IntUnaryOperator offset) {
+        position = writer.acknowledged.lowerKey(writer.acknowledged.lastKey() & -SEGMENT_BYTES);
+        cluster.world.runFor(World.SECOND);
+        site(0).kill();
+        forge(offset.applyAsInt((int) (batchWith(position).position() % SEGMENT_BYTES)));
+    }
+
+    private void publishInto(long segment) {
+        while (writer.acknowledged.lastKey() < segment) {
+            writer.publish(1);
+        }
+    }
+
+    private void makeNodeZeroLead() {
+        cluster.awaitHealthy();
+        while (!site(0).is(NodeState.Role.LEADER)) {
+            leader().start();
+            cluster.world.runFor(World.SECOND);
+        }
+    }
+
+    private long timeOfBatchWith(long message) {
+        return batchWith(message).timeNs();
+    }
+
+    private Batch batchWith(long message) {
+        UnsafeBuffer file =
+                new UnsafeBuffer(site(1).drive.folder().syncedBytes(Segments.name(message & -SEGMENT_BYTES)));
+        Batch batch = new Batch().wrap(file, 0);
+        while (batch.end() <= message) {
+            batch.wrap(file, (int) (batch.end() % SEGMENT_BYTES));
+        }
+        return batch;
+    }
+
     private void forge() {
+        forge((int) (position % SEGMENT_BYTES) + Frame.HEADER_BYTES);
+    }
+
+    private void forge(int offset) {
         String file = Segments.name(position - position % SEGMENT_BYTES);
-        int payload = (int) (position % SEGMENT_BYTES) + Frame.HEADER_BYTES;
         for (int bit = 0; bit < Long.SIZE; bit++) {
             if ((POLYNOMIAL >> bit & 1) != 0) {
-                site(0).drive.folder().flipBit(file, payload + bit / 8, bit % 8);
+                site(0).drive.folder().flipBit(file, offset + bit / 8, bit % 8);
             }
         }
     }

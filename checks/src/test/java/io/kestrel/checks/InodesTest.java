@@ -48,6 +48,25 @@ class InodesTest {
         assertThat(writer.publish(700).acknowledged).hasSize(980);
     }
 
+    /** Its sealing comes to a new file only when the log has long been waiting for the files before that. */
+    @Test
+    void andOneWhoseSealingTrailsItsLog() {
+        Disaster cluster = new Disaster(1, 3, true);
+        Disaster.Writer writer = cluster.writer(1).publish(737);
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(site -> site.drive.takeInodes());
+
+        for (int round = 0; round < 12; round++) {
+            cluster.sites.get(round % 3).start();
+            writer.publish(150);
+        }
+
+        long last = writer.acknowledged.lastKey();
+        cluster.await(
+                "all have the stream",
+                () -> cluster.sites.stream().allMatch(site -> site.state().durable() > last));
+    }
+
     @Test
     void withoutAColdTierPublishesAreRefusedForRoomAndANewLeaderIsConfirmed() {
         Disaster cluster = new Disaster(1, 3, false);

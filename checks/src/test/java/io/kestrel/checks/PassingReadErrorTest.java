@@ -9,6 +9,7 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.Counters;
 import io.kestrel.log.From;
 import io.kestrel.log.Memory;
+import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Program;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -96,6 +97,64 @@ class PassingReadErrorTest {
         site.drive.interruptReads("clock", 0, 1000);
 
         assertThatThrownBy(() -> segments.bookmark("clock", 1, memory)).isInstanceOf(UncheckedIOException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".segment", "ballot", "start", "committed", SEALS})
+    void oneGarbledReadInEachNodesStartCostsNoneItsStanding(String file) {
+        for (int after = 0; after < 8; after++) {
+            Disaster cluster = new Disaster(1, 3, false);
+            long last = cluster.writer(1).publish(100).acknowledged.lastKey();
+            cluster.world.runFor(SECOND);
+
+            for (Site site : cluster.sites) {
+                site.kill();
+                site.drive.garbleOneRead(file, after);
+                site.start();
+            }
+
+            assertThat(cluster.trace)
+                    .as("after %d reads", after)
+                    .noneMatch(line -> line.contains("This disk holds less"));
+            cluster.awaitHealthy();
+            assertThat(cluster.reader(From.START).awaitOrError(last).delivered).hasSize(100);
+        }
+    }
+
+    @Test
+    @KnownIssue("hang-93")
+    void clusterComesBackOnceBlocksThatFailedThroughoutItsStartCanBeReadAgain() {
+        Disaster cluster = new Disaster(1, 3, false);
+        startTwiceWithABlockThatFailsTheFirstTime(
+                cluster, cluster.writer(1).publish(100).acknowledged.lastKey());
+
+        cluster.awaitHealthy();
+    }
+
+    @Test
+    void acceptingTheLossThenLosesNothing() {
+        Disaster cluster = new Disaster(1, 3, false);
+        Disaster.Writer writer = cluster.writer(1).publish(100);
+        startTwiceWithABlockThatFailsTheFirstTime(cluster, writer.acknowledged.lastKey());
+
+        cluster.sites.getFirst().start(cluster.cluster, StartMode.ACCEPT_LOSS);
+        cluster.awaitHealthy();
+
+        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).delivered)
+                .isEqualTo(writer.acknowledged);
+    }
+
+    private static void startTwiceWithABlockThatFailsTheFirstTime(Disaster cluster, long last) {
+        cluster.world.runFor(SECOND);
+        for (Site site : cluster.sites) {
+            site.host.losePower();
+            site.drive.spoilSector(Segments.name(last & -Disaster.SEGMENT_BYTES), 0);
+            startTillItRuns(site);
+        }
+        for (Site site : cluster.sites) {
+            site.drive.healSector();
+            site.start();
+        }
     }
 
     private static byte[] firstSeals(Site site) {

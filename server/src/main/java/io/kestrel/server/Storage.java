@@ -279,7 +279,18 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         if (witnessed) {
             node.counters().increment(Counter.WITNESSED_STARTS);
         } else {
+            save(found);
+        }
+    }
+
+    /** A disk that takes no write for lack of room need not stop a start that has nothing new to record. */
+    private void save(HardState found) {
+        try {
             identity.save(state);
+        } catch (Disk.NoRoom e) {
+            if (!state.equals(found)) {
+                throw e;
+            }
         }
     }
 

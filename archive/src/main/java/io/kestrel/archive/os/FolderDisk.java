@@ -17,7 +17,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -32,6 +31,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     private static final int UNLOCK = 8;
     private static final LibcFunction FLOCK = LibcFunction.named("flock");
     private static final LibcFunction FSYNC = LibcFunction.named("fsync");
+    private static final LibcFunction RENAME = LibcFunction.named("rename");
     private static final LibcFunction STATVFS = LibcFunction.named("statvfs");
     // The layout of struct statvfs on 64-bit Linux: its size, and the indexes of its words.
     private static final int STATVFS_BYTES = 112;
@@ -121,10 +121,13 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
     @Override
     public void rename(String from, String to) {
-        try {
-            Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot rename " + folder.resolve(from) + " to " + to, e);
+        try (Arena arena = Arena.ofConfined()) {
+            int renamed = RENAME.attempt(
+                    arena.allocateFrom(folder.resolve(from).toString()).address(),
+                    arena.allocateFrom(folder.resolve(to).toString()).address());
+            if (renamed < 0) {
+                throw refusal("rename " + folder.resolve(from) + " to " + to, -renamed);
+            }
         }
     }
 

@@ -30,6 +30,7 @@ public final class Drive {
     boolean failsLists;
     boolean lacksInodes;
     boolean isOverQuota;
+    boolean isFolderFull;
 
     private final List<Watcher> watchers = new ArrayList<>();
     private Drive device = this;
@@ -42,6 +43,8 @@ public final class Drive {
     private String outageFile = "";
     private int readsBeforeOutage;
     private int readsInOutage;
+    private String garbledFile = "";
+    private int readsBeforeGarbling = -1;
 
     /** A write that has just been made, and is not synced yet, with the bytes that were there before. */
     public record Write(String file, int offset, byte[] bytes, byte[] replaced) {}
@@ -137,10 +140,16 @@ public final class Drive {
         isOverQuota = true;
     }
 
+    /** From now on no file can be renamed, as the folder would need another block. */
+    public void fillFolder() {
+        isFolderFull = true;
+    }
+
     /** Gives back the space, the inodes and the quota. */
     public void makeRoom() {
         lacksInodes = false;
         isOverQuota = false;
+        isFolderFull = false;
         capacityBytes = ROOMY_BYTES;
     }
 
@@ -187,6 +196,17 @@ public final class Drive {
         garbledReads = share;
     }
 
+    /** After that many reads of files whose names end so, the next one comes back with a flipped bit. */
+    public void garbleOneRead(String suffix, int after) {
+        garbledFile = suffix;
+        readsBeforeGarbling = after;
+    }
+
+    /** Counts a read of that file. */
+    boolean isGarbled(String file) {
+        return readsBeforeGarbling >= 0 && file.endsWith(garbledFile) && readsBeforeGarbling-- == 0;
+    }
+
     /** Runs the crash just before or just after the effect of a coming call. A null crash disarms. */
     public void crashAfter(int steps, Runnable newCrash) {
         stepsUntilCrash = steps;
@@ -205,6 +225,11 @@ public final class Drive {
     public void spoilSector(String file, int offset) {
         badFile = folder.find(file);
         badOffset = offset;
+    }
+
+    /** That sector can be read again, with the bytes that it had. */
+    public void healSector() {
+        badFile = null;
     }
 
     boolean isBad(Inode file, long offset, int length) {

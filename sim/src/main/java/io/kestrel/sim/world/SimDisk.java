@@ -68,6 +68,9 @@ final class SimDisk implements Disk {
         if (folder.find(from) == null) {
             throw new UncheckedIOException(new IOException("cannot rename " + from + ", which is missing"));
         }
+        if (drive.isFolderFull) {
+            throw new NoRoom(failure("No space left on device"));
+        }
         folder.name(folder.find(from), to);
         world.note("renames %s to %s", from, to);
         step();
@@ -176,6 +179,9 @@ final class SimDisk implements Disk {
             stepUnlocked();
             if (bytes > 0 && drive.world.chance(drive.garbledReads)) {
                 into.putByte(at + bytes / 2, (byte) (into.getByte(at + bytes / 2) ^ 1));
+            }
+            if (bytes > 0 && drive.isGarbled(name)) {
+                into.putByte(at, (byte) (into.getByte(at) ^ 1));
             }
             return bytes;
         }
