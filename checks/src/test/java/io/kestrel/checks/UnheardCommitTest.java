@@ -53,6 +53,30 @@ class UnheardCommitTest {
         requireEach("behind", "message");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orIfARestartedLeaderNeedsTheFollowerThatLacksItForItsFirstCommit(boolean followerRestarts) {
+        Events tied = readerOf(first, true);
+        rig.fabric.cut(rig.hosts.get(leader), rig.hosts.get(first));
+        rig.fabric.cut(rig.hosts.get(second), rig.hosts.get(first));
+        sender.publish(3);
+        rig.world.runFor(200 * MS);
+        rig.programs[leader].kill();
+        rig.programs[second].kill();
+        if (followerRestarts) {
+            rig.programs[first].kill();
+            rig.start(first);
+        }
+        rig.world.runFor(3 * SECOND);
+        rig.drives.get(first).delayWritesBy(10 * MS);
+        rig.fabric.mend(rig.hosts.get(leader), rig.hosts.get(first));
+
+        rig.start(leader);
+
+        rig.await("it has a message", () -> tied.seen.contains("message"));
+        assertThat(tied.seen).startsWith("behind");
+    }
+
     @Test
     void orIfTheNewLeaderFindsItInItsSocketAfterAPause() {
         rig.programs[second].pause();

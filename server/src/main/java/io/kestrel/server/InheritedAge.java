@@ -39,6 +39,16 @@ final class InheritedAge {
         receivedEnd = Math.min(receivedEnd, end);
     }
 
+    /**
+     * A leader's heartbeats tell of the commit on its disk from the start, and its own first commit may be a whole catch-up away. So that
+     * part is dated at once, as {@link #date} will date the rest.
+     */
+    void dateRecovered(CommitTimes times, long commit, long stampNs, long nowNs) {
+        if (recoveredStampNs != NOTHING) {
+            times.record(Math.min(commit, receivedEnd), Math.min(receivedNs, nowNs - (stampNs - recoveredStampNs)));
+        }
+    }
+
     /** A leader that knows better has told this node the ages. */
     void onTold() {
         recoveredStampNs = NOTHING;
@@ -50,7 +60,7 @@ final class InheritedAge {
      */
     void date(CommitTimes times, long stampNs, long nowNs) {
         if (recoveredStampNs != NOTHING) {
-            times.record(receivedEnd, Math.min(receivedNs, nowNs - (stampNs - recoveredStampNs)));
+            dateRecovered(times, receivedEnd, stampNs, nowNs);
         } else if (receivedNs != NOTHING && receivedEnd > times.end()) {
             // A sample speaks for all before it, so it must not be older than the last commit that is known.
             times.record(receivedEnd, times.end() > 0 ? Math.max(receivedNs, times.newestNs()) : receivedNs);

@@ -122,6 +122,7 @@ final class Leader {
                 successor -> handover.start(successor, "the operator asked", node.nowNs()));
         this.leadsSinceNs = nowNs;
         clock.compare(replica.chain.timeNs());
+        replica.inheritedAge.dateRecovered(replica.terms.commitTimes(), replica.commit(), clock.nanoTime(), nowNs);
         LOG.info("Node {} leads epoch {} from position {}", node.id(), epoch, replica.end());
         announce(reign);
     }
