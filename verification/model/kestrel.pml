@@ -36,7 +36,7 @@
 #endif
 #ifndef RACK
 #define RACK 0       /* 1: the only moves are those of two nodes together, with copies that are vouched for, and back */
-#endif
+#endif               /* 2: the same, but the second node's new disk is empty, and each returns by itself */
 #ifndef BACKUPS
 #define BACKUPS 0    /* 1: a loss may also be an old copy on a host that has not rebooted since it had standing */
 #endif
@@ -111,6 +111,18 @@
 #ifndef SAVER_CONFIRMED
 #define SAVER_CONFIRMED 1 /* Until its own number is saved, a node that was vouched for makes no majority for another's. */
 #endif
+#ifndef PROVISIONAL
+#define PROVISIONAL 1    /* A node whose number only such nodes make a majority for is admitted as unconfirmed itself. */
+#endif
+#ifndef ALL_CONFIRM
+#define ALL_CONFIRM 1    /* A node stays unconfirmed until every other has saved its number. */
+#endif
+#ifndef WON_ON_TRUST
+#define WON_ON_TRUST 1   /* In an epoch that was won with an unconfirmed vote, so does any node that is admitted. */
+#endif
+#ifndef ROLL_CALL
+#define ROLL_CALL 1      /* On five nodes, "every other" means that each has reported again since the last of them saved it. */
+#endif
 #ifndef RENUMBERING
 #define RENUMBERING 1    /* A node that the operator has vouched for is given a new admission number. */
 #endif
@@ -159,6 +171,7 @@ typedef Peer {
     bit standing;
     bit vouched;              /* that life waits only for a majority to save its number */
     bit unconfirmed;          /* and has not heard that one has */
+    bit heardAgain;           /* since `allSaved` */
     unsigned life : 3;        /* the life that has reported */
     unsigned durable : 3;
     unsigned rejoinAt : 3;    /* the end of the marker at which that life is to be admitted */
@@ -185,12 +198,17 @@ typedef Node {
     unsigned role : 2;
     bit secondRound;
     bit unanimous;
+    bit allSaved;             /* every node has reported standing, and that it has saved every number given */
+    bit onTrust;              /* an unconfirmed node has voted for it in this epoch */
     unsigned markerEnd : 3;
     unsigned commit : 3;
     unsigned numbersGiven : 4;
 
     /* Known only to the checker: the disk may have forgotten something, and the node has not been admitted since. */
     bit faulty;
+
+    /* With RACK=2, of an old host: its folder was copied and vouched for. */
+    bit wasCopied;
 
     /* With BACKUPS: the host has rebooted since the node last had standing, so nothing on it contradicts an old copy. */
     bit hostForgot;
@@ -213,8 +231,10 @@ typedef Message {
     byte owes;                /* in votes, heartbeats and entries */
     byte standing, lost;      /* in votes; a report has standing too */
     byte number;              /* a report's sender's own number, or the one under which a heartbeat admits */
+    byte wasHeld;             /* a report that may echo an old heartbeat */
+    byte provisional;         /* a heartbeat admits its receiver as unconfirmed */
     byte position;            /* how far a report's sender has synced, or where a heartbeat admits */
-    byte saved, vouched       /* in reports; a heartbeat has `vouched` if its receiver's number is for the life named */
+    byte saved, vouched       /* in reports; a vote has `vouched` too, and a heartbeat if its receiver's number is for the life named */
 }
 
 Node node[N];
@@ -311,8 +331,14 @@ inline forgetReports(x) {
     x.life = 0; x.standing = 0; x.vouched = 0; x.unconfirmed = 0; x.durable = 0; x.rejoinAt = 0; x.number = 0; x.saved = 0
 }
 
+inline forgetAllSaved(i) {
+    node[i].allSaved = 0;
+    EACH_NODE(p) { node[i].peer[p].heardAgain = 0 }
+}
+
 inline becomeFollower(i) {
-    node[i].role = FOLLOWER; node[i].secondRound = 0; node[i].unanimous = 0;
+    forgetAllSaved(i);
+    node[i].role = FOLLOWER; node[i].secondRound = 0; node[i].unanimous = 0; node[i].onTrust = 0;
     node[i].markerEnd = 0; node[i].commit = 0; node[i].numbersGiven = 0;
     EACH_NODE(k) {
         forgetReports(node[i].peer[k]);
@@ -390,8 +416,9 @@ inline gainStandingIfAdmitted(i) {
     :: !node[i].standing && m.position > 0 && m.toLife == PRESENT &&
             DURABLE_IN_EPOCH(node[i]) >= m.position && node[i].peer[i].admission == m.number ->
         printf("  node %d gains standing\n", name[i]);
-        node[i].lost = 0; node[i].standing = 1; node[i].faulty = 0; node[i].hostForgot = 0
-    :: node[i].vouched && m.position > 0 && m.toLife == PRESENT && node[i].peer[i].admission == m.number ->
+        node[i].lost = 0; node[i].standing = 1; node[i].faulty = 0; node[i].hostForgot = 0;
+        WHEN(PROVISIONAL && m.provisional, node[i].vouched = UNCONFIRMED)
+    :: node[i].vouched && m.position > 0 && !m.provisional && m.toLife == PRESENT && node[i].peer[i].admission == m.number ->
         printf("  node %d hears that a majority has saved its number\n", name[i]);
         node[i].vouched = 0
     :: else
@@ -399,7 +426,7 @@ inline gainStandingIfAdmitted(i) {
 }
 
 inline clearMessage(x) {
-    x.kind = 0; x.from = 0; x.to = 0; x.epoch = 0; x.fromLife = 0; x.toLife = 0; x.length = 0; x.owes = 0;
+    x.kind = 0; x.from = 0; x.to = 0; x.epoch = 0; x.fromLife = 0; x.toLife = 0; x.length = 0; x.owes = 0; x.provisional = 0; x.wasHeld = 0;
     x.secondRound = 0; x.standing = 0; x.lost = 0; x.number = 0; x.position = 0; x.saved = 0; x.vouched = 0;
     EACH_NODE(k) { x.admissions[k] = 0 }
     EACH_ENTRY(k) { x.log[k] = 0 }
@@ -456,7 +483,7 @@ inline onVoteRequest(j, i) {
         count = m.fromLife; ok = m.secondRound;
         beginMessage(VOTE, j, i);
         m.fromLife = PRESENT; m.toLife = count; m.secondRound = ok;
-        m.standing = node[j].standing; m.lost = node[j].lost;
+        m.standing = node[j].standing; m.lost = node[j].lost; m.vouched = node[j].vouched;
         attachAdmissions(j)
     :: else -> m.kind = 0
     fi
@@ -476,6 +503,7 @@ inline onVote(i, j) {
         :: !node[i].secondRound ->
             node[i].peer[j].voteLife = m.fromLife;
             node[i].peer[j].voteLost = m.lost;
+            WHEN(m.vouched, node[i].onTrust = WON_ON_TRUST);
             node[i].peer[j].voteOwes = m.standing && m.owes;
             node[i].peer[j].voteCounts = m.standing && (!SUPERSEDING || m.admissions[j] >= node[i].peer[j].admission)
         :: node[i].secondRound && m.secondRound && m.fromLife == node[i].peer[j].voteLife ->
@@ -492,6 +520,7 @@ inline onVote(i, j) {
 #define VOTED_UNANIMOUSLY(i, j) (node[i].unanimous && node[i].peer[j].life == node[i].peer[j].voteLife)
 
 inline giveNumber(i, j) {
+    forgetAllSaved(i);
     node[i].numbersGiven++;
     node[i].peer[j].number = NUMBER(node[i].epoch, node[i].numbersGiven);
     WHEN(VOTED_UNANIMOUSLY(i, j), node[i].peer[j].rejoinAt = node[i].markerEnd);
@@ -502,7 +531,7 @@ inline giveNumber(i, j) {
 inline numberVouched(i, j, progress, ownNumber) {
     if
     :: progress == UNNUMBERED || ownNumber > node[i].peer[j].admission -> giveNumber(i, j)
-    :: else -> node[i].peer[j].number = ownNumber
+    :: else -> forgetAllSaved(i); node[i].peer[j].number = ownNumber
     fi;
     node[i].peer[j].vouched = 1
 }
@@ -517,6 +546,7 @@ inline appendMarker(i) {
 inline lead(i) {
     checkOneLeaderAnEpoch(i);
     node[i].unanimous = HAS_EVERYONE(i);
+    WHEN(node[i].vouched, node[i].onTrust = WON_ON_TRUST);
     node[i].role = LEADER; node[i].secondRound = 0;
     if
     :: node[i].standing + SUM(VOTE_COUNTS, i) < MAJORITY -> node[i].owes = COLD && (COLD_CHECK || node[i].owes)
@@ -544,6 +574,8 @@ inline commitNext(i) {
     checkOneEntryAPosition(i)
 }
 
+#define HEARD_AGAIN(i, j) node[i].peer[j].heardAgain
+
 /* Puts into m where, and under which number, leader i admits node j, if it does. Node j may be the leader itself. */
 inline attachAdmission(i, j) {
     count = i != j && node[i].standing;     /* the other nodes in good standing that have saved the number */
@@ -555,7 +587,10 @@ inline attachAdmission(i, j) {
         count = count + (k != j && node[i].peer[k].standing && node[i].peer[k].saved >= node[i].peer[j].number);
         ok = ok && (!CONFIRMATION || k == i || node[i].peer[k].savedByVoter >= node[i].peer[j].number)
     }
-    WHEN(SAVER_CONFIRMED && count < N - 1, count = onOnlyHost);
+    WHEN(node[i].onTrust || (ALL_CONFIRM && node[i].peer[j].vouched), onOnlyHost = 0);
+    WHEN(count == N - 1 && (N == 3 || !ROLL_CALL || SUM(HEARD_AGAIN, i) == N - 1), onOnlyHost = count);
+    m.provisional = SAVER_CONFIRMED && !ok && count >= MAJORITY && onOnlyHost < MAJORITY && i != j && !node[i].peer[j].vouched;
+    WHEN(SAVER_CONFIRMED && !m.provisional, count = onOnlyHost);
     WHEN(ok || (node[i].commit >= node[i].peer[j].rejoinAt && (!SAVED_NUMBER || count >= MAJORITY)),
         m.position = node[i].peer[j].rejoinAt);
     m.vouched = node[i].peer[j].vouched;
@@ -578,15 +613,23 @@ inline writeEntries(i, j) {
 inline onReport(i, j) {
     if
     :: node[i].role == LEADER && m.epoch == node[i].epoch ->
-        WHEN(m.fromLife != node[i].peer[j].life, forgetReports(node[i].peer[j]); node[i].peer[j].life = m.fromLife);
+        WHEN(m.fromLife != node[i].peer[j].life,
+            forgetAllSaved(i); forgetReports(node[i].peer[j]); node[i].peer[j].life = m.fromLife);
+        WHEN(node[i].allSaved && !m.wasHeld, node[i].peer[j].heardAgain = 1);
         WHEN(m.standing && (!SUPERSEDING || m.number >= node[i].peer[j].admission), node[i].peer[j].standing = 1);
         WHEN(!node[i].peer[j].standing && node[i].peer[j].number == 0, giveNumber(i, j));
-        node[i].peer[j].unconfirmed = (m.vouched != 0);
-        WHEN(m.vouched && node[i].peer[j].number == 0, numberVouched(i, j, m.vouched, m.number));
+        WHEN(m.standing, node[i].peer[j].unconfirmed = (m.vouched != 0));
+        WHEN(m.vouched && (node[i].peer[j].number == 0 || (node[i].peer[j].standing && !node[i].peer[j].vouched)),
+            numberVouched(i, j, m.vouched, m.number));
         WHEN(m.position > node[i].peer[j].durable, node[i].peer[j].durable = m.position);
         WHEN(m.saved > node[i].peer[j].saved, node[i].peer[j].saved = m.saved);
         WHEN(m.fromLife == node[i].peer[j].voteLife && m.saved > node[i].peer[j].savedByVoter,
-            node[i].peer[j].savedByVoter = m.saved)
+            node[i].peer[j].savedByVoter = m.saved);
+        ok = N > 3 && (TRUST_DISK || RACK) && node[i].standing;
+        EACH_NODE(k) {
+            EACH_NODE(p) { ok = ok && (k == i || (node[i].peer[k].standing && node[i].peer[k].saved >= node[i].peer[p].number)) }
+        }
+        WHEN(ok, node[i].allSaved = 1)
     :: else
     fi
 }
@@ -764,7 +807,7 @@ inline discardOldHosts() {
 
 inline copyMessage(x, y) {
     x.kind = y.kind; x.from = y.from; x.to = y.to; x.epoch = y.epoch; x.fromLife = y.fromLife; x.toLife = y.toLife;
-    x.length = y.length; x.secondRound = y.secondRound; x.standing = y.standing; x.lost = y.lost;
+    x.length = y.length; x.secondRound = y.secondRound; x.standing = y.standing; x.lost = y.lost; x.provisional = y.provisional;
     x.number = y.number; x.position = y.position; x.saved = y.saved; x.vouched = y.vouched; x.owes = y.owes;
     EACH_NODE(k) { x.admissions[k] = y.admissions[k] }
     EACH_ENTRY(k) { x.log[k] = y.log[k] }
@@ -776,7 +819,7 @@ inline hold() {
 
 /* The message stays in the network and can arrive again, except a report: a leader learns nothing from a duplicate. */
 inline deliverHeld(i, j) {
-    copyMessage(m, held);
+    copyMessage(m, held); m.wasHeld = 1;
     if
     :: m.kind == VOTE_REQUEST -> onVoteRequest(j, i); WHEN(m.kind == VOTE, onVote(i, j))
     :: m.kind == VOTE -> onVote(j, i)
@@ -929,6 +972,10 @@ end:
     :: STEP(losses > 0 && MAY_FAIL_UNMARKED(I) && DURABLE(node[I]) > 0, "node %d is restored together with its witness",
             losses--; crash(I); count = node[I].length - 1; cutLog(I, count); node[I].faulty = 1)
 #endif
+#if RACK == 2
+    :: STEP(oldHost[I].standing && (!oldHost[I].wasCopied || (node[I].standing && !node[I].vouched)) && MAY_FAIL_UNMARKED(I),
+            "node %d returns to its old host", returnToOldHost(I); oldHost[I].standing = 0)
+#endif
 #if MOVES > 0 && !RACK
     :: STEP(!COPIED_DISK && moves > 1 && node[I].standing && MAY_BE_WIPED(I), "node %d moves to an empty host",
             moves--; crash(I); swapHosts(I); wipe(I))
@@ -970,7 +1017,10 @@ end:
     :: LINK_STEP(LEADS && node[J].length > 0 && IS_BEHIND(node[J], node[I]), "node %d has recycled what node %d needs",
             writeEntries(I, J); dropLogIfOvertaken(J))
     :: LINK_STEP(!NARROW && LEADS, "node %d takes a report from node %d", writeReport(J, I); onReport(I, J))
-#if RACK
+#if RACK == 2
+    :: LINK_STEP(moves == 2, "node %d moves with a copy, for which the operator vouches, and node %d to an empty host",
+            moves = 0; moveAndVouch(I); oldHost[I].wasCopied = 1; crash(J); swapHosts(J); wipe(J))
+#elif RACK
     :: LINK_STEP(moves == 2, "nodes %d and %d move to new hosts with copies, for which the operator vouches",
             moves--; moveAndVouch(I); moveAndVouch(J))
     :: LINK_STEP(moves == 1 && oldHost[I].standing && oldHost[J].standing && !node[I].vouched && !node[J].vouched,

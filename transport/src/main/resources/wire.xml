@@ -190,7 +190,8 @@
     <field name="reportEchoNs" id="40" type="int64" description="The time in the receiver's last report"/>
     <field name="confirmedNs" id="41" type="int64" description="The time in the latest heartbeat that a majority has answered"/>
     <field name="end" id="30" type="int64" description="Of the sender's log"/>
-    <field name="keysInTouch" id="31" type="int32" description="About how many publishers' keys get through to the sender, and hear it"/>
+    <field name="keysInTouch" id="31" type="int16" description="About how many publishers' keys get through to the sender, and hear it"/>
+    <field name="isProvisional" id="32" type="int16" description="The admission leaves the receiver unconfirmed. Earlier builds send 0, as the upper half of keysInTouch"/>
   </sbe:message>
   <sbe:message name="Report" id="32" description="To the core: what is synced. It may be followed by a byte with a bit for each peer in good standing that the sender hears">
     <field name="sender" id="1" type="int32"/>
@@ -205,7 +206,7 @@
     <field name="wallTimeNs" id="10" type="int64"/>
         <field name="timeNs" id="11" type="int64"/>
         <field name="heartbeatQueueNs" id="12" type="int64" description="The queueing delay of the last heartbeat; negative if it has been told"/>
-    <field name="vouching" id="13" type="int8" description="Of a node that was vouched for: 1 if it wants a new admission number, 2 until a majority without it has saved that"/>
+    <field name="vouching" id="13" type="int8" description="Of a node that was vouched for: 1 if it wants a new admission number, 2 until every other node has saved that, as also after a provisional admission"/>
     <field name="waivesComparison" id="14" type="int8" description="The sender has compared the log with the cold tier, or was started with --skip-cold-check"/>
     </sbe:message>
     <sbe:message name="Want" id="38" description="To a replicator: what has arrived. Followed by the gaps">

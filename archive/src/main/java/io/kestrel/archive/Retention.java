@@ -215,19 +215,15 @@ public final class Retention {
                 : policy.budgetBytes() == NEVER ? diskBytes - diskBytes / RESERVE_DIVISOR : policy.budgetBytes();
     }
 
-    /**
-     * Before the first review: whether that would cut a log which an earlier build kept under the same settings. Those builds had no
-     * limit without a budget, and left no record of expiry.
-     */
-    public boolean wouldCutInheritedLog(long durable, long nowNs) {
-        if (!policy.expireBySize()
-                || policy.budgetBytes() != NEVER
-                || segments.expiry().hasFile()) {
+    /** Before the first review: whether the limit that applies without a budget would let something go at once. */
+    public boolean isOverImpliedLimit(long durable, long nowNs) {
+        if (!policy.expireBySize() || policy.budgetBytes() != NEVER) {
             return false;
         }
         measureRoom(durable, nowNs);
-        return durable - segments.oldest() > bytes(SEGMENTS_ALWAYS_KEPT)
-                && filesEnd(durable) - segments.oldest() > sizeLimitBytes();
+        long asideBytes = segments.aside().bytesBefore(NEVER);
+        return durable - segments.oldest() + asideBytes > bytes(SEGMENTS_ALWAYS_KEPT)
+                && filesEnd(durable) - segments.oldest() + asideBytes > sizeLimitBytes();
     }
 
     /** For any thread: where the log fills the disk or the budget, as long as nothing more expires. */

@@ -364,7 +364,6 @@ class DiskEvidenceTest extends LossScenario {
                 () -> moved.stream().allMatch(site -> count(site, Counter.VOUCHED_UNCONFIRMED) == 0));
     }
 
-    @KnownIssue("hang-95")
     @Test
     void threeOfFiveThatAreVouchedForAdmitAReplacedHost() {
         cluster = new Disaster(1, 5, false);
@@ -382,6 +381,68 @@ class DiskEvidenceTest extends LossScenario {
         cluster.world.runFor(5 * SECOND);
 
         assertThat(cluster.hasLeader()).as("three of five have a leader").isTrue();
+    }
+
+    /** Otherwise the two old hosts and the absent node would be a majority that knows of neither move. */
+    @Test
+    void hostThatIsAdmittedOnTheWordOfAVouchedOneIsUnconfirmedTooUntilAllAreUp() {
+        cluster = new Disaster(1, 5, false);
+        writer = cluster.writer(1).publish(10);
+        List<Site> others =
+                cluster.sites.stream().filter(site -> site != leader()).toList();
+        Site absent = others.get(0);
+        List<Site> moved = others.subList(1, 3);
+        absent.kill();
+        moved.getFirst().comeBackWith(moved.getFirst().backUp());
+        moved.getFirst().start(cluster.cluster, StartMode.TRUST_DISK);
+        moved.getLast().wipe();
+        moved.getLast().start();
+        cluster.await("it is admitted", () -> count(moved.getLast(), Counter.RECOVERIES) == 1);
+        moved.getLast().start();
+        cluster.world.runFor(SECOND);
+        assertThat(moved).allMatch(site -> count(site, Counter.VOUCHED_UNCONFIRMED) == 1);
+
+        absent.start();
+
+        cluster.await(
+                "the warnings have gone",
+                () -> moved.stream().allMatch(site -> count(site, Counter.VOUCHED_UNCONFIRMED) == 0));
+        requireEverythingAcknowledged();
+    }
+
+    /** The absent node may be a candidate that holds a vote, and the original host would give it another. */
+    @Test
+    void oneOfFiveThatIsVouchedForIsUnconfirmedWhileANodeIsAbsent() {
+        cluster = new Disaster(1, 5, false);
+        writer = cluster.writer(1).publish(10);
+        site(4).kill();
+        site(0).comeBackWith(site(0).backUp());
+        site(0).start(cluster.cluster, StartMode.TRUST_DISK);
+        cluster.world.runFor(SECOND);
+
+        assertThat(count(site(0), Counter.VOUCHED_UNCONFIRMED)).isOne();
+    }
+
+    @Test
+    void soIsOneThatIsRebootedAfterItsVoteHasElectedTheLeader() {
+        cluster = new Disaster(1, 5, false);
+        writer = cluster.writer(1).publish(10);
+        cluster.sites.forEach(Site::kill);
+        site(2).comeBackWith(site(2).backUp());
+        site(0).start();
+        site(1).start();
+        site(2).start(cluster.cluster, StartMode.TRUST_DISK);
+        cluster.await("there is a leader", cluster::hasLeader);
+        site(3).start();
+        cluster.world.runFor(SECOND);
+        assertThat(leader()).isNotSameAs(site(2));
+
+        site(2).comeBackWith(site(2).backUp());
+        site(2).start();
+
+        cluster.await("it is admitted", () -> count(site(2), Counter.RECOVERIES) == 1);
+        cluster.world.runFor(SECOND);
+        assertThat(count(site(2), Counter.VOUCHED_UNCONFIRMED)).isOne();
     }
 
     /** The folders were copied while the nodes ran, the seals later than the segments. */

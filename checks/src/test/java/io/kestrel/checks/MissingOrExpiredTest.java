@@ -123,13 +123,17 @@ class MissingOrExpiredTest {
         assertThat(cluster.sites).allMatch(site -> site.state().oldest() < acknowledged.lastKey() - 8L * SEGMENT);
     }
 
-    @Test
-    void upgradeAsksForABudgetBeforeItExpiresWhatAnEarlierBuildKept() {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void upgradeAsksForABudgetBeforeItExpiresWhatAnEarlierBuildKept(int version) {
         cluster = new Disaster(1, 3, false);
         publishSlowly(1);
         for (Site site : cluster.sites) {
             site.kill();
-            site.drive.folder().lose(Expiry.FILE);
+            site.drive.folder().lose("size-limits");
+            if (version == 4) {
+                site.drive.folder().lose(Expiry.FILE);
+            }
             site.drive.fill(4L * SEGMENT);
         }
 

@@ -142,6 +142,11 @@ public final class Election {
         return standing;
     }
 
+    /** The admission by which the node has just gained its standing was provisional. */
+    public void onProvisionalAdmission() {
+        vouching = Vouching.UNCONFIRMED;
+    }
+
     /** While it abstains, the node neither stands nor votes, so that no election is unanimous. */
     public void abstain(boolean doesAbstain) {
         abstains = doesAbstain;
@@ -255,14 +260,14 @@ public final class Election {
      * Before {@link #onHeartbeat}: the leader has heard from this incarnation, so if the node was vouched for, the number
      * that the leader has for it is its own.
      *
-     * @param isSavedByMajority without this node
+     * @param isConfirmed enough of the other nodes have saved that number
      */
-    public void onOwnNumber(Admissions admissions, boolean isSavedByMajority) {
+    public void onOwnNumber(Admissions admissions, boolean isConfirmed) {
         if (vouching != Vouching.NONE) {
             if (admissions.of(id) > state.admissions().of(id)) {
                 save(state.with(state.admissions().merge(admissions)));
             }
-            vouching = isSavedByMajority ? Vouching.NONE : Vouching.UNCONFIRMED;
+            vouching = isConfirmed ? Vouching.NONE : Vouching.UNCONFIRMED;
         }
     }
 

@@ -13,9 +13,10 @@ package io.kestrel.consensus;
  * first marker, once every node, in the life that voted, has reported that it saved the number. Each was then still in
  * this epoch after the last vote was cast, which a winner that also had a majority has not yet confirmed.
  *
- * <p>A node that the operator has vouched for counts at once. It needs no marker, but its number is saved like any other.
- * Until then the host with the original of its folder still counts, and knows nothing of what this one saves. So it
- * helps to save another node's number only if every other node has saved that too.
+ * <p>A node that the operator has vouched for counts at once. It needs no marker, but is <i>unconfirmed</i> until every other node
+ * has saved its number. Until then the host with the original of its folder must stay down, as that knows nothing of this one's votes,
+ * or of what it saves. An admission that rests on either is <i>provisional</i>: the node counts, but is unconfirmed too. So it
+ * cannot help to end the warning on which its own admission relies.
  */
 public final class Quorum {
     /** No position yet. */
@@ -31,6 +32,9 @@ public final class Quorum {
 
     private long markerEnd = UNSET;
     private long commit = -1;
+    private boolean wasWonOnTrust;
+    /** The time of the first heartbeat after every node, in its present life, had good standing and had saved every number. */
+    private long allSavedNs = UNSET;
 
     private static final class Peer {
         long incarnation;
@@ -67,6 +71,11 @@ public final class Quorum {
         }
     }
 
+    /** An unconfirmed node voted for this leader. Its other host could give a rival the same epoch, with votes that are already cast. */
+    public void onWonOnTrust() {
+        wasWonOnTrust = true;
+    }
+
     /**
      * Takes a report of this epoch, unless it comes from an earlier life of that node.
      *
@@ -80,6 +89,7 @@ public final class Quorum {
                 return;
             }
             peer.incarnation = incarnation;
+            allSavedNs = UNSET;
             peer.firstHeardNs = nowNs;
             peer.savingNs = 0;
             peer.standing = false;
@@ -114,6 +124,17 @@ public final class Quorum {
 
     public void onNumbered(int node, long number) {
         peers[node].number = number;
+        allSavedNs = UNSET;
+    }
+
+    /** Heartbeats are about to leave with that time. */
+    public void onHeartbeat(long nowNs) {
+        for (Peer peer : peers) {
+            if (!peer.standing || !isSavedByEveryone(peer.number)) {
+                return;
+            }
+        }
+        allSavedNs = Math.min(allSavedNs, nowNs);
     }
 
     /**
@@ -170,22 +191,21 @@ public final class Quorum {
         if (peer.number == 0) {
             return UNSET;
         }
-        int savedInStanding = 0;
-        int savedOnOnlyHost = 0;
-        boolean confirmed = votedUnanimously(node);
-        for (int other = 0; other < peers.length; other++) {
-            if (other != node && peers[other].standing && peers[other].saved >= peer.number) {
-                savedInStanding++;
-                savedOnOnlyHost += peers[other].isUnconfirmed ? 0 : 1;
-            }
-            confirmed &= peers[other].savedAsVoter >= peer.number;
-        }
-        boolean isSaved = savedOnOnlyHost > peers.length / 2 || savedInStanding == peers.length - 1;
+        boolean confirmed = isSavedByEveryVoter(node);
         if (peer.isVouchedFor && peer.standing) {
-            return confirmed || isSaved ? 0 : UNSET;
+            return confirmed || isSavedForGood(node) ? 0 : UNSET;
         }
         long marker = votedUnanimously(node) ? markerEnd : peer.rejoinAt;
-        return confirmed || (commit >= marker && isSaved) ? marker : UNSET;
+        return confirmed || (commit >= marker && (isSavedForGood(node) || isProvisional(node))) ? marker : UNSET;
+    }
+
+    /** Whether {@link #admitAt} leaves that follower unconfirmed. With three nodes it never does. */
+    public boolean isProvisional(int node) {
+        return node != id
+                && !peers[node].isVouchedFor
+                && savers(node, true) > peers.length / 2
+                && !isSavedForGood(node)
+                && !isSavedByEveryVoter(node);
     }
 
     /**
@@ -264,6 +284,41 @@ public final class Quorum {
     /** Whether that is a follower in good standing which has been heard since then. */
     public boolean isFit(int node, long heardSinceNs) {
         return node != id && peers[node].standing && peers[node].heardNs >= heardSinceNs;
+    }
+
+    private boolean isSavedForGood(int node) {
+        boolean needsEveryone = wasWonOnTrust || peers[node].isVouchedFor;
+        return (!needsEveryone && savers(node, false) > peers.length / 2)
+                || (savers(node, true) == peers.length - 1 && (peers.length == 3 || allSavedAtOnce()));
+    }
+
+    /** Otherwise an early saver may since have gone back to its old host, and that may hold the vote of a late one. */
+    private boolean allSavedAtOnce() {
+        for (int node = 0; node < peers.length; node++) {
+            if (node != id && peers[node].echoNs < allSavedNs) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** How many other nodes in good standing have saved that node's number. */
+    private int savers(int node, boolean countsUnconfirmed) {
+        int count = 0;
+        for (int other = 0; other < peers.length; other++) {
+            Peer saver = peers[other];
+            boolean counts = other != node && saver.standing && (countsUnconfirmed || !saver.isUnconfirmed);
+            count += counts && saver.saved >= peers[node].number ? 1 : 0;
+        }
+        return count;
+    }
+
+    private boolean isSavedByEveryVoter(int node) {
+        boolean isSaved = votedUnanimously(node);
+        for (Peer voter : peers) {
+            isSaved &= voter.savedAsVoter >= peers[node].number;
+        }
+        return isSaved;
     }
 
     private boolean isSavedByEveryone(long number) {

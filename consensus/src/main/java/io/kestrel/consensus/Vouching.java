@@ -5,11 +5,11 @@ package io.kestrel.consensus;
  * until the number is known the host that has the original would still count. The order is part of the wire format.
  */
 public enum Vouching {
-    /** Nobody vouched for it, or a majority without it has saved its number. */
+    /** Nobody vouched for it, or every other node has saved its number. */
     NONE,
     /** No leader has given it a number yet, so it takes any admission of its node for its own. */
     UNNUMBERED,
-    /** It has a number, which too few of the others are known to have saved. */
+    /** It has a number, which too few of the others are known to have saved. A provisional admission starts here: see {@link Quorum}. */
     UNCONFIRMED;
 
     private static final Vouching[] ALL = values();

@@ -79,7 +79,7 @@ public enum Counter {
     CATCH_UP_BYTES_READ,
     RECLAIM_BYTES_READ,
     REPLAY_BYTES_READ,
-    /** 1 on a node that was vouched for, until a majority without it has saved its new admission number. */
+    /** 1 on a node that was vouched for, or admitted on the word of one, until every other node has saved its admission number. */
     VOUCHED_UNCONFIRMED,
     /** How much of the stream is known to be committed beyond the place at which this node's log was found broken. */
     CUT_OFF_BYTES,

@@ -99,6 +99,8 @@ final class Core implements Worker, Election.Member {
     /** And whether such a one has only the operator's word for its disk. */
     private boolean vouchedVoterOwesComparison;
 
+    private boolean hasUnconfirmedVoter;
+
     Core(
             Context node,
             Network network,
@@ -249,6 +251,7 @@ final class Core implements Worker, Election.Member {
         leaderlessSinceNs = nowNs;
         voterOwesComparison = false;
         vouchedVoterOwesComparison = false;
+        hasUnconfirmedVoter = false;
         clock.forget();
     }
 
@@ -263,6 +266,9 @@ final class Core implements Worker, Election.Member {
             }
             parts.coldTierCheck.compare(replica.end());
             leader = new Leader(node, parts, peers, election, everyone, clock, nowNs);
+            if (hasUnconfirmedVoter || election.vouching() != Vouching.NONE) {
+                leader.onWonOnTrust();
+            }
         }
     }
 
@@ -465,6 +471,7 @@ final class Core implements Worker, Election.Member {
         if (vote.standing() != 0 && vote.granted() != 0 && vote.epoch() == election.epoch()) {
             voterOwesComparison |= vote.owesComparison() != 0;
             vouchedVoterOwesComparison |= vote.owesComparison() != 0 && vote.isVouchedFor() != 0;
+            hasUnconfirmedVoter |= vote.isVouchedFor() != 0;
         }
         election.onVote(Peers.voteOf(vote), nowNs);
         return true;

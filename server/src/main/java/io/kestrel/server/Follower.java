@@ -90,6 +90,8 @@ final class Follower {
     private long admitAt = Quorum.UNSET;
     /** The number of the admission that {@link #admitAt} is for. */
     private long admission;
+
+    private boolean isProvisional;
     /** The latest admission of any node that this leader has told of. It is saved whenever the replica is settled. */
     private long latestAdmission;
     /** The last batch that did not verify. It is asked for again once in each heartbeat. */
@@ -163,13 +165,14 @@ final class Follower {
         mayAskAgain = true;
         Admissions admissions = Admissions.from(heartbeat::admissions);
         if (heartbeat.incarnation() == election.incarnation()) {
-            election.onOwnNumber(admissions, heartbeat.admitAt() != Quorum.UNSET);
+            election.onOwnNumber(admissions, heartbeat.admitAt() != Quorum.UNSET && heartbeat.isProvisional() == 0);
         }
         election.onHeartbeat(admissions, heartbeat.commit(), nowNs);
         latestAdmission = admissions.latest();
         if (heartbeat.incarnation() == election.incarnation() && heartbeat.admitAt() != Quorum.UNSET) {
             admitAt = heartbeat.admitAt();
             admission = admissions.of(node.id());
+            isProvisional = heartbeat.isProvisional() != 0;
         }
         date(heartbeat);
     }
@@ -365,6 +368,10 @@ final class Follower {
         if (!leaderIsAnchored || custody.sealedEnd() >= replica.oldest()) {
             if (!election.gainStandingOnceSaved()) {
                 return;
+            }
+            if (isProvisional) {
+                election.onProvisionalAdmission();
+                replica.setVouching(election.vouching());
             }
             LOG.info("Node {} has caught up, and is in good standing", node.id());
             node.counters().increment(Counter.RECOVERIES);

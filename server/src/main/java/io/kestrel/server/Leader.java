@@ -126,6 +126,10 @@ final class Leader {
         announce(reign);
     }
 
+    void onWonOnTrust() {
+        quorum.onWonOnTrust();
+    }
+
     void resign() {
         node.counters().set(Counter.CLOCK_SKEW_MILLISECONDS, 0);
         node.counters().set(Counter.BOTTLENECK, Bottleneck.NONE.ordinal());
@@ -181,7 +185,10 @@ final class Leader {
         if (report.incarnation() == quorum.incarnation(sender)) {
             noteTimeOfReport(sender, report.timeNs(), nowNs);
         }
-        numberVouched(sender, report.incarnation(), Vouching.of(report.vouching()), report.admission());
+        // One from before a provisional admission may come late, and would pass the node off as confirmed.
+        if (report.standing() != 0) {
+            numberVouched(sender, report.incarnation(), Vouching.of(report.vouching()), report.admission());
+        }
         numberAdmission(sender);
         if (report.waivesComparison() != 0) {
             coldTierCheck.setOwed(false);
@@ -348,6 +355,7 @@ final class Leader {
             return;
         }
 
+        quorum.onHeartbeat(nowNs);
         long confirmedNs = confirmedNs(nowNs);
         long currentForNs = Math.max(nowNs, confirmedNs + SharedStream.leaseNs(node.settings())) - nowNs;
         if (currentForNs > 0 && replica.hasStanding()) {
@@ -372,9 +380,10 @@ final class Leader {
                         .commit(replica.commit())
                         .floor(replica.terms.floor())
                         .end(replica.end())
-                        .keysInTouch(keysInTouch)
+                        .keysInTouch((short) keysInTouch)
                         .incarnation(quorum.incarnation(peer))
                         .admitAt(quorum.admitAt(peer))
+                        .isProvisional(Wire.flag(quorum.isProvisional(peer)))
                         .reportQueueNs(reportQueuesNs[peer])
                         .receiversTimeNs(nowNs + clockOffsetsNs[peer])
                         .currentForNs(isHeard ? currentForNs : 0)

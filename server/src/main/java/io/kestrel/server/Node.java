@@ -285,7 +285,10 @@ public final class Node implements AutoCloseable {
         StreamReader reader = storage.ownReader(ReadGate.OPEN);
         Retention retention = new Retention(
                 storage.segments, policy, keeping, reader, host.memory(), archives::majorityTimeNs, counters);
-        if (retention.wouldCutInheritedLog(writer.durable(), node.nowNs())) {
+        Bookmark sizeLimits =
+                storage.segments.bookmark("size-limits", node.cluster().size(), host.memory());
+        // The builds that had no limit without a budget recorded none.
+        if (sizeLimits.get(node.id()) == 0 && retention.isOverImpliedLimit(writer.durable(), node.nowNs())) {
             throw new KestrelException("With expire_by_size and no disk_budget, this build would at once delete the"
                     + " oldest messages beyond two thirds of the disk, which earlier builds kept; set a disk_budget, or"
                     + " turn expire_by_size off.");
@@ -294,8 +297,6 @@ public final class Node implements AutoCloseable {
         ClockGrace clockGrace = new ClockGrace(node, archives, storage.segments, disk, vitals::lastStampNs, isFounding);
         RetentionGrace grace = new RetentionGrace(node, archives, storage.segments, disk, isFounding);
         retention.review(writer.durable(), node.nowNs());
-        Bookmark sizeLimits =
-                storage.segments.bookmark("size-limits", node.cluster().size(), host.memory());
         Runnable reviewRecords = () -> {
             if (storage.guard != null) {
                 storage.guard.record();
