@@ -314,6 +314,12 @@ final class Disaster {
         }
     }
 
+    /** A cluster that is formatted again uses positions again. */
+    void forgetStream() {
+        byPosition.clear();
+        byNumber.clear();
+    }
+
     Writer writer(int client) {
         return new Writer(client);
     }

@@ -101,6 +101,7 @@ public final class Subscriber implements AutoCloseable {
     private final Chain chain;
     private final Backlog backlog;
     private final Cursor cursor;
+    private final StreamCheck streamCheck = new StreamCheck();
 
     private Upstream upstream;
     private boolean located;
@@ -155,7 +156,8 @@ public final class Subscriber implements AutoCloseable {
      * Delivers a bounded number of messages, and returns 0 if there was nothing to do. If the handler throws, the next
      * poll goes on with the message after.
      *
-     * @throws KestrelException if the starting place is not in the stream, or the next position is no longer kept or was lost
+     * @throws KestrelException if the starting place is not in the stream, or the next position is no longer kept or was lost, or
+     *     if the cluster serves another stream than the one that this has read
      */
     public int poll(Handler handler) {
         if (polling) {
@@ -415,6 +417,10 @@ public final class Subscriber implements AutoCloseable {
                 leaveMemory(nowNs);
                 cursor.fallBehind(handler);
             } else {
+                long confirmedNs = terms.confirmedNs();
+                if (terms.confirmedEnd() < start && streamCheck.endsBefore(start, confirmedNs, nowNs)) {
+                    throw StreamCheck.failure(position());
+                }
                 cursor.noteProgress(handler, commit, endAskedNs);
             }
             return 0;
@@ -507,6 +513,9 @@ public final class Subscriber implements AutoCloseable {
                         "This subscriber's position " + position(), From.position(position()), cursor.history());
             } else if (link == Chain.Link.BROKEN) {
                 upstream.distrust(at, nowNs);
+                if (streamCheck.neverJoins(at, nowNs)) {
+                    throw StreamCheck.failure(position());
+                }
             }
             if (link != Chain.Link.JOINED) {
                 break;
@@ -535,7 +544,19 @@ public final class Subscriber implements AutoCloseable {
         if (!cursor.isClosed() && work == 0 && upstream.isMissing()) {
             throw Locator.missing("The stream after position " + position());
         }
+        if (!cursor.isClosed() && work == 0 && isServedAnotherStream(nowNs)) {
+            throw StreamCheck.failure(position());
+        }
         return work;
+    }
+
+    private boolean isServedAnotherStream(long nowNs) {
+        long at = chain.position();
+        boolean hearsStrangers = cursor.history().id() != 0 && !upstream.isServed() && upstream.hearsOfOtherHistory();
+        return streamCheck.hearsOnlyStrangers(at, hearsStrangers, nowNs)
+                || (upstream.commit() < at
+                        && upstream.isCurrent()
+                        && streamCheck.endsBefore(at, upstream.confirmedNs(), nowNs));
     }
 
     private Upstream upstream() {
