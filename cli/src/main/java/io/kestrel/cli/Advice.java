@@ -79,7 +79,8 @@ record Advice(Cluster cluster, Operator.Answers answers) {
         return vouched.isEmpty()
                 ? Optional.empty()
                 : Optional.of(
-                        "The disk of " + names(vouched) + " was vouched for, or admitted on the word of one that was, and not every other node has"
+                        "The disk of " + names(vouched)
+                                + " was vouched for, or admitted on the word of one that was, and not every other node has"
                                 + " recorded that. If a disk that was vouched for is a copy, keep the host with the original down until this warning has gone.");
     }
 

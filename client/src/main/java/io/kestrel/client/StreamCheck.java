@@ -45,7 +45,8 @@ final class StreamCheck {
 
     static KestrelException failure(long position) {
         return new KestrelException("The stream that the cluster serves does not go on from this subscriber's position "
-                + position + ": the cluster has been formatted again, or runs on old copies or on hosts that were given up."
+                + position
+                + ": the cluster has been formatted again, or runs on old copies or on hosts that were given up."
                 + " Check `kestrel status`; if that is as intended, rebuild from the new stream's start.");
     }
 
