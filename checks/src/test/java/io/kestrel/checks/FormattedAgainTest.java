@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.From;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,15 +56,14 @@ class FormattedAgainTest extends LossScenario {
 
         cluster.writer(2).publish(newMessages);
 
-        cluster.await("all are told", () -> readers.stream().allMatch(reader -> reader.error != null));
-        assertThat(readers).allMatch(reader -> reader.error.contains("formatted again"));
+        cluster.world.runFor(10 * SECOND);
+        assertThat(readers).extracting(reader -> String.valueOf(reader.error)).allMatch(error -> error.contains("formatted again"));
         assertThat(readers).allMatch(reader -> reader.delivered.equals(writer.acknowledged));
     }
 
     private List<Reader> readToTheEnd() {
         From from = From.position(writer.acknowledged.firstKey());
-        List<Reader> readers = new ArrayList<>(cluster.readersOnEveryPath(from));
-        readers.add(cluster.new Reader(site(0).host, from, List.of()));
+        List<Reader> readers = cluster.readersOnEveryPath(from);
         readers.forEach(reader -> reader.awaitOrError(writer.acknowledged.lastKey()));
         return readers;
     }

@@ -3,15 +3,19 @@ package io.kestrel.checks;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.Disk;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
 import io.kestrel.client.PlainClient;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old backups run beside disks that are current, and must cost those nothing. All times are virtual. */
@@ -89,6 +93,35 @@ class OldCopiesTest extends LossScenario {
     }
 
     @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, false"})
+    void norDoesItTakeTheirSealsThoughTheirEpochIsTheSameOrItsHostWasNotRebooted(boolean isSameEpoch, boolean isRebooted) {
+        fork(false, isSameEpoch, isRebooted, 400);
+
+        site(2).start();
+        cluster.world.runFor(5 * SECOND);
+        site(2).start();
+        cluster.world.runFor(5 * SECOND);
+
+        site(2).kill();
+        List.of(site(0), site(1)).forEach(Site::wipe);
+        acceptTheLossOn(2);
+        requireKept(writer);
+        assertThat(cluster.trace).anyMatch(line -> line.contains("others run on old copies"));
+    }
+
+    @Test
+    void filesOfACurrentFolderAreKeptThoughTheOldCopiesHaveStoredOthersInTheirPlace() {
+        fork(true, true, true, 2000);
+
+        site(2).start();
+        cluster.world.runFor(10 * SECOND);
+
+        site(2).kill();
+        assertThat(textOf(site(2))).contains(writer.acknowledged.values());
+        assertThat(cluster.trace).anyMatch(line -> line.contains("holds another stream"));
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 2})
     void oldCopiesThatHaveHeldElectionsDoNotPassForTheLongest(int flagged) {
         letOldCopiesElectWhileTheStoreIsOut();
@@ -99,6 +132,62 @@ class OldCopiesTest extends LossScenario {
         acceptTheLossOn(flagged);
 
         requireKept(writer);
+    }
+
+    /** Leaves node 2 stopped on the only folder that has what {@link #writer} was told, and the others running on old copies. */
+    private void fork(boolean isCold, boolean isSameEpoch, boolean isRebooted, int publishedMeanwhile) {
+        begin(1, isCold);
+        writer.program.kill();
+        List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
+        startAllOn(old);
+        cluster.bucket.trouble(_ -> true, 1, 0);
+        writer = cluster.writer(2).publish(isCold ? 60 : 200);
+        writer.program.kill();
+        cluster.world.runFor(SECOND);
+        site(2).kill();
+        int epoch = site(2).state().epoch();
+        Folder latest = site(2).backUp();
+        Machine.Uptime host = site(2).host.uptime();
+
+        cluster.sites.forEach(Site::kill);
+        cluster.bucket.heal();
+        startAllOn(old);
+        if (!isSameEpoch) {
+            cluster.sites.forEach(Site::start);
+            cluster.await("there is a leader", cluster::hasLeader);
+        }
+        assertThat(leader().state().epoch() == epoch).isEqualTo(isSameEpoch);
+        cluster.forgetStream();
+        cluster.writer(5).publish(publishedMeanwhile).program.kill();
+        cluster.world.runFor(SECOND);
+        cluster.forgetStream();
+        site(2).comeBackWith(latest);
+        if (!isRebooted) {
+            site(2).host.resume(host);
+        }
+        cluster.world.runFor(SECOND);
+    }
+
+    private void startAllOn(List<Folder> folders) {
+        cluster.sites.forEach(site -> site.comeBackWith(folders.get(site.id)));
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
+    }
+
+    private static String textOf(Site site) {
+        Program reader = site.host.start("reader");
+        Disk disk = site.drive.mount(reader);
+        UnsafeBuffer bytes = reader.host().memory().allocate(Disaster.SEGMENT_BYTES);
+        StringBuilder text = new StringBuilder();
+        for (String name : disk.list()) {
+            if (name.endsWith(".aside") || name.endsWith(".segment")) {
+                try (Disk.File file = disk.open(name)) {
+                    text.append(bytes.getStringWithoutLengthAscii(0, file.read(0, bytes, 0, bytes.capacity())));
+                }
+            }
+        }
+        return text.toString();
     }
 
     private void letOldCopiesElectWhileTheStoreIsOut() {

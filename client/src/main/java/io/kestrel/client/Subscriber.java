@@ -552,7 +552,7 @@ public final class Subscriber implements AutoCloseable {
 
     private boolean isServedAnotherStream(long nowNs) {
         long at = chain.position();
-        boolean hearsStrangers = cursor.history().id() != 0 && !upstream.isServed() && upstream.hearsOfOtherHistory();
+        boolean hearsStrangers = cursor.history().id() != 0 && !upstream.isCurrent() && upstream.hearsOfOtherHistory();
         return streamCheck.hearsOnlyStrangers(at, hearsStrangers, nowNs)
                 || (upstream.commit() < at
                         && upstream.isCurrent()

@@ -333,6 +333,7 @@ final class Leader {
         sequencer.onCommit(previous, commit, nowNs);
         replica.commitTo(commit);
         if (previous < 0) {
+            replica.onJoined();
             election.onEstablished();
             seekConfirmation();
         }

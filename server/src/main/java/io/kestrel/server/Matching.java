@@ -3,12 +3,15 @@ package io.kestrel.server;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.transport.wire.MatchDecoder;
 import io.kestrel.transport.wire.ProbeEncoder;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Makes a follower's log a prefix of its leader's, by asking where the two part. Only the latest answer counts. */
 final class Matching {
     private static final Logger LOG = LoggerFactory.getLogger(Matching.class);
+    /** Time for a leader whose own copy is damaged to find that out, and for other sources to be tried. */
+    private static final long UNJOINED_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final Context node;
     private final Replica replica;
@@ -23,6 +26,7 @@ final class Matching {
     private long assumedEnd = -1;
 
     private long refutedEnd = -1;
+    private long unjoinedSinceNs = Long.MAX_VALUE;
     private boolean hasWarned;
     private boolean hasRefused;
 
@@ -83,17 +87,8 @@ final class Matching {
             hasWarned = true;
             return false;
         }
-        if (match.sharedEpoch() != 0 && shared < replica.provenCommit() && !replica.hasStanding()) {
-            if (!hasRefused) {
-                LOG.error(
-                        "Node {} has the stream committed up to position {}, and its leader's differs from position {} at the latest, so the"
-                                + " others run on old copies. It keeps its log, and does not join them. Stop them, keep their folders aside, and"
-                                + " accept the loss with this folder and empty ones; or, to give this folder's messages up, start it on an empty one",
-                        node.id(),
-                        replica.history().positionOf(replica.provenCommit()),
-                        replica.history().positionOf(shared));
-            }
-            hasRefused = true;
+        if (match.sharedEpoch() != 0 && shared < replica.provenCommit()) {
+            refuse(shared);
             return false;
         }
         boolean empty = replica.logEnd().equals(LogEnd.EMPTY);
@@ -122,12 +117,31 @@ final class Matching {
         boolean isRefuted = replica.end() == assumedEnd && !replica.logEnd().equals(LogEnd.EMPTY);
         refutedEnd = isRefuted ? assumedEnd : refutedEnd;
         probeOwed |= isRefuted;
+        if (!isRefuted && !replica.hasJoined() && replica.provenCommit() > 0) {
+            unjoinedSinceNs = Math.min(unjoinedSinceNs, node.nowNs());
+            if (node.nowNs() - unjoinedSinceNs >= UNJOINED_NS) {
+                refuse(replica.end());
+            }
+        }
         return isRefuted;
     }
 
     /** Whether no peer has what this log needs next. */
     boolean isOvertaken(MatchDecoder match, long nowNs) {
         return match.oldest() > replica.end() && catchUp.freshStart(match, nowNs) > replica.end() && take(match);
+    }
+
+    private void refuse(long differsFrom) {
+        if (!hasRefused) {
+            LOG.error(
+                    "Node {} has the stream committed up to position {}, and its leader's differs from position {} at the latest, so the"
+                            + " others run on old copies. It keeps its log, and does not join them. Stop them, keep their folders aside, and"
+                            + " accept the loss with this folder and empty ones; or, to give this folder's messages up, start it on an empty one",
+                    node.id(),
+                    replica.history().positionOf(replica.provenCommit()),
+                    replica.history().positionOf(differsFrom));
+        }
+        hasRefused = true;
     }
 
     private boolean take(MatchDecoder match) {

@@ -184,9 +184,9 @@ final class Notary implements Worker {
         }
     }
 
-    /** Until this node's log has matched a leader's, peers with other seals may be old copies that have gone on by themselves. */
+    /** Until this node's log has joined the others', peers with other seals may be old copies that have gone on by themselves. */
     private boolean mayBeOfAnotherStream(Imprint theirs) {
-        Imprint ours = theirs == null || parts.storage.knownCommit() > 0 ? null : sealer.get(theirs.segment());
+        Imprint ours = theirs == null || parts.storage.hasJoined() ? null : sealer.get(theirs.segment());
         return ours != null && !ours.equals(theirs);
     }
 

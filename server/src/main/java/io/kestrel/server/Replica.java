@@ -278,10 +278,20 @@ final class Replica {
             ledger.apply(chain.batch());
         }
         if (end() > before) {
+            onJoined();
             inheritedAge.onReceived(end(), chain.messages() > messagesBefore, Math.min(receivedNs, clock.nanoTime()));
             onAppended();
         }
         return link;
+    }
+
+    /** As {@link Storage#hasJoined}. */
+    boolean hasJoined() {
+        return storage.hasJoined();
+    }
+
+    void onJoined() {
+        storage.onJoined();
     }
 
     void onAppended() {

@@ -78,6 +78,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     private long recordedHistory;
     private long knownEnd;
     private volatile long sealsErasedFrom;
+    private volatile boolean hasJoined;
     private volatile History history = History.ORIGINAL;
 
     /** The store, which may be null, is touched only to accept a loss. */
@@ -165,6 +166,20 @@ final class Storage implements Recovery.Listener, AutoCloseable {
 
     void setKnownCommit(long commit) {
         knownCommit.setRelease(commit);
+    }
+
+    /**
+     * For any thread: since the start, a peer's batch has joined this log's chain of checksums, or a majority has taken one of its own.
+     * Epochs and lengths alone do not show that the logs are of one stream, as old copies use both again.
+     */
+    boolean hasJoined() {
+        return hasJoined;
+    }
+
+    void onJoined() {
+        if (!hasJoined) {
+            hasJoined = true;
+        }
     }
 
     /** For the node's care of its own disk, which must not wait for standing: it may need room to gain that. */

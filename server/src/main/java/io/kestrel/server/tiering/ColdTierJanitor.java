@@ -55,6 +55,7 @@ public final class ColdTierJanitor {
     private final Hasher hasher;
     private final UnsafeBuffer stride;
     private final SegmentDates dates;
+    private final AsideCheck asideCheck;
     private final int segmentBytes;
 
     private final Packer packer;
@@ -105,6 +106,7 @@ public final class ColdTierJanitor {
                 at -> at < segments.oldest() ? cold.read(at, stride) : reader.read(at, stride) > 0,
                 reader::commit,
                 retention);
+        this.asideCheck = new AsideCheck(segments.aside(), cold, node.geometry(), memory, stride);
         this.segmentBytes = node.geometry().segmentBytes();
     }
 
@@ -449,6 +451,8 @@ public final class ColdTierJanitor {
         boolean isThere = cold.hasObject(index);
         if (isThere && ours != null && !ours.equals(index.imprint())) {
             parts.sealer().doubt(segment);
+        } else if (isThere && !asideCheck.mayGo(name)) {
+            return true;
         } else if (isThere && packer.isIntact(index)) {
             parts.guard().confirm();
             segments.aside().release(name);

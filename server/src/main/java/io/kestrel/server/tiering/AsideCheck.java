@@ -1,0 +1,104 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.SetAside;
+import io.kestrel.archive.Shelf;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.log.Batch;
+import io.kestrel.log.Chain;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds files that were set aside against the store's bytes. A tail that was never committed differs from the stream, but is of another
+ * epoch. Two batches of one epoch at one position differ only if old copies have used that epoch again, and then the files may be
+ * all that is left of acknowledged messages.
+ */
+final class AsideCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(AsideCheck.class);
+
+    private enum Finding {
+        SAME,
+        OTHER_EPOCH,
+        OTHER_STREAM,
+        UNKNOWN
+    }
+
+    private final SetAside aside;
+    private final ColdReader cold;
+    private final Geometry geometry;
+    private final Memory memory;
+    private final UnsafeBuffer ours;
+    private final Chain chain;
+    private final Batch stored = new Batch();
+
+    private UnsafeBuffer theirs;
+    private boolean hasWarned;
+
+    AsideCheck(SetAside aside, ColdReader cold, Geometry geometry, Memory memory, UnsafeBuffer stride) {
+        this.aside = aside;
+        this.cold = cold;
+        this.geometry = geometry;
+        this.memory = memory;
+        this.ours = stride;
+        this.chain = new Chain(geometry);
+    }
+
+    /** The streams may have parted in an earlier epoch than the one that they share, so a file that differs is judged with the later ones. */
+    boolean mayGo(String name) {
+        Finding finding = compare(name);
+        for (String last = name, next = aside.after(name);
+                finding == Finding.OTHER_EPOCH && next != null && next.compareTo(last) > 0;
+                last = next, next = aside.after(next)) {
+            finding = compare(next);
+        }
+        if (finding == Finding.OTHER_STREAM && !hasWarned) {
+            hasWarned = true;
+            LOG.error(
+                    "The file {} holds another stream than the cold tier, so the others may run on old copies. It and the like are"
+                            + " kept until the retention has passed; copy this folder aside if their messages matter",
+                    name);
+        }
+        return finding == Finding.SAME || finding == Finding.OTHER_EPOCH;
+    }
+
+    /** Each batch holds its predecessor's checksum, so nothing before one that is the same need be read. */
+    private Finding compare(String name) {
+        Shelf file = aside.shelf(name);
+        theirs = theirs == null ? memory.allocate(geometry.strideBytes()) : theirs;
+        Finding finding = Finding.SAME;
+        boolean hasMet = false;
+        for (long at = file.oldest() + geometry.segmentBytes(); at > file.oldest() && !hasMet; ) {
+            at -= ours.capacity();
+            chain.startAt(at);
+            if (!file.read(at, ours, ours.capacity()) || !nextOfOurs(at)) {
+                continue;
+            }
+            if (!cold.read(at, theirs)) {
+                return Finding.UNKNOWN;
+            }
+            stored.wrap(theirs, 0);
+            do {
+                Batch own = chain.batch();
+                while (stored.end() <= own.position()) {
+                    stored.wrap(theirs, (int) (stored.end() - at));
+                }
+                if (stored.position() == own.position() && stored.crc() == own.crc()) {
+                    hasMet = true;
+                } else if (stored.epoch() == own.epoch()) {
+                    return Finding.OTHER_STREAM;
+                } else {
+                    finding = Finding.OTHER_EPOCH;
+                }
+            } while (nextOfOurs(at));
+        }
+        return finding;
+    }
+
+    private boolean nextOfOurs(long stride) {
+        int offset = (int) (chain.position() - stride);
+        return chain.extend(ours, offset, ours.capacity() - offset) == Chain.Link.JOINED;
+    }
+}
