@@ -57,7 +57,9 @@ class FormattedAgainTest extends LossScenario {
         cluster.writer(2).publish(newMessages);
 
         cluster.world.runFor(10 * SECOND);
-        assertThat(readers).extracting(reader -> String.valueOf(reader.error)).allMatch(error -> error.contains("formatted again"));
+        assertThat(readers)
+                .extracting(reader -> String.valueOf(reader.error))
+                .allMatch(error -> error.contains("formatted again"));
         assertThat(readers).allMatch(reader -> reader.delivered.equals(writer.acknowledged));
     }
 

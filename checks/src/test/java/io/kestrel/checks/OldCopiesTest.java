@@ -94,7 +94,8 @@ class OldCopiesTest extends LossScenario {
 
     @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, false"})
-    void norDoesItTakeTheirSealsThoughTheirEpochIsTheSameOrItsHostWasNotRebooted(boolean isSameEpoch, boolean isRebooted) {
+    void norDoesItTakeTheirSealsThoughTheirEpochIsTheSameOrItsHostWasNotRebooted(
+            boolean isSameEpoch, boolean isRebooted) {
         fork(false, isSameEpoch, isRebooted, 400);
 
         site(2).start();
