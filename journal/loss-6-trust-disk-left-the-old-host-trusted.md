@@ -15,4 +15,4 @@ node now helps to save a number only if every other node has saved it too, which
 **Test.** `DiskEvidenceTest.hostWhoseFolderWasCopiedAndVouchedForNoLongerCounts`, and the two after it. In the model: `trusted-copy`, and `unnumbered-trust` without the rule; `two-trusted`, and `confirm-each-other`.
 
 **Cost.** One byte in `Report`. A node that is killed before it has met a leader must be vouched for again. While the warning lasts, the old host would still count. On five nodes it may last, and delay a
-recovering node, until all are up.
+recovering node, until all are up. [hang-95](hang-95-vouched-nodes-admitted-nobody.md) and [loss-110](loss-110-a-vouched-node-voted-twice.md) have since changed both.

@@ -11,4 +11,4 @@ Once the new stream had passed its copy, it relayed nothing more.
 
 **Test.** `CurrentSourceTest.relayThatOutlivesItsClusterServesTheStreamOfTheOneThatIsFormattedInItsPlace`.
 
-**Limit.** Nothing but its bytes names a stream. Until the new cluster answers, the relay serves the old one, as in any outage. Subscribers that had read from the old stream get nothing of the new one, and must be restarted.
+**Limit.** Nothing but its bytes names a stream. Until the new cluster answers, the relay serves the old one, as in any outage. Subscribers that had read from the old stream get nothing of the new one, [are told so](hang-99-subscribers-outlived-their-cluster.md), and must be restarted.

@@ -150,7 +150,7 @@
 /* An admission number is a pair (epoch, counter) in one byte, so that pairs compare lexicographically. */
 #define NUMBER(epoch, counter) (16 * (epoch) + (counter))
 
-/* How far a node that was vouched for has got with its new number. It is 0 once a majority without it has saved that. */
+/* How far a node that was vouched for has got with its new number. It is 0 once the others have saved that. */
 #define UNNUMBERED 1
 #define UNCONFIRMED 2
 
@@ -419,7 +419,7 @@ inline gainStandingIfAdmitted(i) {
         node[i].lost = 0; node[i].standing = 1; node[i].faulty = 0; node[i].hostForgot = 0;
         WHEN(PROVISIONAL && m.provisional, node[i].vouched = UNCONFIRMED)
     :: node[i].vouched && m.position > 0 && !m.provisional && m.toLife == PRESENT && node[i].peer[i].admission == m.number ->
-        printf("  node %d hears that a majority has saved its number\n", name[i]);
+        printf("  node %d hears that the others have saved its number\n", name[i]);
         node[i].vouched = 0
     :: else
     fi
