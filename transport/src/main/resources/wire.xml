@@ -34,7 +34,7 @@
     <field name="port" id="4" type="int32"/>
     <field name="windowBytes" id="5" type="int32" description="The size of a shared pipe's ring of requests; 0 from a feed"/>
   </sbe:message>
-  <sbe:message name="Welcome" id="3">
+  <sbe:message name="Welcome" id="3" description="From a feed, followed by its size of segment, as an int32">
     <field name="session" id="1" type="int64"/>
     <field name="nonce" id="2" type="int64"/>
     <field name="attempt" id="3" type="int32"/>

@@ -52,6 +52,10 @@ final class Source {
 
     /** Only what is before this may be called expired; negative if the source cannot tell. */
     long expiredEnd = -1;
+
+    /** As its session was told. */
+    int segmentBytes;
+
     /** When the question was sent that its last offer answered. */
     long offerAskedNs = Long.MIN_VALUE;
 
@@ -135,8 +139,9 @@ final class Source {
         askedNs = nowNs - Scout.GAP_NS;
     }
 
-    void onSession(Session opened, long nowNs) {
+    void onSession(Session opened, int itsSegmentBytes, long nowNs) {
         session = opened;
+        segmentBytes = itsSegmentBytes;
         serial = 0;
         exchanges.forget();
         onAnswer();
@@ -172,7 +177,7 @@ final class Source {
         return nowNs < shunnedUntilNs;
     }
 
-    void onOffer(OfferDecoder offer, int segmentBytes, long socketEmptyNs, long nowNs) {
+    void onOffer(OfferDecoder offer, long socketEmptyNs, long nowNs) {
         serial = offer.serial();
         heardNs = nowNs;
         askedSinceNs = Long.MAX_VALUE;

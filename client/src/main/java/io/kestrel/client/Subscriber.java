@@ -177,6 +177,9 @@ public final class Subscriber implements AutoCloseable {
 
     private int cycle(Handler handler, long nowNs) {
         backlog.onPoll();
+        if (upstream != null) {
+            upstream.requireSameStrides();
+        }
         int work;
         if (!cursor.isInBatch() && followHistory(nowNs)) {
             work = 1;

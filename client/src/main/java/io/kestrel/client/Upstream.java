@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
@@ -296,6 +297,16 @@ public final class Upstream implements AutoCloseable {
         return judge().isUnreadable();
     }
 
+    /** Small segments have small strides, and a reader cannot follow a stream whose strides are not its own. */
+    void requireSameStrides() {
+        Source active = scout.active();
+        int theirs = active == null || active.session == null ? segmentBytes : active.segmentBytes;
+        if (theirs != segmentBytes && Geometry.strideBytesOf(theirs) != Geometry.strideBytesOf(segmentBytes)) {
+            throw new KestrelException("This reader's source has segments of " + theirs + " bytes, and its cluster file says "
+                    + segmentBytes + "; give every reader and relay the nodes' setting of segment.");
+        }
+    }
+
     /** What a source has claimed to be wrong with this reader, if any has: a hint for an error message. */
     public Optional<Rejection> rejection() {
         return judge().rejection();
@@ -446,7 +457,7 @@ public final class Upstream implements AutoCloseable {
         Session opened = source.handshake.onDatagram(type, nowNs);
         if (opened != null) {
             showPass(source.handshake.givenPass());
-            source.onSession(opened, nowNs);
+            source.onSession(opened, source.handshake.segmentBytesOr(segmentBytes), nowNs);
             if (source == scout.active()) {
                 newFlow();
             }
@@ -522,7 +533,7 @@ public final class Upstream implements AutoCloseable {
             reviewDueNs = Long.MIN_VALUE;
         }
         // This thread may have been paused since its poll began, and the source's clock would then seem to be ahead.
-        source.onOffer(offer, segmentBytes, socketEmptyNs, clock.nanoTime());
+        source.onOffer(offer, socketEmptyNs, clock.nanoTime());
         source.isDownstream = ownRelay != 0 && source.comesThrough(ownRelay);
 
         if (!source.isOfOtherHistory) {

@@ -9,7 +9,11 @@ public record Geometry(int segmentBytes, int strideBytes) {
     private static final int MAX_STRIDE_BYTES = 1 << 20;
 
     public static Geometry of(int segmentBytes) {
-        return new Geometry(segmentBytes, Math.min(MAX_STRIDE_BYTES, segmentBytes / 4));
+        return new Geometry(segmentBytes, strideBytesOf(segmentBytes));
+    }
+
+    public static int strideBytesOf(int segmentBytes) {
+        return Math.min(MAX_STRIDE_BYTES, segmentBytes / 4);
     }
 
     /** 64 KiB, except with the tiny segments of a simulation. */

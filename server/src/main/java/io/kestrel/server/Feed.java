@@ -146,7 +146,7 @@ final class Feed implements Worker {
         this.link = station.link;
         this.absence = new Absence(SharedStream.leaseNs(settings));
         this.searches = new Searches(this, archive);
-        this.outlets = new Outlets(this, station.ledger);
+        this.outlets = new Outlets(this, station.ledger, reader.geometry().segmentBytes());
         Key key = station.key;
         this.hintSeal = new Seal(switchboard.cookies.derive("reject"));
         this.auth = isRelay()

@@ -40,6 +40,7 @@ final class Outlets implements Gate.Sessions {
 
     private final Feed feed;
     private final Ledger ledger;
+    private final int segmentBytes;
     private final Long2ObjectHashMap<Outlet> byId = new Long2ObjectHashMap<>();
     private final List<Outlet> inTurn = new ArrayList<>();
     /** For each class: the last reader that sent, and whether any has been of that class since the last sweep. */
@@ -53,9 +54,15 @@ final class Outlets implements Gate.Sessions {
     private int readers;
     private int readersBehind;
 
-    Outlets(Feed feed, Ledger ledger) {
+    Outlets(Feed feed, Ledger ledger, int segmentBytes) {
         this.feed = feed;
         this.ledger = ledger;
+        this.segmentBytes = segmentBytes;
+    }
+
+    @Override
+    public int segmentBytes() {
+        return segmentBytes;
     }
 
     /** Null if there is no such session. */

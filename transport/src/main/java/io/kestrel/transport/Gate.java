@@ -35,6 +35,11 @@ public final class Gate {
             return 0;
         }
 
+        /** The size of the segments of the stream that it serves; 0 if it serves none. */
+        default int segmentBytes() {
+            return 0;
+        }
+
         /** Whether it knows enough of revocations to open a session that it does not have, for a client that shows that pass. */
         default boolean canVouchFor(Grant grant, long pass) {
             return true;
@@ -142,6 +147,9 @@ public final class Gate {
                 .shared(Wire.flag(sessions.sharesMemory(session.id())))
                 .datagramBytes(session.datagramBytes())
                 .pass(sessions.passFor(grant));
+        if (sessions.segmentBytes() > 0) {
+            wire.out().putInt(wire.extend(Integer.BYTES), sessions.segmentBytes());
+        }
         wire.send(socket, from, seal);
     }
 

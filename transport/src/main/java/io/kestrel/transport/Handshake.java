@@ -175,6 +175,12 @@ public final class Handshake {
         return welcome.shared() != 0;
     }
 
+    /** Just after {@link #onDatagram} has returned a session: the server's size of segment, or that one if it did not say. */
+    public int segmentBytesOr(int own) {
+        int told = wire.restBytes() < Integer.BYTES ? 0 : wire.in().getInt(wire.restOffset());
+        return told > 0 ? told : own;
+    }
+
     /** Just after {@link #onDatagram} has returned a session: the pass that a node gave, or 0. */
     public long givenPass() {
         return ticket.length == 0 ? welcome.pass() : 0;
