@@ -88,12 +88,17 @@ final class Dispatcher implements Worker {
         this.timeoutNs = options.timeoutNs();
 
         this.memory = new LentMemory(host.memory());
-        this.connection = new Connection(
-                host.with(memory),
-                network,
-                cluster,
-                key,
-                new Connection.Options(options.via(), timeoutNs, OUTBOX_BYTES));
+        try {
+            this.connection = new Connection(
+                    host.with(memory),
+                    network,
+                    cluster,
+                    key,
+                    new Connection.Options(options.via(), timeoutNs, OUTBOX_BYTES));
+        } catch (RuntimeException e) {
+            network.close();
+            throw e;
+        }
         this.movedNs = clock.nanoTime();
     }
 

@@ -90,7 +90,8 @@ public final class Kestrel implements AutoCloseable {
 
     /**
      * Takes over a client ID. Any earlier gateway of it, in any process, is fenced; if a later one has it by then, this one
-     * is. If the cluster cannot do that within the timeout, the gateway tries again only when it is next used.
+     * is. If the cluster cannot do that within the timeout, the gateway tries again only when it is next used. Keep and reuse
+     * the gateway, as each takes about a kilobyte until this client is closed.
      */
     public Gateway gateway(int client) {
         return open(client, false, 0, Opening.ANEW);

@@ -302,8 +302,9 @@ public final class Upstream implements AutoCloseable {
         Source active = scout.active();
         int theirs = active == null || active.session == null ? segmentBytes : active.segmentBytes;
         if (theirs != segmentBytes && Geometry.strideBytesOf(theirs) != Geometry.strideBytesOf(segmentBytes)) {
-            throw new KestrelException("This reader's source has segments of " + theirs + " bytes, and its cluster file says "
-                    + segmentBytes + "; give every reader and relay the nodes' setting of segment.");
+            throw new KestrelException(
+                    "This reader's source has segments of " + theirs + " bytes, and its cluster file says "
+                            + segmentBytes + "; give every reader and relay the nodes' setting of segment.");
         }
     }
 

@@ -99,7 +99,7 @@ class AgreementTest {
                 theirs,
                 0,
                 Account.Span.NONE,
- 0));
+                0));
     }
 
     private static Imprint imprint(long index) {

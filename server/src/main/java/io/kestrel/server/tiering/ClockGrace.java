@@ -121,7 +121,8 @@ public final class ClockGrace {
         this.nextRecordNs = nowNs + recordIntervalNs;
         review();
         if ((!hasRecord || wasBlank) && !isFounding) {
-            // Timestamps stay ahead once clocks have been. So the last one excuses no later step, and no later start goes by it.
+            // Timestamps stay ahead once clocks have been. So the last one excuses no later step, and no later start
+            // goes by it.
             floorNs = 0;
             save(node.nowNs());
         }

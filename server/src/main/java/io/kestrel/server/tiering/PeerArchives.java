@@ -116,7 +116,9 @@ public final class PeerArchives {
         for (int id = 0; id < accounts.length; id++) {
             Account peer = live(id);
             if (peer != null) {
-                long retentionNs = peer.retentionNs() > 0 ? peer.retentionNs() : node.settings().retentionNs();
+                long retentionNs = peer.retentionNs() > 0
+                        ? peer.retentionNs()
+                        : node.settings().retentionNs();
                 times[answering++] = peer.keepsFromNs() + retentionNs + node.nowNs() - heardNs[id];
             }
         }
@@ -133,7 +135,9 @@ public final class PeerArchives {
                 0,
                 median(
                         believedTimeNs() - graceNs(),
-                        peer -> peer.retentionNs() == 0 ? 0 : peer.keepsFromNs() + peer.retentionNs() - peer.graceNs()));
+                        peer -> peer.retentionNs() == 0
+                                ? 0
+                                : peer.keepsFromNs() + peer.retentionNs() - peer.graceNs()));
     }
 
     /** How much longer than that this node keeps the stream for now: see {@link RetentionGrace}. */

@@ -72,7 +72,7 @@ class UploadLeaseTest {
                     null,
                     0,
                     Account.Span.NONE,
- 0);
+                    0);
         }
     }
 
