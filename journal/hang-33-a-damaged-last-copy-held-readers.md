@@ -23,6 +23,10 @@ may thus be told "missing" of a stride in that run which a peer has yet to suppl
 
 **With a cold tier** readers are told too, whether the store's copy is gone, rotten or not yet made (`soItIsWithAColdTier...`, `soItIsIfTheDamageCameBeforeTheUpload`).
 
-**Uploads** did not go past such a segment, so the disks filled for good. Once it is the first on a disk and due to be recycled, and its damage has been beyond repair for 10 s, the node now sets its file aside, without recording it as expired.
-The uploads then go on from the log's new start. Nothing is deleted, and a node that returns with a sound copy uploads that (`uploadsGoOnPastDamageInEveryCopy`, `soTheyDoIf...`, `holeThatUploadsHavePassed...`).
+**Uploads** did not go past such a segment, so the disks filled for good. Once it is the first on a disk and due to be recycled, and its damage has been beyond repair for 10 s while every member answers, the node now sets its file aside, without recording it as expired.
+The uploads then go on from the log's new start. Nothing is deleted (`uploadsGoOnPastDamageInEveryCopy`, `soTheyDoIf...`).
 The cost: until then, uploads stop 16 segments after it. Afterwards its sound strides are not served, and its file takes room until it is older than the retention.
+
+An independent check found that a file which was cut short or unreadable on every node was never set aside. It is now, if other strides can be read in between (`soTheyDoIfEveryCopyIsCutShort`).
+
+**Still open.** While a member does not answer, the uploads wait, as [going on lost what it could have mended](loss-104-copies-were-set-aside-while-a-peer-was-down.md). To go on safely, files that were set aside would have to be mended from each other.

@@ -13,7 +13,7 @@ No segment goes unless some node has lately read its object, but two readings ma
 Rot in that time is like [rot after the recycling](loss-31-the-cold-tier-is-one-copy.md).
 
 The second is for a node whose reading is too slow: an independent check found that two slow paths to the store held publishers to a seventh of their rate, though the uploader's was fast. Once a segment has waited for 3 s, or the node trails a peer while room is wanting, the node for a minute does not
-read what a peer's account says that it has read in the last minute or two. At first a peer's log start stood for that, but a fresh copy skips segments unread.
+read what a peer's account says that it has read in the last minute or two. Neither case [outweighs the node's own failure to read it](loss-103-known-rot-was-recycled.md). At first a peer's log start stood for that, but a fresh copy skips segments unread.
 
 At first there was a third case: a node whose reading was too slow read nothing while room was wanting, and a store that had hung counted as slow. That lost what had rotted, and is gone.
 A hang no longer keeps an upload fresh either.

@@ -115,6 +115,11 @@ public final class Retention {
             return 0;
         }
 
+        /** Every other member answers. */
+        default boolean hearsAllPeers() {
+            return false;
+        }
+
         /** No peer that answers has anything before this on its disk; negative if none answers. */
         default long peersOldest() {
             return -1;
@@ -349,10 +354,15 @@ public final class Retention {
         return releaseSetAside(isOverBudget, settled, resets) || expires;
     }
 
-    /** Whether the first segment is due for the cold tier, and can never be uploaded, as it has long had damage that nobody can mend. */
+    /**
+     * Whether the first segment is due for the cold tier, and can never be uploaded, as it has long had damage that nobody can mend.
+     * A silent peer may have just the stride that is needed, and a file that has been set aside is not mended.
+     */
     private boolean isBlockedByDamage(long next, long nowNs) {
         Long damaged = custody.heldEnd() < 0 ? null : segments.damaged().ceiling(segments.oldest());
-        boolean isHopeless = damaged != null && (segments.isMissing(damaged) || damaged < custody.peersOldest());
+        boolean isHopeless = damaged != null
+                && custody.hearsAllPeers()
+                && (segments.isMissing(damaged) || damaged < custody.peersOldest());
         long hopelessNs = blocking.stalledNs(isHopeless ? damaged : -1, nowNs);
         return isHopeless && hopelessNs >= HOPELESS_NS && damaged < next && next <= dueEnd;
     }
@@ -367,7 +377,7 @@ public final class Retention {
         if (damaged == null || damaged >= next) {
             return;
         }
-        if (isRotten(damaged, settled - stride.capacity())) {
+        if (isRotten(damaged, settled - stride.capacity(), hasExpired)) {
             LOG.warn("Setting the segment at position {} aside: it is damaged, and no peer has a sound copy", segment);
             if (hasExpired) {
                 segments.expiry().extendTo(next);
@@ -379,12 +389,16 @@ public final class Retention {
         }
     }
 
-    /** A read may fail or come back garbled though the file is sound. Such a fault does not keep to one stride, time after time. */
-    private boolean isRotten(long suspect, long control) {
+    /**
+     * A read may fail or come back garbled though the file is sound. Such a fault does not keep to one stride, time after time.
+     * Even so, nothing expires for being unreadable; a file that is only set aside is uploaded once it can be read.
+     */
+    private boolean isRotten(long suspect, long control, boolean wouldExpire) {
         for (int i = 0; i < READS_TO_CONVICT; i++) {
-            if (!segments.read(suspect, stride, stride.capacity())
-                    || reader.verifies(suspect, stride, stride.capacity())
-                    || !isSoundOnDisk(control)) {
+            boolean mayBeSound = segments.read(suspect, stride, stride.capacity())
+                    ? reader.verifies(suspect, stride, stride.capacity())
+                    : wouldExpire;
+            if (mayBeSound || !isSoundOnDisk(control)) {
                 return false;
             }
         }

@@ -7,6 +7,7 @@ import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.From;
+import io.kestrel.sim.world.Bucket.Sharing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +84,53 @@ class ColdRotTest {
     }
 
     @Test
+    void soItDoesThoughAPeerHasJustFoundTheObjectSound() {
+        Site smaller = cluster.sites.getFirst();
+        publish(1000);
+        smaller.drive.fill(0);
+        cluster.world.runFor(10 * SECOND);
+        long read = cluster.sites.getLast().state().oldest();
+        assertThat(smaller.state().oldest()).isGreaterThan(read);
+        rot(read, read + Disaster.SEGMENT_BYTES);
+        cluster.bucket.fill();
+
+        for (int i = 0; i < 40; i++) {
+            writer.send(10, 300);
+            cluster.world.runFor(SECOND / 4);
+        }
+        cluster.bucket.heal();
+        cluster.world.runFor(10 * SECOND);
+
+        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).error)
+                .isNull();
+    }
+
+    @Test
+    void objectsThatHaveLongWaitedBehindOneUploadAreNotTakenForFresh() {
+        long stuck = 6L * Disaster.SEGMENT_BYTES;
+        cluster.bucket.limitBandwidth(20 * Disaster.SEGMENT_BYTES, Sharing.EACH_CALL);
+        long rotNs = cluster.world.nowNs() + 100 * SECOND;
+        cluster.bucket.hangWrites(name -> Index.segmentOf(name) == stuck, 101 * SECOND);
+        for (int i = 0; i < 100; i++) {
+            writer.send(10, 300);
+            cluster.world.runFor(SECOND / 20);
+        }
+        cluster.world.runFor(rotNs - cluster.world.nowNs());
+        assertThat(cluster.bucket.objects()).containsKey(Index.name(stuck + 2L * Disaster.SEGMENT_BYTES));
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() <= stuck);
+        rotFrom(stuck + Disaster.SEGMENT_BYTES);
+
+        for (int i = 0; i < 3000; i++) {
+            writer.send(10, 300);
+            cluster.world.runFor(SECOND / 1000);
+        }
+        publish(500);
+
+        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).error)
+                .isNull();
+    }
+
+    @Test
     void soItIsIfTheStoreIsTooSlowForTheReading() {
         publish(400);
         cluster.world.runFor(6 * SECOND);
@@ -115,6 +163,29 @@ class ColdRotTest {
 
         cluster.bucket.heal();
         cluster.bucket.slowDownloads(_ -> true, SECOND / 5);
+        cluster.bucket.answerSlowCalls();
+        cluster.world.runFor(5 * SECOND);
+        cluster.bucket.slowDownloads(_ -> false, 0);
+        publish(2000);
+
+        requireWholeStream();
+    }
+
+    /** Here the calls that hang end in failure, so nothing goes meanwhile, and every object may rot. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void soIsAllOfItAfterAHangThatNoCallSurvives(int seed) {
+        cluster = new Disaster(seed, 3, true);
+        writer = cluster.writer(1);
+        publish(400);
+        cluster.world.runFor(6 * SECOND);
+        cluster.bucket.trouble(_ -> true, 1, 3600 * SECOND);
+        writer.send(300, 300);
+        cluster.world.runFor(15 * SECOND);
+        rotFrom(0);
+
+        cluster.bucket.heal();
+        cluster.bucket.slowDownloads(_ -> true, seed % 2 * SECOND / 5);
         cluster.bucket.answerSlowCalls();
         cluster.world.runFor(5 * SECOND);
         cluster.bucket.slowDownloads(_ -> false, 0);

@@ -432,14 +432,43 @@ class MissingOrExpiredTest {
     }
 
     @Test
-    void holeThatUploadsHavePassedIsFilledByANodeThatReturnsWithASoundCopy() {
-        damageBeforeTheUpload(2);
-        cluster.sites.getLast().kill();
+    void soTheyDoIfEveryCopyIsCutShort() {
+        damageBeforeTheUpload(0);
+        cluster.sites.forEach(site -> site.drive.folder().truncate(Segments.name(3L * SEGMENT), 100));
+
         requireRoomIsMade();
 
-        cluster.sites.getLast().start();
-        cluster.world.runFor(20 * SECOND);
+        requireOnlyTheDamagedSegmentIsMissing();
+    }
 
+    @KnownIssue("hang-33")
+    @Test
+    void soTheyDoWhileTheOnlyNodeWithASoundCopyIsDown() {
+        damageBeforeTheUpload(2);
+        cluster.sites.getLast().kill();
+
+        requireRoomIsMade();
+    }
+
+    /** Its own copy may be damaged in another stride, so that no one file is sound. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageIsMendedByANodeThatReturnsOnceTheOthersDisksAreFull(boolean isDamagedToo) {
+        damageBeforeTheUpload(2);
+        Disaster.Site away = cluster.sites.getLast();
+        away.kill();
+        if (isDamagedToo) {
+            away.drive.folder().flipBit(Segments.name(3L * SEGMENT), SEGMENT - 100, 3);
+        }
+        Disaster.Writer writer = cluster.writer(3).publish(1);
+        for (int i = 0; i < 100; i++) {
+            writer.send(20, 300);
+            cluster.world.runFor(SECOND / 2);
+        }
+
+        away.start();
+
+        requireRoomIsMade();
         assertThat(cluster.reader(From.START).awaitOrError(acknowledged.lastKey()).delivered)
                 .containsAllEntriesOf(acknowledged);
     }

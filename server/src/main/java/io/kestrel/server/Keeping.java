@@ -178,6 +178,11 @@ final class Keeping implements Retention.Custody {
     }
 
     @Override
+    public boolean hearsAllPeers() {
+        return peers.allAnswer();
+    }
+
+    @Override
     public long peersOldest() {
         long oldest = peers.oldest();
         return oldest == Long.MAX_VALUE ? -1 : oldest;

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
  * <p>No segment goes unless some node has lately read its object in full, however slow the store is. So that publishers wait no longer than
  * that takes, a segment is <i>exempt</i> from a second reading, and goes on the janitor's look, in two cases. While room is wanting, it may be
  * fresh from its upload, which has read it back. And if this node's reading is too slow, a peer may say that it has just been read.
+ * Neither counts against this node's own failure to read it.
  */
 public final class ColdScrub {
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
@@ -37,12 +38,19 @@ public final class ColdScrub {
     private final int segmentBytes;
     private final NavigableSet<Long> taken = new TreeSet<>();
     private final NavigableSet<Long> sound = new TreeSet<>();
+    /** This node's last reading of these failed. */
+    private final NavigableSet<Long> suspect = new TreeSet<>();
 
     private final Trail fresh = new Trail();
     private final Trail read = new Trail();
 
     /** Of an unbroken run of segments that were found sound, or were exempt. */
     private long readEnd;
+
+    private long storedEnd = -1;
+    private long storedNs;
+    /** What is before this may have waited long in the store, behind an upload that was stuck. */
+    private long staleEnd;
 
     /** All before this was due at {@link #timedFromNs}. */
     private long timedEnd;
@@ -73,8 +81,14 @@ public final class ColdScrub {
         return new Account.Span(read.position(), readEnd);
     }
 
-    synchronized void onStored(long storedEnd, boolean isRoomWanting) {
-        fresh.follow(storedEnd, isRoomWanting ? SLOW_FRESH_NS : FRESH_NS, node.nowNs());
+    synchronized void onStored(long newEnd, boolean isRoomWanting) {
+        if (newEnd > storedEnd) {
+            boolean wasStuck = storedEnd >= 0 && node.nowNs() - storedNs >= 2 * SLOW_FRESH_NS;
+            staleEnd = wasStuck ? storedEnd + (long) ColdTier.WINDOW_SEGMENTS * segmentBytes : staleEnd;
+            storedNs = node.nowNs();
+        }
+        storedEnd = newEnd;
+        fresh.follow(newEnd, isRoomWanting ? SLOW_FRESH_NS : FRESH_NS, node.nowNs());
     }
 
     /** The segments in that range are due and in the store, and wait for their second look. */
@@ -89,12 +103,14 @@ public final class ColdScrub {
     }
 
     synchronized boolean isExempt(long segment, boolean isRoomWanting) {
-        return (isRoomWanting && segment >= fresh.position()) || (isTooSlow() && peers.anyHasLatelyRead(segment));
+        boolean isFresh = isRoomWanting && segment >= Math.max(fresh.position(), staleEnd);
+        return !suspect.contains(segment) && (isFresh || (isTooSlow() && peers.anyHasLatelyRead(segment)));
     }
 
     /** Hands one thread a segment in that range to read, or -1. What was found outside the range no longer counts. */
     synchronized long take(long from, long end, boolean isRoomWanting) {
         sound.removeIf(segment -> segment < from || segment >= end);
+        suspect.removeIf(segment -> segment < from);
         if (from > readEnd) {
             read.restart(from);
             readEnd = soundEnd(from);
@@ -116,17 +132,30 @@ public final class ColdScrub {
     synchronized void giveBack(long segment, boolean isSound) {
         taken.remove(segment);
         if (isSound) {
-            onSound(segment);
+            suspect.remove(segment);
+            pass(segment);
         } else {
+            onSuspect(segment);
             // A store that fails is not slow, and may come back with damage.
             timedFromNs = node.nowNs();
             retryDueNs = node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
         }
     }
 
-    synchronized void onSound(long segment) {
+    /** The segment stays until a reading or an upload succeeds, however long the attempt under way may hang. */
+    synchronized void onSuspect(long segment) {
+        suspect.add(segment);
+        sound.remove(segment);
+    }
+
+    /** Lets a segment go that has been read or is exempt. Returns false if it has become suspect meanwhile. */
+    synchronized boolean pass(long segment) {
+        if (suspect.contains(segment)) {
+            return false;
+        }
         sound.add(segment);
         readEnd = soundEnd(readEnd);
+        return true;
     }
 
     /** What was read in one store says nothing of the next. */

@@ -373,10 +373,8 @@ public final class ColdTierJanitor {
             parts.guard().confirm();
             parts.guard().setConfirmedEnd(Math.max(checked, end));
         }
-        if (sound && segment < dueEnd) {
-            parts.scrub().onSound(segment);
-        }
-        tier.onChecked(sound ? Math.max(checked, end) : end, segment < dueEnd ? end : rechecked, resets);
+        boolean mayGo = sound && segment < dueEnd && parts.scrub().pass(segment);
+        tier.onChecked(sound ? Math.max(checked, end) : end, mayGo ? end : rechecked, resets);
         return sound;
     }
 

@@ -124,6 +124,7 @@ public final class Uploader {
                 return false;
             }
             if (existing == null || !packer.isIntact(existing)) {
+                parts.scrub().onSuspect(segment);
                 if (!upload(segment, existing)) {
                     return false;
                 }
@@ -134,7 +135,8 @@ public final class Uploader {
             parts.guard().confirm();
             return true;
         } catch (UncheckedIOException e) {
-            tier.onFailure(e.getMessage());
+            tier.onFailure("no sound copy of the segment at position " + segment
+                    + " is known there, so it stays on this disk: " + e.getMessage());
             return false;
         }
     }

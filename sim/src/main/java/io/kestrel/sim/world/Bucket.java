@@ -41,6 +41,8 @@ public final class Bucket {
     private Predicate<Machine> affected = machine -> false;
     private Predicate<Machine> isUnmounted = machine -> false;
     private Predicate<String> isHeld = name -> false;
+    private Predicate<String> hangs = name -> false;
+    private long hangsUntilNs;
     private Predicate<byte[]> isUnreadable = bytes -> false;
     private Predicate<Machine> hasSlowDownloads = machine -> false;
     private long downloadNs;
@@ -98,6 +100,12 @@ public final class Bucket {
     /** Until it heals, it takes no writes, as at its quota. */
     public void fill() {
         isFull = true;
+    }
+
+    /** For that long, writes of those names hang, and others do not. */
+    public void hangWrites(Predicate<String> names, long durationNs) {
+        hangs = names;
+        hangsUntilNs = world.nowNs() + durationNs;
     }
 
     /** Objects of those names can never be deleted. */
@@ -176,6 +184,9 @@ public final class Bucket {
             }
             if (name.endsWith(".zst") && uploadNs.applyAsLong(program.machine) > 0 && world.running != null) {
                 world.running.blockUntil(world.nowNs() + uploadNs.applyAsLong(program.machine));
+            }
+            if (world.nowNs() < hangsUntilNs && hangs.test(name) && world.running != null) {
+                world.running.blockUntil(hangsUntilNs);
             }
             transfer(length, true);
             seen().put(name, bytes);
