@@ -127,6 +127,10 @@ final class Leader {
         announce(reign);
     }
 
+    void onWonOnTrust() {
+        quorum.onWonOnTrust();
+    }
+
     void resign() {
         node.counters().set(Counter.CLOCK_SKEW_MILLISECONDS, 0);
         node.counters().set(Counter.BOTTLENECK, Bottleneck.NONE.ordinal());
@@ -182,7 +186,10 @@ final class Leader {
         if (report.incarnation() == quorum.incarnation(sender)) {
             noteTimeOfReport(sender, report.timeNs(), nowNs);
         }
-        numberVouched(sender, report.incarnation(), Vouching.of(report.vouching()), report.admission());
+        // One from before a provisional admission may come late, and would pass the node off as confirmed.
+        if (report.standing() != 0) {
+            numberVouched(sender, report.incarnation(), Vouching.of(report.vouching()), report.admission());
+        }
         numberAdmission(sender);
         if (report.waivesComparison() != 0) {
             coldTierCheck.setOwed(false);
@@ -327,6 +334,7 @@ final class Leader {
         sequencer.onCommit(previous, commit, nowNs);
         replica.commitTo(commit);
         if (previous < 0) {
+            replica.onJoined();
             election.onEstablished();
             seekConfirmation();
         }
@@ -349,6 +357,7 @@ final class Leader {
             return;
         }
 
+        quorum.onHeartbeat(nowNs);
         long confirmedNs = confirmedNs(nowNs);
         long currentForNs = Math.max(nowNs, confirmedNs + SharedStream.leaseNs(node.settings())) - nowNs;
         if (currentForNs > 0 && replica.hasStanding()) {
@@ -373,9 +382,10 @@ final class Leader {
                         .commit(replica.commit())
                         .floor(replica.terms.floor())
                         .end(replica.end())
-                        .keysInTouch(keysInTouch)
+                        .keysInTouch((short) keysInTouch)
                         .incarnation(quorum.incarnation(peer))
                         .admitAt(quorum.admitAt(peer))
+                        .isProvisional(Wire.flag(quorum.isProvisional(peer)))
                         .reportQueueNs(reportQueuesNs[peer])
                         .receiversTimeNs(nowNs + clockOffsetsNs[peer])
                         .currentForNs(isHeard ? currentForNs : 0)
