@@ -88,12 +88,17 @@ final class Dispatcher implements Worker {
         this.timeoutNs = options.timeoutNs();
 
         this.memory = new LentMemory(host.memory());
-        this.connection = new Connection(
-                host.with(memory),
-                network,
-                cluster,
-                key,
-                new Connection.Options(options.via(), timeoutNs, OUTBOX_BYTES));
+        try {
+            this.connection = new Connection(
+                    host.with(memory),
+                    network,
+                    cluster,
+                    key,
+                    new Connection.Options(options.via(), timeoutNs, OUTBOX_BYTES));
+        } catch (RuntimeException e) {
+            network.close();
+            throw e;
+        }
         this.movedNs = clock.nanoTime();
     }
 
@@ -121,6 +126,9 @@ final class Dispatcher implements Worker {
             String message = "Cannot publish as client " + dispatch.client + ": " + reason + ".";
             if (dispatch.mayFence()) {
                 throw new UnsettledOpeningException(message + " Whoever had the client ID may have been fenced.");
+            }
+            if (dispatch.isNotResumed()) {
+                throw new NotResumedException(message);
             }
             throw claimed == null ? new KestrelException(message) : new TurnedAwayException(message, claimed);
         }
