@@ -122,8 +122,9 @@ public final class Identity {
     private long[] readFirstFormat(Disk disk, Memory memory) {
         Slots first = new Slots(disk, memory, FILE, NODES);
         long[] old = first.read();
-        // A negative size is that of a damaged slot of today's.
-        if (old == null || old[SEGMENT_BYTES] < 0) {
+        // What has no possible size is a damaged slot of today's, or a misdirected one of another file with as many
+        // values.
+        if (old == null || old[SEGMENT_BYTES] < disk.blockBytes() || Long.bitCount(old[SEGMENT_BYTES]) != 1) {
             return null;
         }
         slots.continueAfter(first);

@@ -45,6 +45,17 @@ class IdentityTest {
         }
     }
 
+    /** The files {@code time} and {@code founders} have as many values, and a disk may put a write in the wrong place. */
+    @Test
+    void slotOfAnotherFileIsNoBallotOfTheFirstRelease() {
+        Memory memory = new HostMemory(folder.resolve("memory"));
+        try (FolderDisk disk = new FolderDisk(folder.resolve("data"))) {
+            new Slots(disk, memory, Identity.FILE, FIRST_RELEASE_VALUES).write(1L << 60, 1, 2, 0, 0, 0, 0);
+
+            assertThat(new Identity(CLUSTER, 0, disk, memory).found()).isNull();
+        }
+    }
+
     @Test
     void afterALossTheFirstReleaseReadsASegmentSizeThatItRefuses() {
         Memory memory = new HostMemory(folder.resolve("memory"));
