@@ -27,6 +27,7 @@ may thus be told "missing" of a stride in that run which a peer has yet to suppl
 The uploads then go on from the log's new start. Nothing is deleted (`uploadsGoOnPastDamageInEveryCopy`, `soTheyDoIf...`).
 The cost: until then, uploads stop 16 segments after it. Afterwards its sound strides are not served, and its file takes room until it is older than the retention.
 
-An independent check found that a file which was cut short or unreadable on every node was never set aside. It is now, if other strides can be read in between (`soTheyDoIfEveryCopyIsCutShort`).
+An independent check found that a file which was cut short on every node was never set aside. It is now (`soTheyDoIfEveryCopyIsCutShort`). At first so was one that gave read errors, but a further check showed that
+copies which could have mended each other were then lost to an error that passed (`copiesThatCouldNotBeRead...`).
 
-**Still open.** While a member does not answer, the uploads wait, as [going on lost what it could have mended](loss-104-copies-were-set-aside-while-a-peer-was-down.md). To go on safely, files that were set aside would have to be mended from each other.
+**Still open.** While a member does not answer, or the copies give read errors, the uploads wait, as [going on lost what it could have mended](loss-104-copies-were-set-aside-while-a-peer-was-down.md). To go on safely, files that were set aside would have to be mended from each other.

@@ -392,13 +392,13 @@ public final class Retention {
 
     /**
      * A read may fail or come back garbled though the file is sound. Such a fault does not keep to one stride, time after time.
-     * Even so, nothing expires for being unreadable; a file that is only set aside is uploaded once it can be read.
+     * An error convicts nothing, as it may hide strides that a peer needs. A file that is cut short is set aside, but does not expire for it.
      */
     private boolean isRotten(long suspect, long control, boolean wouldExpire) {
         for (int i = 0; i < READS_TO_CONVICT; i++) {
             boolean mayBeSound = segments.read(suspect, stride, stride.capacity())
                     ? reader.verifies(suspect, stride, stride.capacity())
-                    : wouldExpire;
+                    : wouldExpire || !segments.endsWithin(suspect, stride);
             if (mayBeSound || !isSoundOnDisk(control)) {
                 return false;
             }

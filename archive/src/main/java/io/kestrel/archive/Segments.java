@@ -193,6 +193,16 @@ public final class Segments implements Shelf {
         }
     }
 
+    /** Whether the disk says, without an error, that the stride's file lacks some of it. */
+    boolean endsWithin(long stride, UnsafeBuffer scratch) {
+        long segment = geometry.segmentStart(stride);
+        try (Disk.File file = disk.open(name(segment))) {
+            return file != null && file.read(stride - segment, scratch, 0, scratch.capacity()) < scratch.capacity();
+        } catch (UncheckedIOException e) {
+            return false;
+        }
+    }
+
     @Override
     public boolean admits(long stride, UnsafeBuffer bytes) {
         boolean isForged = strideHashes.contradicts(stride, bytes);

@@ -454,6 +454,31 @@ class MissingOrExpiredTest {
         requireRoomIsMade();
     }
 
+    @KnownIssue("hang-33")
+    @Test
+    void soTheyDoIfNoCopyCanBeRead() {
+        damageBeforeTheUpload(0);
+        cluster.sites.forEach(site -> site.drive.spoilFile(Segments.name(3L * SEGMENT)));
+
+        requireRoomIsMade();
+    }
+
+    @Test
+    void copiesThatCouldNotBeReadForAWhileStillMendEachOther() {
+        damageBeforeTheUpload(0);
+        for (Disaster.Site site : cluster.sites) {
+            site.drive.folder().flipBit(Segments.name(3L * SEGMENT), site.id * SEGMENT / 4 + 100, 3);
+            site.drive.spoilFile(Segments.name(3L * SEGMENT));
+        }
+        fillTheDisks();
+
+        cluster.sites.forEach(site -> site.drive.healSector());
+
+        requireRoomIsMade();
+        assertThat(cluster.reader(From.START).awaitOrError(acknowledged.lastKey()).delivered)
+                .containsAllEntriesOf(acknowledged);
+    }
+
     /** Its own copy may be damaged in another stride, so that no one file is sound. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -464,17 +489,21 @@ class MissingOrExpiredTest {
         if (isDamagedToo) {
             away.drive.folder().flipBit(Segments.name(3L * SEGMENT), SEGMENT - 100, 3);
         }
-        Disaster.Writer writer = cluster.writer(3).publish(1);
-        for (int i = 0; i < 100; i++) {
-            writer.send(20, 300);
-            cluster.world.runFor(SECOND / 2);
-        }
+        fillTheDisks();
 
         away.start();
 
         requireRoomIsMade();
         assertThat(cluster.reader(From.START).awaitOrError(acknowledged.lastKey()).delivered)
                 .containsAllEntriesOf(acknowledged);
+    }
+
+    private void fillTheDisks() {
+        Disaster.Writer writer = cluster.writer(3).publish(1);
+        for (int i = 0; i < 100; i++) {
+            writer.send(20, 300);
+            cluster.world.runFor(SECOND / 2);
+        }
     }
 
     private void requireOnlyTheDamagedSegmentIsMissing() {

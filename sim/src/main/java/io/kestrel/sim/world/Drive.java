@@ -227,13 +227,18 @@ public final class Drive {
         badOffset = offset;
     }
 
-    /** That sector can be read again, with the bytes that it had. */
+    /** No sector of that file can be read, until any is written. */
+    public void spoilFile(String file) {
+        spoilSector(file, -1);
+    }
+
+    /** What was spoilt can be read again, with the bytes that it had. */
     public void healSector() {
         badFile = null;
     }
 
     boolean isBad(Inode file, long offset, int length) {
-        return file == badFile && offset <= badOffset && badOffset < offset + length;
+        return file == badFile && (badOffset < 0 || (offset <= badOffset && badOffset < offset + length));
     }
 
     void write(Inode file, int offset, byte[] bytes) {
