@@ -11,6 +11,6 @@ Its last 50 acknowledged messages were overwritten from the store, and `verify` 
 
 **Test.** `RestoreTest.currentFolderIsNotOverwrittenWithWhatBackupsHaveUploadedSince`.
 
-**Cost.** Accepting a loss reads up to one more segment from the store.
+**Cost.** Accepting a loss reads up to one more segment from the store. Backups that ran without `--from-backup` while the store was away may have committed a tail that the true stream dropped. They are now refused too, and the loss must be accepted on an empty folder.
 
-**What it does not cover.** A disk records a commit up to 10 ms late. If all that differs is later than that record, it passes for a tail that was never committed.
+**What it does not cover.** [The flag may go to another node](loss-141-the-flag-went-to-another-node.md). A disk records a commit up to 10 ms late. If all that differs is later than that record, it passes for a tail that was never committed.

@@ -149,6 +149,7 @@ public final class Retention {
     private final Deque<Long> recycledNs = new ArrayDeque<>();
 
     private final Sightings sightings;
+    private final AsideCheck asideCheck;
     private final StallTimer checking = new StallTimer();
     private final StallTimer sealing = new StallTimer();
     private final StallTimer blocking = new StallTimer();
@@ -196,6 +197,7 @@ public final class Retention {
         this.wallClock = wallClock;
         this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
+        this.asideCheck = new AsideCheck(segments.aside(), (at, into) -> reader.read(at, into) == into.capacity(), geometry, memory, stride);
         this.sightings = new Sightings(segments, memory, policy.ageNs());
         this.dates = newDates();
         this.asideDates = newDates();
@@ -467,6 +469,7 @@ public final class Retention {
         return segment >= segments.oldest()
                 && segment < settled
                 && !segments.damaged().hasAnyIn(segment, segment + bytes(1))
+                && asideCheck.mayGoByItself(name)
                 && isSound(segment)
                 && segments.resets() == resets;
     }

@@ -122,6 +122,28 @@ class OldCopiesTest extends LossScenario {
         assertThat(cluster.trace).anyMatch(line -> line.contains("holds another stream"));
     }
 
+    @Test
+    void soTheyAreIfTheLossIsAcceptedOnAnEmptyFolder() {
+        requireFilesOutlastAnAcceptanceElsewhere(true);
+    }
+
+    @KnownIssue("loss-141")
+    @Test
+    void orIfTheOldCopiesUsedAnotherEpoch() {
+        requireFilesOutlastAnAcceptanceElsewhere(false);
+    }
+
+    private void requireFilesOutlastAnAcceptanceElsewhere(boolean isSameEpoch) {
+        fork(true, isSameEpoch, true, 150);
+        List.of(site(0), site(1)).forEach(Site::wipe);
+
+        acceptTheLossOn(0);
+        cluster.world.runFor(20 * SECOND);
+
+        site(2).kill();
+        assertThat(textOf(site(2))).contains(writer.acknowledged.values());
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
     void oldCopiesThatHaveHeldElectionsDoNotPassForTheLongest(int flagged) {

@@ -8,6 +8,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.server.Relay;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import java.util.ArrayList;
@@ -37,6 +38,24 @@ class ReadersSegmentTest {
     @Test
     void itIsToldToChangeTheSettingIfItsStridesDiffer() {
         assertThat(errorOfAReaderWith(SEGMENT_BYTES / 4)).contains("the nodes' setting of segment");
+    }
+
+    @Test
+    void itIsNotFailedByARelayWhoseFileIsWrong() {
+        Disaster cluster = new Disaster(1, 3, false);
+        Cluster right = cluster.cluster;
+        Cluster wrong = new Cluster(right.id(), right.nodes(), right.relays(), Disaster.settings(false, Long.MAX_VALUE, 2 * Disaster.SEGMENT_BYTES));
+        cluster.relay.kill();
+        Program relay = cluster.relayHost.start("relay");
+        new Relay(relay.host(), wrong, cluster.key(Grant.Role.RELAY, 0), right.relays().getFirst(), List.of())
+                .workers()
+                .forEach(relay::run);
+        cluster.world.runFor(SECOND);
+        Disaster.Reader reader = cluster.reader(From.START);
+
+        long last = cluster.writer(1).publish(100).acknowledged.lastKey();
+
+        assertThat(reader.awaitOrError(last).error).isNull();
     }
 
     private String errorOfAReaderWith(int segmentBytes) {

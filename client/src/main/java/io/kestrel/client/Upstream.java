@@ -297,14 +297,14 @@ public final class Upstream implements AutoCloseable {
         return judge().isUnreadable();
     }
 
-    /** Small segments have small strides, and a reader cannot follow a stream whose strides are not its own. */
+    /** Small segments have small strides, and a reader can follow only its own. A relay may be the one that is wrong, so only a node's word counts. */
     void requireSameStrides() {
         Source active = scout.active();
-        int theirs = active == null || active.session == null ? segmentBytes : active.segmentBytes;
-        if (theirs != segmentBytes && Geometry.strideBytesOf(theirs) != Geometry.strideBytesOf(segmentBytes)) {
-            throw new KestrelException(
-                    "This reader's source has segments of " + theirs + " bytes, and its cluster file says "
-                            + segmentBytes + "; give every reader and relay the nodes' setting of segment.");
+        boolean isNode = active != null && active.hasOffered() && !active.has(Feeds.RELAY);
+        if (isNode && Geometry.strideBytesOf(active.segmentBytes) != Geometry.strideBytesOf(segmentBytes)) {
+            throw new KestrelException("The nodes have segments of " + active.segmentBytes
+                    + " bytes, and this reader's cluster file says " + segmentBytes
+                    + "; give it the nodes' setting of segment.");
         }
     }
 

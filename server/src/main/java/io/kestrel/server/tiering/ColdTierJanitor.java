@@ -1,5 +1,6 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.archive.AsideCheck;
 import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
@@ -106,7 +107,7 @@ public final class ColdTierJanitor {
                 at -> at < segments.oldest() ? cold.read(at, stride) : reader.read(at, stride) > 0,
                 reader::commit,
                 retention);
-        this.asideCheck = new AsideCheck(segments.aside(), cold, node.geometry(), memory, stride);
+        this.asideCheck = new AsideCheck(segments.aside(), cold::read, node.geometry(), memory, stride);
         this.segmentBytes = node.geometry().segmentBytes();
     }
 

@@ -1,23 +1,27 @@
-package io.kestrel.server.tiering;
+package io.kestrel.archive;
 
-import io.kestrel.archive.SetAside;
-import io.kestrel.archive.Shelf;
-import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import java.util.HashSet;
+import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds files that were set aside against the store's bytes. A tail that was never committed differs from the stream, but is of another
+ * Holds files that were set aside against the stream's bytes, in the store or in the log. A tail that was never committed differs from the stream, but is of another
  * epoch. Two batches of one epoch at one position differ only if old copies have used that epoch again, and then the files may be
  * all that is left of acknowledged messages.
  */
-final class AsideCheck {
+public final class AsideCheck {
     private static final Logger LOG = LoggerFactory.getLogger(AsideCheck.class);
+
+    /** Reads a whole, verified stride of the stream, and returns whether it could. */
+    public interface Strides {
+        boolean read(long stride, UnsafeBuffer into);
+    }
 
     private enum Finding {
         SAME,
@@ -27,19 +31,19 @@ final class AsideCheck {
     }
 
     private final SetAside aside;
-    private final ColdReader cold;
+    private final Strides stream;
     private final Geometry geometry;
     private final Memory memory;
     private final UnsafeBuffer ours;
     private final Chain chain;
     private final Batch stored = new Batch();
+    private final Set<String> ofOtherStream = new HashSet<>();
 
     private UnsafeBuffer theirs;
-    private boolean hasWarned;
 
-    AsideCheck(SetAside aside, ColdReader cold, Geometry geometry, Memory memory, UnsafeBuffer stride) {
+    public AsideCheck(SetAside aside, Strides stream, Geometry geometry, Memory memory, UnsafeBuffer stride) {
         this.aside = aside;
-        this.cold = cold;
+        this.stream = stream;
         this.geometry = geometry;
         this.memory = memory;
         this.ours = stride;
@@ -47,17 +51,25 @@ final class AsideCheck {
     }
 
     /** The streams may have parted in an earlier epoch than the one that they share, so a file that differs is judged with the later ones. */
-    boolean mayGo(String name) {
+    public boolean mayGo(String name) {
         Finding finding = compare(name);
         for (String last = name, next = aside.after(name);
                 finding == Finding.OTHER_EPOCH && next != null && next.compareTo(last) > 0;
                 last = next, next = aside.after(next)) {
             finding = compare(next);
         }
-        if (finding == Finding.OTHER_STREAM && !hasWarned) {
-            hasWarned = true;
+        return judge(name, finding);
+    }
+
+    /** For a file that must make way while the log is copied again, so that the later ones cannot be compared yet. */
+    boolean mayGoByItself(String name) {
+        return judge(name, compare(name));
+    }
+
+    private boolean judge(String name, Finding finding) {
+        if (finding == Finding.OTHER_STREAM && ofOtherStream.add(name) && ofOtherStream.size() == 1) {
             LOG.error(
-                    "The file {} holds another stream than the cold tier, so the others may run on old copies. It and the like are"
+                    "The file {} holds another stream than the cluster's, which may have gone on from old copies. It and the like are"
                             + " kept until the retention has passed; copy this folder aside if their messages matter",
                     name);
         }
@@ -66,6 +78,9 @@ final class AsideCheck {
 
     /** Each batch holds its predecessor's checksum, so nothing before one that is the same need be read. */
     private Finding compare(String name) {
+        if (ofOtherStream.contains(name)) {
+            return Finding.OTHER_STREAM;
+        }
         Shelf file = aside.shelf(name);
         theirs = theirs == null ? memory.allocate(geometry.strideBytes()) : theirs;
         Finding finding = Finding.SAME;
@@ -76,7 +91,7 @@ final class AsideCheck {
             if (!file.read(at, ours, ours.capacity()) || !nextOfOurs(at)) {
                 continue;
             }
-            if (!cold.read(at, theirs)) {
+            if (!stream.read(at, theirs)) {
                 return Finding.UNKNOWN;
             }
             stored.wrap(theirs, 0);
