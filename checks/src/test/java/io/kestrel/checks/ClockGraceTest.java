@@ -370,6 +370,37 @@ class ClockGraceTest {
         assertThat(reader.error).isNull();
     }
 
+    @Test
+    void restoreOnEmptyFoldersWhileClocksAndTimestampsAreAheadExpiresNothingYoung() {
+        stepAllClocks(YEAR_NS);
+        cluster.writer(2).publish(3000);
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(Site::wipe);
+        cluster.sites.forEach(
+                site -> site.start(cluster.cluster, site.id == 0 ? StartMode.acceptLossIn(0) : StartMode.NORMAL));
+        cluster.awaitHealthy();
+        cluster.world.runFor(2 * SECOND);
+
+        restartAllAfter(false, () -> touch(RetentionGrace.CONFIRMATION));
+
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+        assertThat(keepsTheFirstSegmentFor(65)).isFalse();
+    }
+
+    /** The nodes see just what they do when a stream that was quiet for a year is upgraded. */
+    @Test
+    @KnownIssue("loss-131")
+    void norDoesAnUpgrade() {
+        putTheTimestampsAhead();
+
+        restartAllAfter(false, () -> {
+            cluster.sites.forEach(site -> site.drive.folder().lose("time"));
+            stepAllClocks(YEAR_NS);
+        });
+
+        assertThat(keepsTheFirstSegmentFor(15)).isTrue();
+    }
+
     private void putTheTimestampsAhead() {
         stepAllClocks(YEAR_NS);
         cluster.world.runFor(2 * SECOND);

@@ -291,7 +291,8 @@ public final class Node implements AutoCloseable {
                     + " turn expire_by_size off.");
         }
         boolean isFounding = storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0;
-        ClockGrace clockGrace = new ClockGrace(node, archives, storage.segments, disk, vitals::lastStampNs, isFounding);
+        boolean isRestored = storage.state().disk() == DiskState.RESTORED;
+        ClockGrace clockGrace = new ClockGrace(node, archives, storage.segments, disk, vitals::lastStampNs, isFounding, isRestored);
         RetentionGrace grace = new RetentionGrace(node, archives, storage.segments, disk, isFounding);
         retention.review(writer.durable(), node.nowNs());
         Bookmark sizeLimits =

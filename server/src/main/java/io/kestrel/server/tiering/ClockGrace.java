@@ -29,6 +29,9 @@ public final class ClockGrace {
 
     private static final long LOOK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Before any timestamp. Zero stands for a time that is unknown. */
+    private static final long NO_TIME_NS = 1;
+
     /** The words of the record. The first three are the time that was believed, and when, by which boot's monotonic clock. */
     private static final int BELIEVED = 0;
 
@@ -80,6 +83,7 @@ public final class ClockGrace {
     /**
      * @param lastStampNs the log's last timestamp, or 0
      * @param isFounding the node starts a new stream, in which nothing is older than its clock says
+     * @param isRestored the log has come from the cold tier
      */
     public ClockGrace(
             Context node,
@@ -87,7 +91,8 @@ public final class ClockGrace {
             Segments segments,
             Disk disk,
             LongSupplier lastStampNs,
-            boolean isFounding) {
+            boolean isFounding,
+ boolean isRestored) {
         this.node = node;
         this.peers = peers;
         this.disk = disk;
@@ -107,8 +112,12 @@ public final class ClockGrace {
             believedNs += Math.max(0, nowNs - record.get(MONOTONIC));
         }
         if (wasBlank && lastStampNs.getAsLong() > 0) {
-            // The node may have heard from no peer, and its log may since have come from the cold tier.
+            // The node may have heard from no peer.
             believedNs = Math.min(believedNs, lastStampNs.getAsLong());
+        }
+        if (isRestored && (!hasRecord || wasBlank)) {
+            // Wrong clocks may have written the last stamp, and no node is left that knew. The cold tier has room to wait.
+            believedNs = NO_TIME_NS;
         }
         this.isBlank = (wasBlank || believedNs <= 0) && !isFounding;
         this.doubtNs = record.get(DOUBT);
