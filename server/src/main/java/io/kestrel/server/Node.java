@@ -297,7 +297,12 @@ public final class Node implements AutoCloseable {
         ClockGrace clockGrace = new ClockGrace(node, archives, storage.segments, disk, vitals::lastStampNs, isFounding);
         RetentionGrace grace = new RetentionGrace(node, archives, storage.segments, disk, isFounding);
         retention.review(writer.durable(), node.nowNs());
+        boolean hadLog = vitals.lastStampNs() > 0;
+        long historyAtStart = storage.history().id();
         Runnable reviewRecords = () -> {
+            if (hadLog && storage.history().id() != historyAtStart) {
+                archives.onLossAccepted();
+            }
             if (storage.guard != null) {
                 storage.guard.record();
             }
