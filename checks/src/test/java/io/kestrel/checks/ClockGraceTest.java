@@ -295,7 +295,8 @@ class ClockGraceTest {
     @ValueSource(booleans = {false, true})
     void timestampsThatAreAheadAtAnUpgradeExcuseNoLaterStep(boolean whileStopped) {
         putTheTimestampsAhead();
-        restartAllAfter(false, () -> cluster.sites.forEach(site -> site.drive.folder().lose("time")));
+        restartAllAfter(
+                false, () -> cluster.sites.forEach(site -> site.drive.folder().lose("time")));
         cluster.world.runFor(2 * SECOND);
 
         stepAhead(whileStopped);
