@@ -7,6 +7,8 @@ import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import java.util.HashSet;
+import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,9 +35,9 @@ final class AsideCheck {
     private final UnsafeBuffer ours;
     private final Chain chain;
     private final Batch stored = new Batch();
+    private final Set<String> kept = new HashSet<>();
 
     private UnsafeBuffer theirs;
-    private boolean hasWarned;
 
     AsideCheck(SetAside aside, ColdReader cold, Geometry geometry, Memory memory, UnsafeBuffer stride) {
         this.aside = aside;
@@ -46,6 +48,11 @@ final class AsideCheck {
         this.chain = new Chain(geometry);
     }
 
+    /** As {@link #mayGo} has found, so that the store need not be read for it again. */
+    boolean isOfOtherStream(String name) {
+        return kept.contains(name);
+    }
+
     /** The streams may have parted in an earlier epoch than the one that they share, so a file that differs is judged with the later ones. */
     boolean mayGo(String name) {
         Finding finding = compare(name);
@@ -54,8 +61,7 @@ final class AsideCheck {
                 last = next, next = aside.after(next)) {
             finding = compare(next);
         }
-        if (finding == Finding.OTHER_STREAM && !hasWarned) {
-            hasWarned = true;
+        if (finding == Finding.OTHER_STREAM && kept.add(name) && kept.size() == 1) {
             LOG.error(
                     "The file {} holds another stream than the cold tier, so the others may run on old copies. It and the like are"
                             + " kept until the retention has passed; copy this folder aside if their messages matter",

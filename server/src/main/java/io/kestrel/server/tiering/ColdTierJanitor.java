@@ -445,17 +445,20 @@ public final class ColdTierJanitor {
             releasing.backOff();
             return false;
         }
+        if (asideCheck.isOfOtherStream(name)) {
+            return true;
+        }
         long segment = SetAside.segmentOf(name);
         Imprint ours = catalog.get(segment);
         Index index = cold.index(segment);
         boolean isThere = cold.hasObject(index);
         if (isThere && ours != null && !ours.equals(index.imprint())) {
             parts.sealer().doubt(segment);
-        } else if (isThere && !asideCheck.mayGo(name)) {
-            return true;
         } else if (isThere && packer.isIntact(index)) {
-            parts.guard().confirm();
-            segments.aside().release(name);
+            if (asideCheck.mayGo(name)) {
+                parts.guard().confirm();
+                segments.aside().release(name);
+            }
         } else if (segment < segments.oldest() && segment < parts.agreedEnd().getAsLong()) {
             if (ours == null) {
                 parts.sealer().doubt(segment);
