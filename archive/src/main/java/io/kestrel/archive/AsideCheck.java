@@ -50,6 +50,11 @@ public final class AsideCheck {
         this.chain = new Chain(geometry);
     }
 
+    /** As {@link #mayGo} has found, so that the store need not be read for it again. */
+    public boolean isOfOtherStream(String name) {
+        return ofOtherStream.contains(name);
+    }
+
     /** The streams may have parted in an earlier epoch than the one that they share, so a file that differs is judged with the later ones. */
     public boolean mayGo(String name) {
         Finding finding = compare(name);
