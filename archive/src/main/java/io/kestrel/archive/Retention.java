@@ -197,7 +197,8 @@ public final class Retention {
         this.wallClock = wallClock;
         this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
-        this.asideCheck = new AsideCheck(segments.aside(), (at, into) -> reader.read(at, into) == into.capacity(), geometry, memory, stride);
+        this.asideCheck = new AsideCheck(
+                segments.aside(), (at, into) -> reader.read(at, into) == into.capacity(), geometry, memory, stride);
         this.sightings = new Sightings(segments, memory, policy.ageNs());
         this.dates = newDates();
         this.asideDates = newDates();

@@ -59,7 +59,7 @@ final class Disaster {
     final Program relay;
 
     private final Key nodeKey;
-    private final Machine relayHost;
+    final Machine relayHost;
     private final Map<Long, String> byPosition = new HashMap<>();
     private final Map<Long, String> byNumber = new HashMap<>();
     private int payloads;

@@ -135,6 +135,7 @@ class OldCopiesTest extends LossScenario {
 
     private void requireFilesOutlastAnAcceptanceElsewhere(boolean isSameEpoch) {
         fork(true, isSameEpoch, true, 150);
+        cluster.world.runFor(5 * SECOND);
         List.of(site(0), site(1)).forEach(Site::wipe);
 
         acceptTheLossOn(0);

@@ -44,10 +44,19 @@ class ReadersSegmentTest {
     void itIsNotFailedByARelayWhoseFileIsWrong() {
         Disaster cluster = new Disaster(1, 3, false);
         Cluster right = cluster.cluster;
-        Cluster wrong = new Cluster(right.id(), right.nodes(), right.relays(), Disaster.settings(false, Long.MAX_VALUE, 2 * Disaster.SEGMENT_BYTES));
+        Cluster wrong = new Cluster(
+                right.id(),
+                right.nodes(),
+                right.relays(),
+                Disaster.settings(false, Long.MAX_VALUE, 2 * Disaster.SEGMENT_BYTES));
         cluster.relay.kill();
         Program relay = cluster.relayHost.start("relay");
-        new Relay(relay.host(), wrong, cluster.key(Grant.Role.RELAY, 0), right.relays().getFirst(), List.of())
+        new Relay(
+                        relay.host(),
+                        wrong,
+                        cluster.key(Grant.Role.RELAY, 0),
+                        right.relays().getFirst(),
+                        List.of())
                 .workers()
                 .forEach(relay::run);
         cluster.world.runFor(SECOND);

@@ -295,7 +295,8 @@ public final class Node implements AutoCloseable {
         }
         boolean isFounding = storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0;
         boolean isRestored = storage.state().disk() == DiskState.RESTORED;
-        ClockGrace clockGrace = new ClockGrace(node, archives, storage.segments, disk, vitals::lastStampNs, isFounding, isRestored);
+        ClockGrace clockGrace =
+                new ClockGrace(node, archives, storage.segments, disk, vitals::lastStampNs, isFounding, isRestored);
         RetentionGrace grace = new RetentionGrace(node, archives, storage.segments, disk, isFounding);
         retention.review(writer.durable(), node.nowNs());
         boolean hadLog = vitals.lastStampNs() > 0;

@@ -92,7 +92,7 @@ public final class ClockGrace {
             Disk disk,
             LongSupplier lastStampNs,
             boolean isFounding,
- boolean isRestored) {
+            boolean isRestored) {
         this.node = node;
         this.peers = peers;
         this.disk = disk;
@@ -116,7 +116,8 @@ public final class ClockGrace {
             believedNs = Math.min(believedNs, lastStampNs.getAsLong());
         }
         if (isRestored && (!hasRecord || wasBlank)) {
-            // Wrong clocks may have written the last stamp, and no node is left that knew. The cold tier has room to wait.
+            // Wrong clocks may have written the last stamp, and no node is left that knew. The cold tier has room to
+            // wait.
             believedNs = NO_TIME_NS;
         }
         this.isBlank = (wasBlank || believedNs <= 0) && !isFounding;
