@@ -118,6 +118,26 @@ class UnheardCommitTest {
     }
 
     @Test
+    void orIfThatFollowerLeadsBeforeAnyHeartbeatComes() {
+        Events tied = readerOf(first, true);
+        loseHeartbeatsToFirst();
+        rig.world.runFor(200 * MS);
+        for (int i = 0; i < 15; i++) {
+            sender.publish(1);
+            rig.world.runFor(200 * MS);
+        }
+        rig.fabric.cut(rig.hosts.get(leader), rig.hosts.get(second));
+        sender.offer();
+        rig.world.runFor(5 * MS);
+
+        rig.programs[leader].kill();
+
+        rig.await("it has a message", () -> tied.seen.contains("message"));
+        assertThat(rig.leader()).isEqualTo(first);
+        assertThat(tied.seen).startsWith("behind");
+    }
+
+    @Test
     void orIfADeposedLeaderFindsItsFollowersReportsAfterAPause() {
         Machine host = rig.hosts.get(leader);
         Events local = readerOf(leader, false);

@@ -10,6 +10,11 @@ import io.kestrel.log.CommitTimes;
 final class InheritedAge {
     private static final long NOTHING = Long.MAX_VALUE;
 
+    /** When the messages before the last came. A follower that loses heartbeats may have seconds' worth that no commit has dated. */
+    private final CommitTimes receipts = new CommitTimes();
+
+    private final CommitTimes.Sample sample = new CommitTimes.Sample();
+
     /** When the last message came from another node; {@link #NOTHING} if this node has led since. */
     private long receivedNs;
 
@@ -31,7 +36,13 @@ final class InheritedAge {
             receivedEnd = end;
             receivedNs = nowNs;
             recoveredStampNs = NOTHING;
+            receipts.record(end, nowNs);
         }
+    }
+
+    /** Other bytes may now come at the same positions. */
+    void onCut() {
+        receipts.clear();
     }
 
     /** The log may have been cut since it was received. */
@@ -63,7 +74,11 @@ final class InheritedAge {
             dateRecovered(times, receivedEnd, stampNs, nowNs);
         } else if (receivedNs != NOTHING && receivedEnd > times.end()) {
             // A sample speaks for all before it, so it must not be older than the last commit that is known.
-            times.record(receivedEnd, times.end() > 0 ? Math.max(receivedNs, times.newestNs()) : receivedNs);
+            long knownNs = times.end() > 0 ? times.newestNs() : Long.MIN_VALUE;
+            for (long at = times.end(); receipts.find(at, sample) && sample.end < receivedEnd; at = sample.end) {
+                times.record(sample.end, Math.max(sample.timeNs, knownNs));
+            }
+            times.record(receivedEnd, Math.max(receivedNs, knownNs));
         }
         receivedNs = NOTHING;
         recoveredStampNs = NOTHING;

@@ -330,6 +330,7 @@ final class Replica {
         }
         LOG.info("Dropping {} uncommitted bytes from position {}", end() - position, position);
         counters.increment(Counter.TRUNCATIONS);
+        inheritedAge.onCut();
         long end = end();
         chain.rewindTo(batchAt(position));
         for (long at = position; at < end; at = batch.end()) {
@@ -348,6 +349,7 @@ final class Replica {
     void restartAt(long segment) {
         LOG.info("Copying the log afresh from position {}", segment);
         counters.increment(Counter.RESETS);
+        inheritedAge.onCut();
         storage.setKnownCommit(0);
         terms.restartAt(segment);
         published = 0;
