@@ -6,7 +6,7 @@
 
 **Cause.** An offer counts what has expired in segments, and the reader multiplied that by its own size. Nothing compared the two.
 
-**Fix.** A feed's `Welcome` gives its size, and the reader goes by that. A subscriber whose strides differ from a node's fails, and names the setting. At first a relay's word counted too, and a second check showed that one wrong relay then failed every reader.
+**Fix.** A feed's `Welcome` gives its size, and the reader goes by that. A subscriber whose strides differ from those of a node with a leader fails, and names the setting. At first any source's word counted, and a second check showed that one wrong relay or node then failed sound readers.
 
 **Test.** `ReadersSegmentTest`.
 

@@ -297,10 +297,10 @@ public final class Upstream implements AutoCloseable {
         return judge().isUnreadable();
     }
 
-    /** Small segments have small strides, and a reader can follow only its own. A relay may be the one that is wrong, so only a node's word counts. */
+    /** Small segments have small strides, and a reader can follow only its own. The source may be the one that is wrong, so only a node with a leader counts. */
     void requireSameStrides() {
         Source active = scout.active();
-        boolean isNode = active != null && active.hasOffered() && !active.has(Feeds.RELAY);
+        boolean isNode = active != null && active.hasOffered() && !active.has(Feeds.RELAY) && active.has(Feeds.CURRENT);
         if (isNode && Geometry.strideBytesOf(active.segmentBytes) != Geometry.strideBytesOf(segmentBytes)) {
             throw new KestrelException("The nodes have segments of " + active.segmentBytes
                     + " bytes, and this reader's cluster file says " + segmentBytes
