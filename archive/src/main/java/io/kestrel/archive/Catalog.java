@@ -29,6 +29,7 @@ public final class Catalog {
     private final int segmentBytes;
     private final int fileBytes;
     private final UnsafeBuffer block;
+    private final UnsafeBuffer copied;
 
     private String syncedName = "";
     private boolean isCopyNamed;
@@ -38,6 +39,7 @@ public final class Catalog {
         this.segmentBytes = geometry.segmentBytes();
         this.fileBytes = Math.max(disk.blockBytes(), geometry.strideBytes());
         this.block = memory.allocate(disk.blockBytes());
+        this.copied = memory.allocate(disk.blockBytes());
     }
 
     /** Null if it is missing, damaged or unreadable. */
@@ -117,7 +119,7 @@ public final class Catalog {
         syncedName = existing == null ? "" : syncedName;
         try (Disk.File file = existing != null ? existing : disk.create(name, fileBytes)) {
             int at = offset(imprint.segment()) % block.capacity();
-            wasReadable = loadOrSpoil(file, imprint.segment(), sealedEnd);
+            wasReadable = loadToRewrite(file, imprint.segment(), sealedEnd);
             imprint.write(block, at);
             copyBlock();
             file.write(offset(imprint.segment()) - at, block, 0, block.capacity());
@@ -166,7 +168,7 @@ public final class Catalog {
                 lost.isEmpty() ? null : disk.open(name(lost.getFirst().segment()))) {
             if (file != null) {
                 long segment = lost.getFirst().segment();
-                loadOrSpoil(file, segment, oldest);
+                loadToRewrite(file, segment, oldest);
                 lost.forEach(imprint -> imprint.write(block, offset(imprint.segment()) % block.capacity()));
                 file.write(offset(segment) - offset(segment) % block.capacity(), block, 0, block.capacity());
                 file.sync();
@@ -180,9 +182,12 @@ public final class Catalog {
                 return;
             }
             int at = offset(segment) % block.capacity();
-            boolean isReadable = loadOrSpoil(file, segment, sealedEnd);
-            if (!isReadable || (imprintAt(at, segment) == null && !isBlank(at))) {
+            boolean isReadable = loadToRewrite(file, segment, sealedEnd);
+            boolean isDamaged = imprintAt(at, segment) == null && !isBlank(at);
+            if (isDamaged) {
                 block.setMemory(at, Imprint.BYTES, (byte) 0);
+            }
+            if (isDamaged || !isReadable) {
                 file.write(offset(segment) - at, block, 0, block.capacity());
                 file.sync();
             }
@@ -237,6 +242,24 @@ public final class Catalog {
             block.setMemory(i, Imprint.BYTES, (byte) -1);
         }
         return isReadable;
+    }
+
+    /** As {@link #loadOrSpoil}, with what the copy has of an unreadable block: every node may be about to overwrite the same one. */
+    private boolean loadToRewrite(Disk.File file, long segment, long end) {
+        if (loadOrSpoil(file, segment, end)) {
+            return true;
+        }
+        long first = segment - (long) (offset(segment) % block.capacity()) / Imprint.BYTES * segmentBytes;
+        try (Disk.File copy = disk.open(COPY)) {
+            boolean isWhole = copy != null && BadSectors.readBlock(disk, copy, 0, copied, 0) == block.capacity();
+            for (int at = 0; isWhole && at < block.capacity(); at += Imprint.BYTES, first += segmentBytes) {
+                Imprint imprint = Imprint.read(copied, at);
+                if (imprint != null && imprint.segment() == first) {
+                    imprint.write(block, at);
+                }
+            }
+        }
+        return false;
     }
 
     private Imprint imprintAt(int at, long segment) {

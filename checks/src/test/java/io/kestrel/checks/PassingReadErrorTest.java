@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.Counters;
 import io.kestrel.log.From;
@@ -142,6 +143,44 @@ class PassingReadErrorTest {
 
         assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).delivered)
                 .isEqualTo(writer.acknowledged);
+    }
+
+    @Test
+    void uploadsGoOnThoughEveryNodeHasWrittenItsUnreadableSealsAfresh() {
+        Disaster cluster = new Disaster(1, 3, true);
+        Disaster.Writer writer = cluster.writer(1).publish(1);
+        cluster.bucket.fill();
+        writer.publish(100);
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(site -> site.drive.spoilSector(SEALS, 0));
+        writer.publish(50);
+        cluster.world.runFor(3 * SECOND);
+        cluster.sites.forEach(site -> site.drive.healSector());
+
+        requireUploads(cluster);
+    }
+
+    /** A block holds four seals here, and only the last block has a copy. */
+    @Test
+    @KnownIssue("hang-106")
+    void soTheyDoIfTheSealsOfAnEarlierBlockWereAmongThem() {
+        Disaster cluster = new Disaster(1, 3, true);
+        cluster.writer(1).publish(1);
+        cluster.bucket.fill();
+        cluster.writer(2).publish(250);
+        cluster.world.runFor(SECOND);
+        // What a node leaves of a block that it could not read and has written afresh.
+        byte[] spoilt = new byte[512];
+        Arrays.fill(spoilt, (byte) -1);
+        cluster.sites.forEach(site -> site.drive.folder().overwrite(SEALS, 0, spoilt));
+
+        requireUploads(cluster);
+    }
+
+    private static void requireUploads(Disaster cluster) {
+        cluster.bucket.heal();
+        cluster.await(
+                "the first segment is uploaded", () -> cluster.bucket.objects().containsKey(Index.name(0)));
     }
 
     private static void startTwiceWithABlockThatFailsTheFirstTime(Disaster cluster, long last) {
