@@ -133,6 +133,50 @@ class RetentionGraceTest {
                 .isNull();
     }
 
+    @Test
+    void nodeWhoseOldFilesLeaveItNoRoomNamesThem() {
+        Disaster old = putBackAFullBackupDuringTheGrace();
+
+        assertThat(old.trace).anyMatch(line -> line.contains("has no room") && line.contains("*.aside"));
+    }
+
+    @Test
+    @KnownIssue("hang-130")
+    void andCatchesUpWithNoOperator() {
+        Disaster old = putBackAFullBackupDuringTheGrace();
+
+        assertThat(old.sites.getFirst().state().commit())
+                .isGreaterThan(old.sites.getLast().state().commit() - Disaster.SEGMENT_BYTES);
+    }
+
+    private static Disaster putBackAFullBackupDuringTheGrace() {
+        Disaster old = new Disaster(1, 3, true, 20 * SECOND);
+        old.bucket.trouble(_ -> true, 1, 0);
+        Disaster.Writer filler = old.writer(1).publish(1);
+        for (int i = 0; i < 8; i++) {
+            filler.send(200, 300);
+            old.world.runFor(SECOND);
+        }
+        filler.program.kill();
+        Folder backup = old.sites.getFirst().backUp();
+        old.bucket.heal();
+        old.world.runFor(2 * SECOND);
+        Disaster.Writer writer = old.writer(2).publish(2000);
+        old.world.runFor(35 * SECOND);
+        writer.publish(2000);
+        old.world.runFor(11 * SECOND);
+        assertThat(old.bucket.objects()).doesNotContainKey(Index.name(0));
+        old.sites.forEach(Site::kill);
+        old.sites.getFirst().comeBackWith(backup);
+        old.sites.forEach(site -> site.drive.folder().lose("retention"));
+
+        old.sites.forEach(site -> site.start(old.cluster, site.id == 0 ? StartMode.NORMAL.fromBackup() : StartMode.NORMAL));
+        old.world.runFor(2 * SECOND);
+        old.writer(3).publish(500);
+        old.world.runFor(15 * SECOND);
+        return old;
+    }
+
     private boolean keepsTheFirstSegment() {
         cluster.awaitHealthy();
         cluster.world.runFor(5 * SECOND);
