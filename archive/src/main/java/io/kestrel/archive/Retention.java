@@ -236,6 +236,11 @@ public final class Retention {
                 && filesEnd(durable) - segments.oldest() + asideBytes > sizeLimitBytes();
     }
 
+    /** For any thread: whether files that were {@linkplain SetAside set aside} take some of the room. */
+    public boolean hasFilesAside() {
+        return !segments.aside().isEmpty();
+    }
+
     /** For any thread: where the log fills the disk or the budget, as long as nothing more expires. */
     public long copyEnd() {
         return segments.oldest() + capacityBytes;

@@ -402,6 +402,50 @@ class ClockGraceTest {
         assertThat(keepsTheFirstSegmentFor(15)).isTrue();
     }
 
+    @Test
+    void fiveNodesThatAreRestoredDoNotConfirmEachOthersClocks() {
+        Disaster five = new Disaster(1, 5, true, 60 * SECOND);
+        five.writer(1).publish(3000);
+        five.world.runFor(SECOND);
+        for (Site site : five.sites) {
+            site.wipe();
+            site.host.jumpWallClock(YEAR_NS);
+            five.fabric.setBlocked(site.host, five.cluster.notaryAddress(0), true);
+        }
+        five.sites.forEach(site -> site.start(five.cluster, site.id == 0 ? StartMode.acceptLossIn(0) : StartMode.NORMAL));
+        five.await("a leader", five::hasLeader);
+        five.world.runFor(5 * SECOND);
+        five.sites.forEach(site -> five.fabric.setBlocked(site.host, five.cluster.notaryAddress(0), false));
+        five.world.runFor(2 * SECOND);
+
+        five.sites.forEach(site -> site.drive.folder().touch(RetentionGrace.CONFIRMATION));
+        five.sites.forEach(Site::start);
+        five.awaitHealthy();
+        five.world.runFor(20 * SECOND);
+
+        assertThat(five.bucket.objects()).containsKey(Index.name(0));
+    }
+
+    @Test
+    void twoNewFoldersDoNotHandADoubtBackAndForth() {
+        Disaster brief = new Disaster(1, 3, true, 20 * SECOND);
+        brief.writer(1).publish(3000);
+        brief.sites.forEach(site -> site.host.jumpWallClock(YEAR_NS));
+        for (Site site : brief.sites.subList(0, 2)) {
+            site.wipe();
+            site.drive.folder().touch(RetentionGrace.CONFIRMATION);
+            site.start();
+            brief.awaitHealthy();
+            brief.world.runFor(4 * SECOND);
+        }
+        long first = brief.writer(2).publish(3000).acknowledged.firstKey();
+
+        brief.world.runFor(45 * SECOND);
+
+        assertThat(brief.bucket.objects().keySet())
+                .doesNotContain(Index.name((first / Disaster.SEGMENT_BYTES + 1) * Disaster.SEGMENT_BYTES));
+    }
+
     private void putTheTimestampsAhead() {
         stepAllClocks(YEAR_NS);
         cluster.world.runFor(2 * SECOND);

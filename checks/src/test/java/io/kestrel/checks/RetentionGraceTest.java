@@ -151,8 +151,8 @@ class RetentionGraceTest {
 
     private static Disaster putBackAFullBackupDuringTheGrace() {
         Disaster old = new Disaster(1, 3, true, 20 * SECOND);
-        old.bucket.trouble(_ -> true, 1, 0);
         Disaster.Writer filler = old.writer(1).publish(1);
+        old.bucket.trouble(_ -> true, 1, 0);
         for (int i = 0; i < 8; i++) {
             filler.send(200, 300);
             old.world.runFor(SECOND);

@@ -407,10 +407,11 @@ final class Follower {
         if (isFull && nowNs - fullSinceNs >= FULL_PATIENCE_NS && nowNs >= warningDueNs) {
             warningDueNs = nowNs + WARNING_GAP_NS;
             LOG.warn(
-                    "Node {} has no room for the stream from position {} on, and waits; {}",
+                    "Node {} has no room for the stream from position {} on, and waits; {}{}",
                     node.id(),
                     replica.end(),
-                    custody.heldEnd() < 0 ? "add space, or set cold_store" : "check that it reaches the cold tier");
+                    custody.heldEnd() < 0 ? "add space, or set cold_store" : "check that it reaches the cold tier",
+                    retention.hasFilesAside() ? "; its files *.aside take room too, and may be moved to another disk" : "");
         }
     }
 

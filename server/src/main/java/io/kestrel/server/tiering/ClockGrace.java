@@ -77,6 +77,7 @@ public final class ClockGrace {
     /** The folder said nothing of the time, so the peers' doubts stand in until the node has run with a log for a while. */
     private boolean isBlank;
 
+    private long blankUntilNs;
     private long nextLookNs;
     private long nextRecordNs;
 
@@ -126,6 +127,7 @@ public final class ClockGrace {
         this.slowNs = record.get(SLOW);
         this.offsetNs = (believedNs <= 0 ? wallNs() : believedNs + doubtNs) - nowNs;
         this.inheritedNs = Long.MAX_VALUE;
+        this.blankUntilNs = nowNs + recordIntervalNs;
         this.nextLookNs = nowNs;
         this.nextRecordNs = nowNs + recordIntervalNs;
         review();
@@ -140,6 +142,7 @@ public final class ClockGrace {
     public void review() {
         long earlierOffsetNs = offsetNs;
         long earlierDoubtNs = doubtNs;
+        boolean wasBlank = isBlank;
         // The monotonic clock is read between two readings of the wall clock, so that a pause cannot pass for a step.
         long beforeNs = wallNs();
         long nowNs = node.nowNs();
@@ -164,7 +167,7 @@ public final class ClockGrace {
         // What is gone already is explained by the clock that the node started with, as far as the log bears that out.
         peers.setClock(offsetNs - doubtNs + TOLERANCE_NS, inheritedNs, lastStampNs.getAsLong());
         report(earlierDoubtNs);
-        if (offsetNs != earlierOffsetNs || doubtNs != earlierDoubtNs || nowNs >= nextRecordNs) {
+        if (offsetNs != earlierOffsetNs || doubtNs != earlierDoubtNs || isBlank != wasBlank || nowNs >= nextRecordNs) {
             save(nowNs);
         }
     }
@@ -193,8 +196,8 @@ public final class ClockGrace {
             inheritedNs += believedNs(nowNs) - peersNs;
             doubtNs += believedNs(nowNs) - peersNs;
         }
-        nextRecordNs = lastStampNs.getAsLong() > 0 ? nextRecordNs : nowNs + recordIntervalNs;
-        isBlank = nowNs < nextRecordNs;
+        blankUntilNs = lastStampNs.getAsLong() > 0 ? blankUntilNs : nowNs + recordIntervalNs;
+        isBlank = nowNs < blankUntilNs;
     }
 
     private void lookForProof(long nowNs) {
@@ -205,19 +208,24 @@ public final class ClockGrace {
                         CONFIRMATION,
                         TimeUnit.NANOSECONDS.toSeconds(slowNs));
             }
-            nextRecordNs = isBlank ? nowNs : nextRecordNs;
             isBlank = false;
             awaitedNs = doubtNs > slowNs ? 0 : awaitedNs;
             doubtNs = Math.min(doubtNs, slowNs);
         }
         if (awaitedNs > 0 && nowNs - awaitedSinceNs >= peers.retentionInForceNs()) {
             believe(awaitedNs);
+            // Or two new nodes would hand the doubt back and forth.
+            isBlank &= lastStampNs.getAsLong() <= 0;
         }
         // A peer tells of a time up to the tolerance beyond what it believes. Nodes would otherwise talk each other up.
-        long vouchedNs = doubtNs == 0 ? 0 : peers.vouchedTimeNs() - believedNs(nowNs);
+        long vouchedNs = doubtNs == 0 ? 0 : vouchedTimeNs() - believedNs(nowNs);
         if (vouchedNs > Math.min(2 * TOLERANCE_NS, doubtNs - TOLERANCE_NS)) {
             believe(doubtNs - vouchedNs < TOLERANCE_NS ? doubtNs : vouchedNs - TOLERANCE_NS);
         }
+    }
+
+    private long vouchedTimeNs() {
+        return Math.min(peers.vouchedTimeNs(), isBlank ? peers.timeForNewcomerNs() : Long.MAX_VALUE);
     }
 
     /** Ends that much of the doubt, oldest first. */

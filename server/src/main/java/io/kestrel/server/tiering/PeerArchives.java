@@ -108,22 +108,21 @@ public final class PeerArchives {
     }
 
     /**
-     * What a node on a new folder may believe, or 0: a time that a majority has reached without it, or else that of all who answer.
-     * Were it to follow fewer, it would make a majority with peers that believe a wrong clock.
+     * What a node on a new folder may believe, or 0: the earliest time of any peer. The others may believe a wrong clock, or be new
+     * too, and so still go by theirs.
      */
     synchronized long timeForNewcomerNs() {
-        int answering = 0;
+        long earliestNs = Long.MAX_VALUE;
         for (int id = 0; id < accounts.length; id++) {
             Account peer = live(id);
             if (peer != null) {
                 long retentionNs = peer.retentionNs() > 0
                         ? peer.retentionNs()
                         : node.settings().retentionNs();
-                times[answering++] = peer.keepsFromNs() + retentionNs + node.nowNs() - heardNs[id];
+                earliestNs = Math.min(earliestNs, peer.keepsFromNs() + retentionNs + node.nowNs() - heardNs[id]);
             }
         }
-        Arrays.sort(times, 0, answering);
-        return answering == 0 ? 0 : times[Math.max(0, answering - 1 - accounts.length / 2)];
+        return earliestNs == Long.MAX_VALUE ? 0 : earliestNs;
     }
 
     /**
