@@ -1,5 +1,6 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.archive.AsideCheck;
 import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
@@ -106,7 +107,7 @@ public final class ColdTierJanitor {
                 at -> at < segments.oldest() ? cold.read(at, stride) : reader.read(at, stride) > 0,
                 reader::commit,
                 retention);
-        this.asideCheck = new AsideCheck(segments.aside(), cold, node.geometry(), memory, stride);
+        this.asideCheck = new AsideCheck(segments.aside(), cold::read, node.geometry(), memory, stride);
         this.segmentBytes = node.geometry().segmentBytes();
     }
 
@@ -443,17 +444,20 @@ public final class ColdTierJanitor {
             releasing.backOff();
             return false;
         }
+        if (asideCheck.isOfOtherStream(name)) {
+            return true;
+        }
         long segment = SetAside.segmentOf(name);
         Imprint ours = catalog.get(segment);
         Index index = cold.index(segment);
         boolean isThere = cold.hasObject(index);
         if (isThere && ours != null && !ours.equals(index.imprint())) {
             parts.sealer().doubt(segment);
-        } else if (isThere && !asideCheck.mayGo(name)) {
-            return true;
         } else if (isThere && packer.isIntact(index)) {
-            parts.guard().confirm();
-            segments.aside().release(name);
+            if (asideCheck.mayGo(name)) {
+                parts.guard().confirm();
+                segments.aside().release(name);
+            }
         } else if (segment < segments.oldest() && segment < parts.agreedEnd().getAsLong()) {
             if (ours == null) {
                 parts.sealer().doubt(segment);
