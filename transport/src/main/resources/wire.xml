@@ -193,7 +193,7 @@
     <field name="keysInTouch" id="31" type="int16" description="About how many publishers' keys get through to the sender, and hear it"/>
     <field name="isProvisional" id="32" type="int16" description="The admission leaves the receiver unconfirmed. Earlier builds send 0, as the upper half of keysInTouch"/>
   </sbe:message>
-  <sbe:message name="Report" id="32" description="To the core: what is synced. It may be followed by a byte with a bit for each peer in good standing that the sender hears">
+  <sbe:message name="Report" id="32" description="To the core: what is synced. It may be followed by a byte with a bit for each peer in good standing that the sender hears, and by a 1 if it knows of provisional admissions">
     <field name="sender" id="1" type="int32"/>
     <field name="epoch" id="2" type="int32"/>
     <field name="incarnation" id="3" type="int64"/>

@@ -453,7 +453,7 @@ class DiskEvidenceTest extends LossScenario {
         site(0).drive.folder().lose("ballot");
         Program drive = site(0).host.start("misdirected write");
         Disk disk = site(0).drive.mount(drive);
-        long[] time = new Slots(disk, drive.host().memory(), "time", 7).read();
+        long[] time = {drive.host().wallClock().nanoTime(), 1000 * SECOND, 0x1234_5678_9ABCL, 0, 0, 0, 0};
         new Slots(disk, drive.host().memory(), "ballot", time.length).write(time);
         drive.kill();
 

@@ -185,6 +185,9 @@ final class Leader {
         }
         if (report.incarnation() == quorum.incarnation(sender)) {
             noteTimeOfReport(sender, report.timeNs(), nowNs);
+            if (peers.wire.restBytes() > 1 && peers.wire.in().getByte(peers.wire.restOffset() + 1) != 0) {
+                quorum.onKnowsProvisional(sender, report.incarnation());
+            }
         }
         // One from before a provisional admission may come late, and would pass the node off as confirmed.
         if (report.standing() != 0) {
