@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.archive.CommitRecord;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
-import io.kestrel.archive.Slots;
 import io.kestrel.archive.TailCopy;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.NodeState;
@@ -444,22 +443,6 @@ class DiskEvidenceTest extends LossScenario {
         cluster.await("it is admitted", () -> count(site(2), Counter.RECOVERIES) == 1);
         cluster.world.runFor(SECOND);
         assertThat(count(site(2), Counter.VOUCHED_UNCONFIRMED)).isOne();
-    }
-
-    @Test
-    void slotOfTheClocksRecordThatLandsInALostBallotIsNoOtherClustersBallot() {
-        begin(1, false);
-        site(0).kill();
-        site(0).drive.folder().lose("ballot");
-        Program drive = site(0).host.start("misdirected write");
-        Disk disk = site(0).drive.mount(drive);
-        long[] time = {drive.host().wallClock().nanoTime(), 1000 * SECOND, 0x1234_5678_9ABCL, 0, 0, 0, 0};
-        new Slots(disk, drive.host().memory(), "ballot", time.length).write(time);
-        drive.kill();
-
-        site(0).start();
-
-        cluster.await("it follows", () -> site(0).is(NodeState.Role.FOLLOWER));
     }
 
     /** The folders were copied while the nodes ran, the seals later than the segments. */

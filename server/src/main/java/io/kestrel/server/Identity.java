@@ -122,12 +122,8 @@ public final class Identity {
     private long[] readFirstFormat(Disk disk, Memory memory) {
         Slots first = new Slots(disk, memory, FILE, NODES);
         long[] old = first.read();
-        // A negative size is that of a damaged slot of today's. Other files' slots are as long, and may be misdirected
-        // here.
-        if (old == null
-                || old[SEGMENT_BYTES] <= 0
-                || old[SEGMENT_BYTES] > Integer.MAX_VALUE
-                || Long.compareUnsigned(old[NODE], Admissions.MAX_NODES) >= 0) {
+        // A negative size is that of a damaged slot of today's.
+        if (old == null || old[SEGMENT_BYTES] < 0) {
             return null;
         }
         slots.continueAfter(first);
