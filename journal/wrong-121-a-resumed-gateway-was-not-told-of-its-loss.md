@@ -6,7 +6,7 @@
 
 **Cause.** A publisher counted only the messages since its latest fence as its own. With none, it opened again as a new publisher, if the client's last number was high enough.
 
-**Fix.** After a loss, a resumed publisher whose client has messages opens again only as a resumption. If the surviving holder has its resume code, the count is true. If not, its first fence is gone, and so is all that it had sent, and it ends as `LOST`.
+**Fix.** After a loss, a resumed publisher whose client has messages opens again only as a resumption. If the surviving holder has its resume code, the surviving messages are its own, though [perhaps not those that were acknowledged](wrong-125-an-earlier-session-hides-the-loss.md). If not, its first fence is gone, and so is all that it had sent, and it ends as `LOST`.
 A leader now marks that denial with the value -1, which no earlier client reads.
 
 **Test.** `AcceptLossTest.soIsOneThatHasBeenResumedSince`; `resumedPublisherThatLostOnlyFencesCarriesOn` holds the other side.

@@ -246,6 +246,37 @@ class AcceptLossTest {
                         Outcome.Refused.class, no -> assertThat(no.reason()).contains("has lost"));
     }
 
+    @Test
+    @KnownIssue("wrong-125")
+    void evenIfItsOwnEarlierSessionHasThoseNumbers() {
+        begin(false);
+        Program first = cluster.outside.start("first session");
+        PlainClient.Caller original = cluster.plainClient(first, 7).gateway(7);
+        cluster.await("it is open", original::hasOpened);
+        Site old = cluster.sites.stream()
+                .filter(site -> site.is(NodeState.Role.LEADER))
+                .findFirst()
+                .orElseThrow();
+        List<Site> others =
+                cluster.sites.stream().filter(site -> !site.equals(old)).toList();
+        others.forEach(Site::kill);
+        original.publish(new byte[] {1});
+        original.publish(new byte[] {2});
+        cluster.world.runFor(20 * World.MS);
+        old.kill();
+        first.kill();
+        others.forEach(Site::start);
+        PlainClient.Caller second = resume(original, 7);
+        assertThat(publishOne(second).seq()).isOne();
+        PlainClient.Caller third = resume(second, 7);
+        others.forEach(Site::wipe);
+
+        acceptLossOn(old.id);
+        cluster.world.runFor(World.SECOND);
+
+        assertThat(publishOne(third)).isInstanceOf(Outcome.Refused.class);
+    }
+
     /** What survives is either its first fence and all its messages, or nothing of a client that has no messages. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
