@@ -11,3 +11,4 @@
 **Test.** `ClockGraceTest.retentionThatIsLengthenedNodeByNodeDoesNotEndTheDoubt`.
 
 **Cost.** One more word after the imprint, which earlier builds ignore. A host that is rebooted during a rolling upgrade keeps its doubt until its peers are upgraded too.
+After a rolling upgrade from a build without the file `time`, the time for which the stream had been quiet may be in doubt on every node, as after an outage. Messages are kept that much longer for a retention, unless the operator confirms the clocks.
