@@ -407,10 +407,11 @@ final class Follower {
         if (isFull && nowNs - fullSinceNs >= FULL_PATIENCE_NS && nowNs >= warningDueNs) {
             warningDueNs = nowNs + WARNING_GAP_NS;
             LOG.warn(
-                    "Node {} has no room for the stream from position {} on, and waits; {}",
+                    "Node {} has no room for the stream from position {} on, and waits; {}{}",
                     node.id(),
                     replica.end(),
-                    custody.heldEnd() < 0 ? "add space, or set cold_store" : "check that it reaches the cold tier");
+                    custody.heldEnd() < 0 ? "add space, or set cold_store" : "check that it reaches the cold tier",
+                    retention.hasFilesAside() ? "; its files *.aside take room too, and may be moved to another disk" : "");
         }
     }
 
@@ -446,6 +447,8 @@ final class Follower {
                 .vouching((byte) replica.vouching().ordinal())
                 .waivesComparison(Wire.flag(coldTierCheck.clearsForLeader(replica.end())));
         peers.wire.out().putByte(peers.wire.extend(Byte.BYTES), (byte) peersHeard.getAsInt());
+        // This build knows what a provisional admission is.
+        peers.wire.out().putByte(peers.wire.extend(Byte.BYTES), Wire.flag(true));
         heartbeatQueueNs = -1;
         peers.send(leader);
     }
