@@ -30,11 +30,19 @@ Independent checks found 63 bugs in 9013643, about 20 more while those were bein
 | 24,000 new simulator seeds, from 940000001 | f6c839c2 | In 940013367 a live subscriber was told that it fell behind at a message 14 ms old, after three restarts of every node and a handover ([wrong-80](wrong-80-a-false-notice-after-lost-heartbeats.md)). The rest passed |
 | 70,000 new simulator seeds, from 950000001 | 62f997a1 | None broke a rule of safety. 950046855 gave another such notice. Four did not settle within 5 s of the last fault: 950028315 and 950047114 were [wrong-75](wrong-75-openings-were-ordered-by-a-clock-that-steps.md), 950051728 was [hang-75](hang-75-a-fresh-copy-with-nothing-to-copy.md), and 950018350 was [hang-76](hang-76-the-lease-went-to-a-node-that-was-cut-off.md) |
 | The 168 cases' controls | 62f997a1 | 167 held, and one could not run |
+| Clients' records: 2.2 million acknowledgments under 314 faults, and 6.1 million messages under 163 | 9d93624e | Nothing was lost, moved or doubled. Two stale messages were not traced. The same checks made 14 finds in other ways |
+| Clients' records: 1.1 million acknowledgments under 240 faults, and 5.2 million messages under 270; 92 procedures of the runbook under load | 2bccf5ee | Nothing was lost, moved or doubled, but for accepted losses. The same checks made 10 finds. Once a full follower stood still for 19 s, which is unexplained and did not repeat |
+| Upgrades of what 9013643 wrote under load: with no store, a folder or S3, on five nodes after a power cut, and after an accepted loss | 2bccf5ee | About 608,000 messages were at their positions, and the keys and revocations held |
+| Independent checks that tried to break the fixes since 9d93624e | various | @BREAK@ |
+| 20,000 new simulator seeds, from 961000001 | 0ec59b3b | Four showed crash-105, which a fix had caused |
+| 20,000 new simulator seeds, from 962000001 | ed61d4da | In 962010695 a subscriber had a needless notice, after a leader whose clock was 147 s slow. That is a known issue |
+| The 168 cases | ed61d4da | 166 held. The same two as before could not run; their replacements hold, show their bug on 9013643, and were checked independently |
+@FINAL@
 
 The model has five new rules for standing, and fails without each. It now has the wait for the cold tier's comparison too, but not `--trust-disk`. `--accept-loss` has a model of its own, without a cold tier or old copies.
 
 Several simulated tests of throughput and latency pass on their own seed but not on every other, as they did at 9013643. Most were given margin by changes to flow control. What is left, on other seeds:
-`CrowdedFollowerTest` fails 2 times in 32, `SlowStoreScenarioTest` 1 in 56 and `IdleLinkTest` 1 in 100; at 20dc3a8, `FullLinkTest` about one case in 16, `CrowdTest` up to 3 in 50, and `BusyDiskScenarioTest` 1 in 30. Any change that moves the random draws may meet them.
+`CrowdedFollowerTest` fails 2 times in 32, `SlowStoreScenarioTest` 1 in 56 and `IdleLinkTest` 1 in 100; at 20dc3a8, `FullLinkTest` about one case in 16, `CrowdTest` up to 3 in 50, and `BusyDiskScenarioTest` 1 in 30. Any change that moves the random draws may meet them. `IdleLinkTest.orEvenTwoInFive` did fail at 0ec59b3b, which is hang-4. It passes again only because later changes moved the draws.
 
 ## Speed
 
@@ -75,6 +83,17 @@ f6c839c2 against 9013643, in the same way:
 | the longest wait of a message then | 179, 146, 291 | 151, 166, 347 |
 
 The fail-over is as before. The peak is worse, and a build without [the copy of the log's last block](loss-27-torn-sector.md) showed that to be the cause: its p50 was 1.24 to 1.66 in seven runs, against 1.49 to 3.29 with the copy.
+The runs that fell behind by seconds were [slow-4](slow-4-small-envelopes-kept-the-sequencer-behind.md). With that mended, ed61d4da against 9013643:
+
+| | 9013643 | ed61d4da |
+|---|---|---|
+| p50 at peak | 1.24, 1.14, 0.98 | 1.59, 1.43, 1.37 |
+| p99 at peak | 3.8, 2.6, 2.1 | 4.2, 3.1, 2.9 |
+| p99 of delivery at peak | 4.5, 2.8, 2.3 | 53, 3.3, 5.5 |
+| the gap when the leader is killed | 42, 45, 40 | 48, 45, 43 |
+| the longest wait of a message then | 2,050, 141, 190 | 223, 109, 157 |
+
+So all the fixes together cost about 0.3 ms at the median, a quarter more, and 0.5 ms at the p99. Delivery has a longer tail, and the gap at a fail-over may be 3 ms longer. 9013643's 2,050 ms began before its fault.
 
 ## Availability
 
@@ -93,6 +112,11 @@ The fail-over is as before. The peak is worse, and a build without [the copy of 
 - Each node reads each stored object before it recycles the segment, so the store carries five times the compressed stream, where it carried two.
 - After a total power loss, an upgrade or a restore, the store is not written for about 3.5 s. After a step of the clocks, messages are kept up to one retention longer.
 - An opening, and a denial, take a round trip to the followers; a SoupBinTCP publisher's login takes 100 ms longer. Full links overflow more often: 14% of datagrams against 6%, with shallow queues.
+- No segment is recycled unread, however slow the store is, so a store that cannot carry five times the compressed stream holds publishers back.
+- Time for which a majority of hosts were off does not count towards expiry until an operator confirms it, nor does the age of what a restore on empty folders finds. Messages are kept that much longer, and disks need the room.
+- An upgrade with `expire_by_size` and no `disk_budget` is refused if it would delete at once. A start that meets an outage of its disk exits.
+- On five nodes, the warning for `--trust-disk` lasts until all five have been up together. Files of another stream are kept aside for a retention.
+- A subscriber fails after 5 s of being served another stream. After an accepted loss, a resumed gateway whose first fence is gone ends as lost, even if it had sent nothing.
 
 ## Formats
 
@@ -102,3 +126,6 @@ A SoupBinTCP publisher's Login Accepted now gives a name to resume with, and not
 
 Since 3303f0c2, with the same wire version: the data folder has the files `tail`, `last-seals`, `given-up` and `clock`; markers carry a keyed code; the store has `roll-call`, and its `history` is 88 bytes, not 40; `Report` has one more byte,
 and an opening uses four that were spare. Two options were needed: `node --from-backup` and `claim-store --after`.
+
+Since 9d93624e, again with the same wire version: the files `time` and `sightings` replace `clock`; `Account` has four more words, `Report` one more byte, and a feed's `Welcome` four; `Heartbeat` has a flag in two bytes that were zero.
+The Java client has `NotResumedException`.
