@@ -115,6 +115,18 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-75: with a cold tier, empty folders gave up the survivor](loss-75-empty-folders-gave-up-the-survivor.md)
 - [loss-85: expiry in a folder store removed a link to a subfolder, however much that held](loss-85-expiry-removed-a-link.md)
 - [loss-90: a passing read error was taken for a bad sector](loss-90-a-passing-read-error-taken-for-a-bad-sector.md)
+- [loss-96: an upgrade deleted messages at once under `expire_by_size`](loss-96-an-upgrade-expired-by-size.md)
+- [loss-97: a damaged or unrelated `history` skipped the check for an overlooked store](loss-97-a-damaged-history-hid-the-present-store.md)
+- [loss-103: nodes recycled a segment whose object they had found rotten](loss-103-known-rot-was-recycled.md)
+- [loss-104: damaged copies were set aside while the node that could mend them was down](loss-104-copies-were-set-aside-while-a-peer-was-down.md)
+- [loss-110: on five nodes, a vouched copy and its original could elect two leaders of one epoch](loss-110-a-vouched-node-voted-twice.md)
+- [loss-111: a current folder was overwritten by old copies that had used its epoch again](loss-111-epochs-and-lengths-passed-for-a-match.md)
+- [loss-130: lengthening `retention` ended the doubt about a clock](loss-130-a-longer-retention-ended-the-doubt.md)
+- [loss-131: timestamps that were ahead excused a later step](loss-131-a-timestamp-excused-a-later-step.md)
+- [loss-132: a node on a new folder followed one peer's wrong time](loss-132-a-newcomer-followed-one-peer.md)
+- [loss-133: a node's count of the log's age outlasted an accepted loss](loss-133-sightings-outlasted-an-accepted-loss.md)
+- [loss-140: accepting a loss overwrote a current folder's last segment with another stream's](loss-140-a-current-folder-was-overwritten-from-the-store.md)
+- [loss-141: a current folder was dropped if another node had `--accept-loss` (open in part)](loss-141-the-flag-went-to-another-node.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3, for publishers: a retry was called expired, and so sequenced, though its first copy was kept](wrong-3-retry-called-expired-though-kept.md)
@@ -168,7 +180,17 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-85: a failed publish did not say that its opening may have fenced the holder](wrong-85-a-failed-publish-had-fenced.md)
 - [wrong-86: clients were misled in five small ways](wrong-86-clients-misled-in-small-ways.md)
 - [wrong-87: after an accepted loss, a gateway whose acknowledged messages were gone carried on untold](wrong-87-a-gateway-was-not-told-of-its-loss.md)
-- [wrong-88: the upgrade's steps did not say that `expire_by_size` now acts without a budget](wrong-88-the-upgrade-did-not-name-a-new-limit.md)
+- [wrong-98: a SoupBinTCP login that waited at a paused relay fenced a standby](wrong-98-a-login-waited-at-a-paused-relay.md)
+- [wrong-101: a segment that its seal had rejected left traces](wrong-101-a-rejected-segment-left-traces.md)
+- [wrong-120: a host whose clock has stood still takes old messages for new (open)](wrong-120-a-clock-that-stood-still.md)
+- [wrong-121: after an accepted loss, a resumed gateway carried on untold](wrong-121-a-resumed-gateway-was-not-told-of-its-loss.md)
+- [wrong-122: a replaced SoupBinTCP publisher whose logins were slow was never told that it was fenced](wrong-122-a-late-login-was-never-told-fenced.md)
+- [wrong-123: a restarted leader's old commits passed for new](wrong-123-a-restarted-leaders-commits-passed-for-new.md)
+- [wrong-124: a follower that had held its readers back handed them the backlog as new, once it led](wrong-124-a-held-back-follower-led-untold.md)
+- [wrong-125: after an accepted loss, a gateway's own earlier session hides its lost messages (open)](wrong-125-an-earlier-session-hides-the-loss.md)
+- [wrong-130: a start with clocks ahead passed lost objects off as expired](wrong-130-a-wrong-start-excused-lost-objects.md)
+- [wrong-140: a restore did not name the hole between a folder and an older copy of the store](wrong-140-a-restore-did-not-name-a-hole.md)
+- [wrong-141: a reader with another `segment` was told that kept messages had expired](wrong-141-a-readers-own-segment-size.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -186,6 +208,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [crash-15: a store that was full at the upgrade never had room again](crash-15-a-store-that-was-full-at-the-upgrade.md)
 - [crash-17: a disk that was full in another way stopped its node](crash-17-full-in-other-ways.md)
 - [crash-25: the store's object `history` had no checksum](crash-25-the-stores-history-had-no-checksum.md)
+- [crash-92: a rename or a start that found no room stopped its node](crash-92-a-rename-or-a-start-without-room.md)
+- [crash-105: a misdirected write passed for another cluster's ballot](crash-105-a-stray-slot-passed-for-a-ballot.md)
 - [access-1: replayed datagrams between nodes were believed](access-1-replayed-datagrams.md)
 - [access-2: one publish key ran leader after leader out of heap](access-2-client-ids-filled-the-heap.md)
 - [access-3: a publisher over shared memory could stop a node, or rewrite its stream](access-3-publishers-could-write-shared-memory.md)
@@ -252,6 +276,18 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-86: a new `shared_memory` strands a publisher that insists on shared memory](hang-86-a-new-shared-memory-folder.md)
 - [hang-87: a client looked for a node's shared memory under the first address of its name](hang-87-shared-memory-under-a-names-first-address.md)
 - [hang-91: disks without inodes passed for a lost majority](hang-91-no-inodes-was-no-majority.md)
+- [hang-93: one garbled read at a start was taken for damage](hang-93-one-garbled-read-at-a-start.md)
+- [hang-94: disks that take no write pass for a lost majority](hang-94-a-disk-that-takes-no-write.md)
+- [hang-95: beside a node that was vouched for, five nodes admitted nobody while one was down](hang-95-vouched-nodes-admitted-nobody.md)
+- [hang-99: subscribers waited in silence after the cluster was formatted again](hang-99-subscribers-outlived-their-cluster.md)
+- [hang-100: without inodes, the log took the last file that the seals could have had](hang-100-the-seals-were-left-no-file.md)
+- [hang-102: a wrong seal on the last copy left no way on but to cut the log](hang-102-a-wrong-seal-on-the-last-copy.md)
+- [hang-106: every node overwrote the seals that it could not read](hang-106-unreadable-seals-were-overwritten.md)
+- [hang-120: a second `Kestrel.close` could wait for good](hang-120-a-second-close-waited-for-good.md)
+- [hang-121: a running reader never said that its key was no longer accepted](hang-121-a-running-reader-hid-a-bad-key.md)
+- [hang-122: a moment's shortage of threads ended a loop for good](hang-122-one-thread-too-few.md)
+- [hang-130: an old backup's files left its node no room](hang-130-old-files-left-no-room.md)
+- [hang-140: a gateway that could not open its socket kept a descriptor](hang-140-a-failed-gateway-kept-a-descriptor.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half (open)](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up (open)](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)
