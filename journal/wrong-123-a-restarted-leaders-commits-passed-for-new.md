@@ -10,6 +10,6 @@
 
 **Test.** `UnheardCommitTest.orIfARestartedLeaderNeedsTheFollowerThatLacksItForItsFirstCommit`.
 
-**Cost.** An age that is taken from timestamps is out by as much as the two leaders' clocks differ, and that can now cause a needless notice before the new leader's first commit too.
+**Cost.** An age that is taken from timestamps is out by as much as the two leaders' clocks differ, and that can now cause [a needless notice](wrong-126-a-needless-notice-after-a-restart.md) before the new leader's first commit too.
 In the simulator's seed 962010695 the last leader's clock was far behind, so its stamps stood still, and a message of 51 ms passed for 338. The simulator's rule allows for timestamps only once the new
 leader's marker is committed, so it fails that seed. The rule has not been changed.

@@ -412,7 +412,8 @@ class ClockGraceTest {
             site.host.jumpWallClock(YEAR_NS);
             five.fabric.setBlocked(site.host, five.cluster.notaryAddress(0), true);
         }
-        five.sites.forEach(site -> site.start(five.cluster, site.id == 0 ? StartMode.acceptLossIn(0) : StartMode.NORMAL));
+        five.sites.forEach(
+                site -> site.start(five.cluster, site.id == 0 ? StartMode.acceptLossIn(0) : StartMode.NORMAL));
         five.await("a leader", five::hasLeader);
         five.world.runFor(5 * SECOND);
         five.sites.forEach(site -> five.fabric.setBlocked(site.host, five.cluster.notaryAddress(0), false));

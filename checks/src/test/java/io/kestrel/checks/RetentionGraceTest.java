@@ -170,7 +170,8 @@ class RetentionGraceTest {
         old.sites.getFirst().comeBackWith(backup);
         old.sites.forEach(site -> site.drive.folder().lose("retention"));
 
-        old.sites.forEach(site -> site.start(old.cluster, site.id == 0 ? StartMode.NORMAL.fromBackup() : StartMode.NORMAL));
+        old.sites.forEach(
+                site -> site.start(old.cluster, site.id == 0 ? StartMode.NORMAL.fromBackup() : StartMode.NORMAL));
         old.world.runFor(2 * SECOND);
         old.writer(3).publish(500);
         old.world.runFor(15 * SECOND);

@@ -184,6 +184,22 @@ class UnheardCommitTest {
         requireEach("message");
     }
 
+    /** The last leader's clock is far behind the others', so it stamps as early as it may. */
+    @Test
+    @KnownIssue("wrong-126")
+    void norDoesARestartedLeaderWhosePredecessorsClockWasBehind() {
+        rig.hosts.get(first).jumpWallClock(150 * SECOND);
+        rig.hosts.get(second).jumpWallClock(150 * SECOND);
+        rig.world.runFor(2 * SECOND);
+        acknowledgeUnheard(true);
+        IntStream.range(0, Rig.NODES).forEach(id -> rig.programs[id].kill());
+
+        rig.start(first);
+        rig.start(second);
+
+        requireEach("message");
+    }
+
     @Test
     void norDoesANewLeaderThatGotTheMessageAfterLosingHeartbeats() {
         loseHeartbeatsToFirst();

@@ -411,7 +411,9 @@ final class Follower {
                     node.id(),
                     replica.end(),
                     custody.heldEnd() < 0 ? "add space, or set cold_store" : "check that it reaches the cold tier",
-                    retention.hasFilesAside() ? "; its files *.aside take room too, and may be moved to another disk" : "");
+                    retention.hasFilesAside()
+                            ? "; its files *.aside take room too, and may be moved to another disk"
+                            : "");
         }
     }
 
