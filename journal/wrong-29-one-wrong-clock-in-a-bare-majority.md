@@ -11,9 +11,9 @@ after a pause of over a second is dropped, and asked for again.
 
 A follower also notes when it first saw the last stamp, so a quiet spell before the election counts too. An independent check then found the tolerance taken off twice, so that stamps fell 2 s further behind each time the slow node led. They now keep the log's pace.
 
-The monotonic clock outlasts a process, so the witness now keeps that note through a restart.
-
-**What is left.** If the new leader's host was rebooted or down after the last stamp, the stamps trail by that stamp's age when it was next seen. No monotonic clock of that host spans that time. A slow clock with a right one looks the same as a right one with a fast one, and the log
+**What is left.** If the new leader was restarted after the last stamp, the stamps trail by that stamp's age at the restart. No monotonic clock spans that time. A slow clock with a right one looks the same as a right one with a fast one, and the log
 rules out only what is before its last stamp.
 
-**Test.** `WrongClockTest`; its test of a reboot in a quiet spell is expected to fail. **Cost.** Two words in the witness.
+**Tried.** The witness kept through a restart when the last stamp was first seen. An independent check showed that stamps then went ahead again after a majority's fast clocks had been corrected. That is worse than trailing, so it was undone.
+
+**Test.** `WrongClockTest`; its test of a restart in a quiet spell is expected to fail. **Cost.** None.

@@ -184,6 +184,26 @@ class UnheardCommitTest {
         requireEach("message");
     }
 
+    @Test
+    @KnownIssue("wrong-123")
+    void evenIfARecentMessageFollowsIt() {
+        Events tied = readerOf(first, true);
+        rig.fabric.cut(rig.hosts.get(leader), rig.hosts.get(first));
+        rig.fabric.cut(rig.hosts.get(second), rig.hosts.get(first));
+        sender.publish(3);
+        rig.world.runFor(3 * SECOND);
+        sender.publish(1);
+        rig.world.runFor(200 * MS);
+        rig.programs[leader].kill();
+        rig.programs[second].kill();
+        rig.fabric.mend(rig.hosts.get(leader), rig.hosts.get(first));
+
+        rig.start(leader);
+
+        rig.await("it has a message", () -> tied.seen.contains("message"));
+        assertThat(tied.seen).startsWith("behind");
+    }
+
     /** The last leader's clock is far behind the others', so it stamps as early as it may. */
     @Test
     @KnownIssue("wrong-126")

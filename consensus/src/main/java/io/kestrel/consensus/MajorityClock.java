@@ -66,14 +66,9 @@ public final class MajorityClock implements EpochNanoClock {
     /** The log's last stamp, as a follower has it. The sooner that is seen, the more it says of the time after a quiet spell. */
     public void onStamp(long lastStampNs) {
         if (lastStampNs != seenStampNs) {
-            onStamp(lastStampNs, monotonic.nanoTime());
+            seenStampNs = lastStampNs;
+            seenAtNs = monotonic.nanoTime();
         }
-    }
-
-    /** The same, as first seen at that time, which may be by an earlier process of this boot. */
-    public void onStamp(long lastStampNs, long atNs) {
-        seenStampNs = lastStampNs;
-        seenAtNs = atNs;
     }
 
     /** Takes the median afresh, and returns how far this node's own clock is ahead of it. */

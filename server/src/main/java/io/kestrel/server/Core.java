@@ -135,7 +135,6 @@ final class Core implements Worker, Election.Member {
                 node.cluster().size(),
                 node.host().wallClock(),
                 node.host().clock());
-        clock.onStamp(replica.chain.timeNs(), storage.witness.seenNs(replica.chain.timeNs(), nowNs));
         this.lossAcceptance =
                 new LossAcceptance(node, storage, replica, election, peers, mode, why -> stop(DiskState.LOST, why));
 

@@ -417,7 +417,6 @@ final class Replica {
         if (standing || (storage.witness.exists() && savedState.disk() == DiskState.INTACT)) {
             int epoch = durable > oldest() ? ledger.epochs().before(durable) : 0;
             storage.witness.record(savedState, vouching, epoch, epoch == 0 ? 0 : durable);
-            storage.witness.noteStamp(chain.timeNs(), clock.nanoTime());
         }
     }
 }

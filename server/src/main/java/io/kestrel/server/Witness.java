@@ -35,8 +35,6 @@ final class Witness implements AutoCloseable {
     private static final int OWES_COMPARISON = 24;
     private static final int CLEARED_STORE = 28;
     private static final int MAY_BE_BACKUP = 32;
-    private static final int STAMP = 40;
-    private static final int STAMP_SEEN = 48;
     private static final int SLOTS = 64;
     private static final int SLOT_BYTES = 96;
 
@@ -149,23 +147,6 @@ final class Witness implements AutoCloseable {
         if (region != null) {
             region.buffer().putInt(CLEARED_STORE, hash);
         }
-    }
-
-    /** The log's last timestamp, and the monotonic time. A kill between the writes makes the earlier stamp look younger, which is safe. */
-    void noteStamp(long stampNs, long nowNs) {
-        if (region != null && region.buffer().getLong(STAMP) != stampNs) {
-            region.buffer().putLong(STAMP_SEEN, nowNs);
-            region.buffer().putLongRelease(STAMP, stampNs);
-        }
-    }
-
-    /** When a process of this boot first had that as its log's last timestamp; the present if none is known to have. */
-    long seenNs(long stampNs, long nowNs) {
-        boolean isKnown = region != null
-                && bootId != UNKNOWN_BOOT
-                && stampNs != 0
-                && region.buffer().getLong(STAMP) == stampNs;
-        return isKnown ? Math.min(nowNs, region.buffer().getLong(STAMP_SEEN)) : nowNs;
     }
 
     boolean exists() {
