@@ -127,6 +127,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-133: a node's count of the log's age outlasted an accepted loss](loss-133-sightings-outlasted-an-accepted-loss.md)
 - [loss-140: accepting a loss overwrote a current folder's last segment with another stream's](loss-140-a-current-folder-was-overwritten-from-the-store.md)
 - [loss-141: a current folder was dropped if another node had `--accept-loss` (open in part)](loss-141-the-flag-went-to-another-node.md)
+- [loss-142: in a restore, empty peers talked the restored node into a wrong clock](loss-142-empty-peers-vouched-for-a-wrong-clock.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3, for publishers: a retry was called expired, and so sequenced, though its first copy was kept](wrong-3-retry-called-expired-though-kept.md)
@@ -185,9 +186,10 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-120: a host whose clock has stood still takes old messages for new (open)](wrong-120-a-clock-that-stood-still.md)
 - [wrong-121: after an accepted loss, a resumed gateway carried on untold](wrong-121-a-resumed-gateway-was-not-told-of-its-loss.md)
 - [wrong-122: a replaced SoupBinTCP publisher whose logins were slow was never told that it was fenced](wrong-122-a-late-login-was-never-told-fenced.md)
-- [wrong-123: a restarted leader's old commits passed for new](wrong-123-a-restarted-leaders-commits-passed-for-new.md)
+- [wrong-123: a restarted leader's old commits passed for new (open in part)](wrong-123-a-restarted-leaders-commits-passed-for-new.md)
 - [wrong-124: a follower that had held its readers back handed them the backlog as new, once it led](wrong-124-a-held-back-follower-led-untold.md)
 - [wrong-125: after an accepted loss, a gateway's own earlier session hides its lost messages (open)](wrong-125-an-earlier-session-hides-the-loss.md)
+- [wrong-126: a restarted leader takes recent messages for old, if its predecessor's clock was behind (open)](wrong-126-a-needless-notice-after-a-restart.md)
 - [wrong-130: a start with clocks ahead passed lost objects off as expired](wrong-130-a-wrong-start-excused-lost-objects.md)
 - [wrong-140: a restore did not name the hole between a folder and an older copy of the store](wrong-140-a-restore-did-not-name-a-hole.md)
 - [wrong-141: a reader with another `segment` was told that kept messages had expired](wrong-141-a-readers-own-segment-size.md)

@@ -11,6 +11,7 @@ import io.kestrel.server.StartMode;
 import io.kestrel.server.tiering.ClockGrace;
 import io.kestrel.server.tiering.RetentionGrace;
 import io.kestrel.sim.world.Folder;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -425,6 +426,29 @@ class ClockGraceTest {
         five.world.runFor(20 * SECOND);
 
         assertThat(five.bucket.objects()).containsKey(Index.name(0));
+    }
+
+    @Test
+    void norDoEmptyPeersTalkTheRestoredNodeIntoTheirs() {
+        Disaster three = new Disaster(1, 3, true, 60 * SECOND);
+        three.writer(1).publish(3000);
+        three.world.runFor(SECOND);
+        for (Site site : three.sites) {
+            site.wipe();
+            site.drive.folder().touch(RetentionGrace.CONFIRMATION);
+            site.host.jumpWallClock(YEAR_NS);
+        }
+        List<Site> empty = three.sites.subList(1, 3);
+        empty.forEach(site -> three.fabric.setBlocked(site.host, three.cluster.notaryAddress(0), true));
+        three.sites.forEach(
+                site -> site.start(three.cluster, site.id == 0 ? StartMode.acceptLossIn(0) : StartMode.NORMAL));
+        three.await("a leader", three::hasLeader);
+        three.world.runFor(2 * SECOND);
+
+        empty.forEach(site -> three.fabric.setBlocked(site.host, three.cluster.notaryAddress(0), false));
+        three.world.runFor(20 * SECOND);
+
+        assertThat(three.bucket.objects()).containsKey(Index.name(0));
     }
 
     @Test

@@ -53,6 +53,7 @@ public final class ClockGrace {
     private final LongSupplier lastStampNs;
     private final long bootId;
     private final long recordIntervalNs;
+    private final boolean isRestored;
 
     /** The wall clock less the monotonic one, as of the last step either way. */
     private long offsetNs;
@@ -98,6 +99,7 @@ public final class ClockGrace {
         this.peers = peers;
         this.disk = disk;
         this.lastStampNs = lastStampNs;
+        this.isRestored = isRestored;
         this.recordIntervalNs = Retention.recordIntervalNs(node.settings().retentionNs());
         this.bootId = node.host().memory().bootId();
         this.record = segments.bookmark("time", WORDS, node.host().memory());
@@ -225,7 +227,11 @@ public final class ClockGrace {
         }
     }
 
+    /** The peers of a restored node are empty, and go by their wall clocks until they have heard it. */
     private long vouchedTimeNs() {
+        if (isBlank && isRestored) {
+            return 0;
+        }
         return Math.min(peers.vouchedTimeNs(), isBlank ? peers.timeForNewcomerNs() : Long.MAX_VALUE);
     }
 
