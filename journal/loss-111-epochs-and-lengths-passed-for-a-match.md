@@ -12,5 +12,8 @@ A file that was set aside is compared with the store (`AsideCheck`), and is kept
 
 **Test.** `OldCopiesTest.norDoesItTakeTheirSeals...` and `filesOfACurrentFolderAreKept...`.
 
-**Cost.** After a restart on a quiet stream, a wrong seal is put right only with the next batch. One stride is read from the store before such a file goes. Files that are kept take room until their retention has passed.
+On a quiet stream no batch comes, so a follower's wrong seal was never put right, and `SealsIT` failed whenever its node had not been the leader. A log that ends on the leader's last byte, in its epoch, now counts as joined too.
+Old copies that end on that very byte would pass for the same stream.
+
+**Cost.** One stride is read from the store before such a file goes. Files that are kept take room until their retention has passed.
 A node that no peer can supply still joins the old copies, as nothing is left to compare its log with but the store.

@@ -5,6 +5,7 @@ import io.kestrel.client.CausalClock;
 import io.kestrel.client.RemoteClock;
 import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Election;
+import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
@@ -156,6 +157,10 @@ final class Follower {
         reportOwed = true;
         wantOwed = true;
         matching.onHeartbeat();
+        // On a quiet stream no batch comes to join. Old copies would have had to end on this very byte, in this epoch.
+        if (stage == Stage.LIVE && replica.logEnd().equals(new LogEnd(epoch, heartbeat.end()))) {
+            replica.onJoined();
+        }
         coldTierCheck.setOwed(heartbeat.owesComparison() != 0);
         // The leader may be the one node that cannot reach the store.
         if (!hasAskedForComparison && replica.ledger.epochs().last() == epoch && coldTierCheck.mayCompareForLeader()) {
