@@ -33,7 +33,7 @@ Independent checks found 63 bugs in 9013643, about 20 more while those were bein
 | Clients' records: 2.2 million acknowledgments under 314 faults, and 6.1 million messages under 163 | 9d93624e | Nothing was lost, moved or doubled. Two stale messages were not traced. The same checks made 14 finds in other ways |
 | Clients' records: 1.1 million acknowledgments under 240 faults, and 5.2 million messages under 270; 92 procedures of the runbook under load | 2bccf5ee | Nothing was lost, moved or doubled, but for accepted losses. The same checks made 10 finds. Once a full follower stood still for 19 s, which is unexplained and did not repeat |
 | Upgrades of what 9013643 wrote under load: with no store, a folder or S3, on five nodes after a power cut, and after an accepted loss | 2bccf5ee | About 608,000 messages were at their positions, and the keys and revocations held |
-| Independent checks that tried to break the fixes since 9d93624e | various | 22 finds, 13 of them caused by a fix. One fix was undone. Those that were not mended are known issues |
+| Independent checks that tried to break the fixes since 9d93624e | various | 24 finds, 13 of them caused by a fix. One fix was undone. Those that were not mended are known issues |
 | 20,000 new simulator seeds, from 961000001 | 0ec59b3b | Four showed crash-105, which a fix had caused |
 | 20,000 new simulator seeds, from 962000001 | ed61d4da | In 962010695 a subscriber had a needless notice, after a leader whose clock was 147 s slow. That is a known issue |
 | The 168 cases | ed61d4da | 166 held. The same two as before could not run; their replacements hold, show their bug on 9013643, and were checked independently |
@@ -43,7 +43,7 @@ Independent checks found 63 bugs in 9013643, about 20 more while those were bein
 | `verification/audit/run`; `ops/drill`; an upgrade of 119,257 messages from 9013643, with a cold tier | c86435a3 | All 62 rules held, and the others passed |
 | Clients' records: 388,000 acknowledgments under 66 faults of 42 kinds | c86435a3 | No rule was broken |
 | The 168 cases | c86435a3 | 166 held, and the same two could not run |
-| About 83,000 new simulator seeds, from 963000001 | c86435a3 | None broke a rule of safety. 963004338 and 963057360 gave a needless notice, the first under a wrong clock. 963024204 ([hang-141](hang-141-a-fresh-copy-stopped-short.md)) and 963049997 made no progress. None is traced to its cause |
+| About 86,000 new simulator seeds, from 963000001 | c86435a3 | None broke a rule of safety. 963004338 and 963057360 gave a needless notice, the first under a wrong clock. 963024204 ([hang-141](hang-141-a-fresh-copy-stopped-short.md)), 963049997 and 963085476 made no progress. None is traced to its cause |
 
 The model has five new rules for standing, and fails without each. It now has the wait for the cold tier's comparison too, but not `--trust-disk`. `--accept-loss` has a model of its own, without a cold tier or old copies.
 
