@@ -6,19 +6,29 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** Durations, sizes and shares as people write them. What cannot be read is a {@link KestrelException}. */
+/**
+ * Durations, sizes and shares as people write them. Text that cannot be read, or that people use for two different
+ * amounts, is a {@link KestrelException}.
+ */
 public final class Quantities {
-    private static final Pattern NUMBER_AND_UNIT = Pattern.compile("(\\d+(?:\\.\\d+)?) ?([A-Za-zµ]*)");
-    private static final List<Unit> TIMES = List.of(
-            new Unit("d", 86_400_000_000_000L),
-            new Unit("h", 3_600_000_000_000L),
-            new Unit("m", 60_000_000_000L),
-            new Unit("s", 1_000_000_000L),
-            new Unit("ms", 1_000_000),
-            new Unit("us", 1000),
-            new Unit("µs", 1000),
-            new Unit("ns", 1));
+    private static final long DAY_NS = 86_400_000_000_000L;
+    private static final Pattern NUMBER_AND_UNIT = Pattern.compile("(\\d+(?:\\.\\d+)?)\\h*(\\p{L}*)");
+    private static final List<Unit> WRITTEN_TIMES = List.of(
+            new Unit("d", DAY_NS, "d|days?"),
+            new Unit("h", 3_600_000_000_000L, "h|hrs?|hours?"),
+            new Unit("min", 60_000_000_000L, "m|mins?|minutes?"),
+            new Unit("s", 1_000_000_000L, "s|secs?|seconds?"),
+            new Unit("ms", 1_000_000, "ms|milliseconds?"),
+            new Unit("us", 1000, "us|µs|microseconds?"),
+            new Unit("ns", 1, "ns|nanoseconds?"));
+    /** A year is a leap year, so that a retention in years never ends before as many calendar years have. */
+    private static final List<Unit> READ_TIMES = Stream.concat(
+                    Stream.of(new Unit("y", 366 * DAY_NS, "y|yrs?|years?"), new Unit("w", 7 * DAY_NS, "w|weeks?")),
+                    WRITTEN_TIMES.stream())
+            .toList();
+
     private static final List<Unit> SIZES = List.of(
             new Unit("TiB", 1L << 40),
             new Unit("TB", 1_000_000_000_000L),
@@ -31,17 +41,31 @@ public final class Quantities {
             new Unit("B", 1),
             new Unit("", 1));
 
-    private record Unit(String symbol, long scale) {}
+    /** {@code spellings} is a regular expression, which is matched in any case. */
+    private record Unit(String symbol, long scale, String spellings) {
+        Unit(String symbol, long scale) {
+            this(symbol, scale, symbol);
+        }
+    }
 
     private Quantities() {}
 
-    /** Reads {@code 300ms}, {@code 1.5s} or {@code 30d}. Only zero needs no unit. */
+    /** Reads {@code 300ms}, {@code 1.5s}, {@code 30 days} or {@code 7y}. Only zero needs no unit. */
     public static long durationNs(String text) {
-        return text.strip().equals("0") ? 0 : parse(text, TIMES, "a duration; write one such as 300ms, 5s or 30d");
+        refuseMinutesOrMonths(text, "M");
+        refuse(text, "(?i)mos?|mon|months?", "has no fixed length; write it in days, such as 31d");
+        return text.strip().equals("0") ? 0 : parse(text, READ_TIMES, "a duration; write one such as 300ms, 5s or 30d");
+    }
+
+    /** As {@link #durationNs}, for a duration that may well be months long, so that even {@code 6m} is ambiguous. */
+    public static long longDurationNs(String text) {
+        refuseMinutesOrMonths(text, "m");
+        return durationNs(text);
     }
 
     /** Reads {@code 64MiB}, {@code 30GB} or a number of bytes. */
     public static long bytes(String text) {
+        refuse(text, "[KMGT]i?b", "may mean bits or bytes; write it in bytes, with a capital B");
         return parse(text, SIZES, "a size; write one such as 64MiB or 30GB");
     }
 
@@ -66,7 +90,7 @@ public final class Quantities {
 
     /** Writes a duration exactly, in the largest unit that divides it. */
     public static String formatDuration(long durationNs) {
-        return format(durationNs, TIMES);
+        return format(durationNs, WRITTEN_TIMES);
     }
 
     /** Writes a size exactly, in the largest unit that divides it. */
@@ -84,12 +108,25 @@ public final class Quantities {
         return String.format(Locale.ROOT, value < 10 && unit.scale() > 1 ? "%.1f%s" : "%.0f%s", value, unit.symbol());
     }
 
+    private static void refuseMinutesOrMonths(String text, String unit) {
+        refuse(text, unit, "may mean minutes or months; write minutes as 5min, and months in days, such as 31d");
+    }
+
+    private static void refuse(String text, String unitPattern, String complaint) {
+        Matcher parts = NUMBER_AND_UNIT.matcher(text.strip());
+        if (parts.matches() && parts.group(2).matches(unitPattern)) {
+            throw new KestrelException("'" + text + "' " + complaint + ".");
+        }
+    }
+
     private static long parse(String text, List<Unit> units, String expected) {
         Matcher parts = NUMBER_AND_UNIT.matcher(text.strip());
         for (Unit unit : units) {
-            if (parts.matches() && unit.symbol().equalsIgnoreCase(parts.group(2))) {
+            if (parts.matches() && parts.group(2).matches("(?iu)" + unit.spellings())) {
                 BigDecimal value = new BigDecimal(parts.group(1)).multiply(BigDecimal.valueOf(unit.scale()));
-                if (value.compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) <= 0) {
+                // Nobody means a fraction of a byte or a nanosecond, so that point separates thousands.
+                boolean hasSeparator = unit.scale() == 1 && value.scale() > 0;
+                if (!hasSeparator && value.compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) <= 0) {
                     return value.longValue();
                 }
             }

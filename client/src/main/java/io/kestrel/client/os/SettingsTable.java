@@ -107,7 +107,7 @@ final class SettingsTable {
                 duration("spin", 0, 1440 * MINUTE_NS),
                 powerOfTwo("session_window", size("session_window", 256 * KIB, 256 * MIB)),
                 count("max_sessions", 1, 1 << 20),
-                duration("retention", MILLISECOND_NS, Long.MAX_VALUE),
+                retentionNs(),
                 values.get("disk_budget").equals(UNLIMITED) ? Long.MAX_VALUE : size("disk_budget", 0, Long.MAX_VALUE),
                 flag("expire_by_size"),
                 count("spare_segments", 1, 1 << 16),
@@ -146,6 +146,11 @@ final class SettingsTable {
 
     private long duration(String name, long minNs, long maxNs) {
         return within(name, read(name, Quantities::durationNs), minNs, maxNs, Quantities::formatDuration);
+    }
+
+    private long retentionNs() {
+        long retentionNs = read("retention", Quantities::longDurationNs);
+        return within("retention", retentionNs, MILLISECOND_NS, Long.MAX_VALUE, Quantities::formatDuration);
     }
 
     private int count(String name, int min, int max) {

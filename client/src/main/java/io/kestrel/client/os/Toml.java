@@ -29,9 +29,9 @@ final class Toml {
 
     private Toml() {}
 
-    /** Reads a file and interprets it. Every complaint names the file. */
+    /** Reads a file, with or without a byte-order mark, and interprets it. Every complaint names the file. */
     static <T> T read(Path file, String ifMissing, Function<JsonNode, T> interpret) {
-        try (JsonParser parser = FORMAT.createParser(Files.readString(file))) {
+        try (JsonParser parser = FORMAT.createParser(Files.readString(file).replaceFirst("^\uFEFF", ""))) {
             return interpret.apply(tree(parser.nextToken(), parser));
         } catch (NoSuchFileException e) {
             throw new KestrelException("There is no " + file + "; " + ifMissing + ".", e);

@@ -1,5 +1,8 @@
 package io.kestrel.client.os;
 
+import io.kestrel.client.Settings;
+import java.util.Map;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,5 +36,25 @@ class QuantitiesTest {
         long value = (long) count << shift;
         assertThat(Quantities.bytes(Quantities.formatBytes(value))).isEqualTo(value);
         assertThat(Quantities.durationNs(Quantities.formatDuration(value))).isEqualTo(value);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30 days,P30D", "1 Day,P1D", "30\u00a0d,P30D", "7y,P2562D", "2 weeks,P14D", "5min,PT5M", "5m,PT5M", "12 hours,PT12H"})
+    void durationsAreReadInWordsToo(String text, Duration meant) {
+        assertThat(Quantities.durationNs(text)).isEqualTo(meant.toNanos());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "retention,1M,minutes or months",
+        "retention,6m,minutes or months",
+        "behind_after,1M,minutes or months",
+        "retention,3 months,in days",
+        "replay_per_second,800Mb,bits or bytes",
+        "scrub_per_second,500.000,is not a size"
+    })
+    void settingThatMayMeanTwoAmountsIsRefused(String name, String text, String complaint) {
+        assertThatThrownBy(() -> SettingsTable.parse(Map.of(name, text), Settings.defaults(4)))
+                .hasMessageContainingAll(name, text, complaint);
     }
 }
