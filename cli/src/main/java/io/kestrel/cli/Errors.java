@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import io.kestrel.client.KestrelException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.InvalidPathException;
 import picocli.CommandLine.ParameterException;
 
 /** Turns whatever went wrong into one sentence on stderr, and an exit code. */
@@ -38,6 +39,9 @@ final class Errors {
         boolean expected = failure instanceof KestrelException || failure instanceof UncheckedIOException;
         if (expected) {
             return failure.getMessage();
+        }
+        if (failure instanceof InvalidPathException path) {
+            return FixedLocale.complaintAbout(path.getInput());
         }
         if (failure instanceof IOException) {
             return failure + "; check the path, its permissions and the free space";

@@ -52,6 +52,11 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        try {
+            FixedLocale.apply(args);
+        } catch (KestrelException e) {
+            Termination.exit(Errors.report(e));
+        }
         // By default the JDK keeps an address for 30 s and a failure for 10 s, and a host that returns would wait so
         // long.
         Security.setProperty("networkaddress.cache.ttl", "5");
