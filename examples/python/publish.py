@@ -3,7 +3,7 @@
 
 usage: KESTREL_PASSWORD=... publish.py HOST:PORT USER CLIENT-ID
 """
-import os, socket, struct, sys, threading, time
+import codecs, os, socket, struct, sys, threading, time
 
 host, port = sys.argv[1].split(":")
 user, session, password = sys.argv[2], sys.argv[3], os.environ["KESTREL_PASSWORD"]
@@ -71,7 +71,7 @@ def publish(line):
 
 
 threading.Thread(target=keep_alive, daemon=True).start()
-for line in filter(None, (line.rstrip(b"\n") for line in sys.stdin.buffer)):
+for line in filter(None, (line.removeprefix(codecs.BOM_UTF8).rstrip(b"\r\n") for line in sys.stdin.buffer)):
     if len(line) > 65526:
         sys.exit(f"A line has {len(line)} bytes, and a packet holds 65526; it and those after it were not sent.")
     with sending:

@@ -8,6 +8,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -28,6 +29,9 @@ import picocli.CommandLine.Option;
             "",
             "It fences the client ID's earlier publisher. If it fails while it takes the ID",
             "over, a line's reason says when that one may have been fenced all the same.",
+            "",
+            "A line ends in LF or CRLF, and a byte-order mark before the first is dropped.",
+            "To send exact bytes, newlines included, use --base64.",
             "",
             "An empty line, or one over 64 KiB, is refused and takes no number. With --seq",
             "every other line takes the next, whatever its outcome, so the same command can",
@@ -69,6 +73,9 @@ final class PubCommand implements Callable<Integer> {
     @Option(names = "--twin", description = "Share the client ID with twins instead of fencing them. Needs --seq.")
     boolean twin;
 
+    @Option(names = "--base64", description = "Each line is a message in base64, as `sub --json` prints payloads.")
+    boolean base64;
+
     @Mixin
     Output output;
 
@@ -109,19 +116,35 @@ final class PubCommand implements Callable<Integer> {
 
     private void publishLines(Gateway gateway) throws IOException, InterruptedException {
         int maxBytes = options.cluster().settings().geometry().maxPayloadBytes();
-        LineReader reader = new LineReader(System.in, maxBytes + 1);
+        // A line that is cut must still be too long, and in base64 must end with a whole group of four.
+        LineReader reader = new LineReader(System.in, base64 ? 4 * (maxBytes / 3 + 2) : maxBytes + 1);
         long numbered = 0;
-        for (byte[] line = reader.next(); line != null; line = reader.next()) {
-            if (line.length == 0 || line.length > maxBytes) {
-                String reason = "the line is " + (line.length == 0 ? "empty" : "too long") + "; a message has 1 to "
-                        + maxBytes + " bytes";
-                unprinted.put(CompletableFuture.completedFuture(new Outcome.Refused(Outcome.NO_SEQ, reason)));
+        for (byte[] text = reader.next(); text != null; text = reader.next()) {
+            byte[] line = base64 ? decode(text) : text;
+            if (line == null) {
+                refuse("the line is not base64");
+            } else if (line.length == 0 || line.length > maxBytes) {
+                refuse("the line is " + (line.length == 0 ? "empty" : "too long") + "; a message has 1 to " + maxBytes
+                        + " bytes");
             } else if (firstSeq == null) {
                 unprinted.put(gateway.publishAsync(line));
             } else {
                 unprinted.put(gateway.publishAsync(firstSeq + numbered++, line));
             }
         }
+    }
+
+    /** Null if the text is not base64. */
+    private static byte[] decode(byte[] text) {
+        try {
+            return Base64.getDecoder().decode(text);
+        } catch (IllegalArgumentException _) {
+            return null;
+        }
+    }
+
+    private void refuse(String reason) throws InterruptedException {
+        unprinted.put(CompletableFuture.completedFuture(new Outcome.Refused(Outcome.NO_SEQ, reason)));
     }
 
     private void printOutcomes() throws InterruptedException {

@@ -3,9 +3,9 @@ package io.kestrel.cli;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.log.From;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
@@ -107,21 +107,12 @@ final class StreamPrinter implements Subscriber.Handler {
         out.ascii("\"}");
     }
 
-    /** A payload is anyone's bytes, so none but printable ASCII reaches a terminal as it is. */
     private void printText(Message message) {
         out.number(message.position()).character(' ');
         out.ascii(Instant.ofEpochSecond(0, message.timeNs()).toString());
         out.ascii(" client ").number(message.client());
         out.ascii(" seq ").number(message.seq()).character(' ');
-        for (int i = 0; i < message.length(); i++) {
-            byte next = message.buffer().getByte(message.offset() + i);
-            if (next >= ' ' && next <= '~' && next != '\\') {
-                out.character(next);
-            } else {
-                out.ascii("\\x").character(HexFormat.of().toHighHexDigit(next));
-                out.character(HexFormat.of().toLowHexDigit(next));
-            }
-        }
+        out.bytes(PayloadText.of(message.bytes()).getBytes(StandardCharsets.UTF_8));
     }
 
     private void printEvent(String event, long position, String details) {

@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -11,10 +12,32 @@ import org.junit.jupiter.api.Test;
 
 class LineReaderTest {
     @Test
-    void onlyANewlineEndsALine() throws IOException {
-        assertThat(lines("a\r\n\n\u00ff\0\nlast", 10)).containsExactly("a\r", "", "\u00ff\0", "last");
+    void lineEndsInLfOrCrlf() throws IOException {
+        assertThat(lines("a\r\n\n\u00ff\0\nlast", 10)).containsExactly("a", "", "\u00ff\0", "last");
         assertThat(lines("a\n", 10)).containsExactly("a");
         assertThat(lines("", 10)).isEmpty();
+    }
+
+    @Test
+    void fileAsWindowsSavesItGivesTheLinesOfTheCleanFile() throws IOException {
+        String mark = "\u00ef\u00bb\u00bf";
+        String clean = "four\n\na\rb\nlonger\n" + mark + "\n";
+
+        assertThat(lines(mark + clean.replace("\n", "\r\n"), 4))
+                .isEqualTo(lines(clean, 4))
+                .containsExactly("four", "", "a\rb", "long", mark);
+        assertThat(lines(mark, 4)).isEmpty();
+    }
+
+    @Test
+    void longLineIsNotShortenedByACarriageReturnWhereItIsCut() throws IOException {
+        assertThat(lines("abc" + "\r".repeat(20) + "\n", 4)).containsExactly("abc\r");
+    }
+
+    @Test
+    void textWithOtherLineEndsIsRefusedByName() {
+        assertThatThrownBy(() -> lines("\u00ff\u00fea\0\n\0", 10)).hasMessageContaining("UTF-16");
+        assertThatThrownBy(() -> lines("a\rb\r", 10)).hasMessageContaining("bare CR");
     }
 
     @Test

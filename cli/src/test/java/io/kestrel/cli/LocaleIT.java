@@ -15,7 +15,8 @@ class LocaleIT {
         try (ProcessCluster cluster = ProcessCluster.planned(3)) {
             String commands = "$0 format --id 0 --data a && $0 format --id 1 --data $PWD/b && ls a/ballot b/ballot";
 
-            assertThat(runIn(cluster, ACCENT_IN_UTF_8, commands).succeeds().stdout()).contains("a/ballot", "b/ballot");
+            assertThat(runIn(cluster, ACCENT_IN_UTF_8, commands).succeeds().stdout())
+                    .contains("a/ballot", "b/ballot");
         }
     }
 
@@ -31,14 +32,18 @@ class LocaleIT {
         try (ProcessCluster cluster = ProcessCluster.planned(3)) {
             cluster.environment.put("KESTREL_JAVA_OPTS", "-Duser.language=ar -Duser.country=EG");
 
-            assertThat(cluster.run("doctor", "--data", cluster.data(0)).succeeds().stdout()).containsPattern("median \\d+ us|in memory");
+            assertThat(cluster.run("doctor", "--data", cluster.data(0))
+                            .succeeds()
+                            .stdout())
+                    .containsPattern("median \\d+ us|in memory");
         }
     }
 
     /** In the commands, {@code $0} is the launcher. */
     private static Run runIn(ProcessCluster cluster, String folder, String commands) {
         String script = "d=$PWD/$(printf '" + folder + "'); trap 'rm -r \"$d\"' EXIT; mkdir \"$d\"; cd \"$d\"; IFS=; ";
-        ProcessBuilder shell = new ProcessBuilder("sh", "-c", script + commands, System.getProperty("kestrel.launcher"));
+        ProcessBuilder shell =
+                new ProcessBuilder("sh", "-c", script + commands, System.getProperty("kestrel.launcher"));
         shell.environment().put("LC_ALL", "POSIX");
         shell.environment().put("KESTREL_CLUSTER", cluster.file.toString());
         return new Run(cluster.folder, shell.directory(cluster.folder.toFile()));

@@ -10,7 +10,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -48,7 +50,7 @@ class VerbsIT {
     @ValueSource(strings = {"shm", "udp"})
     void linesAreBytesNotText(String via) {
         String client = via.equals("shm") ? "--client=1" : "--client=2";
-        List<String> lines = List.of("\u00ff\u00fe\0", "crlf\r", " ", "y".repeat(64 << 10), "no newline");
+        List<String> lines = List.of(" ", "\u00ff\u00fe\0", "c\rr", "y".repeat(64 << 10), "no newline");
 
         Run pub = cluster.run("pub", "--json", client, "--via", via)
                 .type(String.join("\n", lines).getBytes(StandardCharsets.ISO_8859_1))
@@ -62,6 +64,31 @@ class VerbsIT {
                         .map(it -> "{\"seq\":%d,\"outcome\":\"sequenced\",\"position\":%d,\"duplicate\":false}"
                                 .formatted(it.seq(), it.position()))
                         .toList());
+    }
+
+    @Test
+    void fileAsWindowsSavesItIsPublishedAsTheCleanOneAndPrintedAsText() {
+        Run pub = cluster.pub("\ufeffbuy 100\r\n\r\nachète 5 €\r\n", "--client=410");
+
+        pub.failsWith(1, "1 of 3 lines", "the line is empty");
+        String printed = cluster.run("sub", "--from=start", "--to-end", "--client=410")
+                .succeeds()
+                .stdout();
+        assertThat(new String(printed.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8).lines())
+                .map(line -> line.substring(line.indexOf("seq")))
+                .containsExactly("seq 1 buy 100", "seq 2 achète 5 €");
+    }
+
+    @Test
+    void base64SendsExactBytes() {
+        List<String> fitting = List.of("\u00ff\u00fe\0", "crlf\r", "two\nlines", "y".repeat(64 << 10));
+        String input = Stream.concat(fitting.stream(), Stream.of("y".repeat(65_537), "y".repeat(1 << 20)))
+                .map(payload -> Base64.getEncoder().encodeToString(payload.getBytes(StandardCharsets.ISO_8859_1)))
+                .collect(Collectors.joining("\n", "not base64!\n", "\n"));
+
+        cluster.pub(input, "--client=411", "--base64").failsWith(1, "3 of 7 lines", "not base64");
+
+        assertThat(cluster.replay("--client=411")).map(Entry::payload).isEqualTo(fitting);
     }
 
     @Test

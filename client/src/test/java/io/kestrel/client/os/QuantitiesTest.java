@@ -1,12 +1,12 @@
 package io.kestrel.client.os;
 
-import io.kestrel.client.Settings;
-import java.util.Map;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.Settings;
+import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -39,7 +39,16 @@ class QuantitiesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"30 days,P30D", "1 Day,P1D", "30\u00a0d,P30D", "7y,P2562D", "2 weeks,P14D", "5min,PT5M", "5m,PT5M", "12 hours,PT12H"})
+    @CsvSource({
+        "30 days,P30D",
+        "1 Day,P1D",
+        "30\u00a0d,P30D",
+        "7y,P2562D",
+        "2 weeks,P14D",
+        "5min,PT5M",
+        "5m,PT5M",
+        "12 hours,PT12H"
+    })
     void durationsAreReadInWordsToo(String text, Duration meant) {
         assertThat(Quantities.durationNs(text)).isEqualTo(meant.toNanos());
     }
