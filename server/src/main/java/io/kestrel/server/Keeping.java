@@ -1,5 +1,9 @@
 package io.kestrel.server;
 
+import io.kestrel.server.tiering.SetAsideRelease;
+import io.kestrel.server.tiering.ColdExpiry;
+import io.kestrel.server.tiering.RepairFromCold;
+import io.kestrel.server.tiering.RecyclingCheck;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.HashAhead;
 import io.kestrel.archive.ReadGate;
@@ -14,7 +18,6 @@ import io.kestrel.log.Memory;
 import io.kestrel.server.replay.ColdReaderPool;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.tiering.ColdScrub;
-import io.kestrel.server.tiering.ColdTierJanitor;
 import io.kestrel.server.tiering.HeadStart;
 import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.server.tiering.StoredRevocations;
@@ -107,11 +110,15 @@ final class Keeping implements Retention.Custody {
                     headStart,
                     scrub);
             workers.add(chore("disk-cold-trial", network -> new UploadTrial(node, network, tiering)::advance));
-            workers.add(chore("disk-janitor", network -> new ColdTierJanitor(node, network, tiering)::advance));
+            workers.add(chore("disk-janitor", network -> {
+RecyclingCheck check = new RecyclingCheck(node, network, tiering);
+RepairFromCold repair = new RepairFromCold(node, network, tiering);
+return () -> Boolean.logicalOr(check.advance(), repair.advance());
+}));
             workers.add(
-                    chore("disk-cold-expiry", network -> new ColdTierJanitor(node, network, tiering)::advanceExpiry));
+                    chore("disk-cold-expiry", network -> new ColdExpiry(node, network, tiering)::advance));
             workers.add(
-                    chore("disk-cold-aside", network -> new ColdTierJanitor(node, network, tiering)::advanceSetAside));
+                    chore("disk-cold-aside", network -> new SetAsideRelease(node, network, tiering)::advance));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
                 workers.add(chore("disk-cold-" + i, this::addColdReader));
                 workers.add(

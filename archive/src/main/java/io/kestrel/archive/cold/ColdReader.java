@@ -28,6 +28,10 @@ public final class ColdReader {
         this.buffer = memory.allocate(Codec.bound(geometry.strideBytes()));
     }
 
+    public Store store() {
+        return store;
+    }
+
     /**
      * The oldest segment that has an index; {@link Long#MAX_VALUE} if there is none. An object alone does not count: its
      * upload was cut short, and what follows it may have aged off every disk without ever being uploaded.
@@ -50,7 +54,7 @@ public final class ColdReader {
         for (int limit = wanted; ; limit *= 2) {
             List<String> names = store.list(limit);
             if (names.size() < limit || names.stream().anyMatch(Index::isName)) {
-                return names.stream().filter(name -> Index.segmentOf(name) >= 0).toList();
+                return names.stream().filter(name -> Index.segmentOf(name) >= 0).sorted().toList();
             }
         }
     }

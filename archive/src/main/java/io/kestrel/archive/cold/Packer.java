@@ -95,6 +95,18 @@ public final class Packer {
         }
     }
 
+    /** Whether the reader has all of that imprint's segment, with its digest. */
+    public boolean isAsSealed(Imprint imprint, StreamReader reader) {
+        hasher.reset();
+        for (long at = imprint.segment(); at < imprint.end(); at += stride.capacity()) {
+            if (reader.read(at, stride) != stride.capacity()) {
+                return false;
+            }
+            hasher.add(stride, stride.capacity());
+        }
+        return hasher.finish().equals(imprint.digest());
+    }
+
     private UnsafeBuffer allocate() {
         if (object == null) {
             object = memory.allocate(pieces * Codec.bound(geometry.strideBytes()));

@@ -24,11 +24,24 @@ public interface Store extends AutoCloseable {
         return list("", limit);
     }
 
-    /** The first names that sort after that text, in their natural order. */
+    /**
+     * The first names that sort after that text, in their natural order. Expiry and a restore rest on this, so an implementation
+     * sorts the names itself, and does not rely on the order in which a server or a file system gives them.
+     */
     List<String> list(String after, int limit);
 
-    /** Does nothing if there is no such object. */
+    /** Does nothing if there is no such object. Fails if it is a segment's, and is under a legal hold or another lock. */
     void delete(String name);
+
+    /** Where it is, for a message. */
+    default String location() {
+        return "the cold store";
+    }
+
+    /** Each of the stores that this one stands for, by itself. */
+    default List<Store> copies() {
+        return List.of(this);
+    }
 
     /**
      * Has uploads to another host ask before they send, if the store can. The pacer is told how many bytes are waiting, and returns

@@ -108,6 +108,11 @@ public final class FolderStore implements Store {
     }
 
     @Override
+    public String location() {
+        return root.toString();
+    }
+
+    @Override
     public void delete(String name) {
         Path path = folder.resolve(name);
         try {

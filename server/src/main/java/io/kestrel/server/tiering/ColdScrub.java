@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * {@link Uploader}s read, so the reading has as many streams as the uploads have. For any thread.
  *
  * <p>No segment goes unless some node has lately read its object in full, however slow the store is. So that publishers wait no longer than
- * that takes, a segment is <i>exempt</i> from a second reading, and goes on the janitor's look, in two cases. While room is wanting, it may be
+ * that takes, a segment is <i>exempt</i> from a second reading, and goes on the {@link RecyclingCheck}'s look, in two cases. While room is wanting, it may be
  * fresh from its upload, which has read it back. And if this node's reading is too slow, a peer may say that it has just been read.
  * Neither counts against this node's own failure to read it.
  */
@@ -115,7 +115,7 @@ public final class ColdScrub {
             read.restart(from);
             readEnd = soundEnd(from);
         }
-        // A node that keeps up only through its peers' reading must leave its path free for the janitor.
+        // A node that keeps up only through its peers' reading must leave its path free for the recycling check.
         if (node.nowNs() < retryDueNs || (isTooSlow() && !lags && !taken.isEmpty())) {
             return -1;
         }

@@ -1,5 +1,10 @@
 package io.kestrel.server.tiering;
 
+import org.agrona.concurrent.UnsafeBuffer;
+import io.kestrel.server.Context;
+import io.kestrel.archive.cold.Packer;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.SegmentDates;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Sealer;
 import io.kestrel.archive.Segments;
@@ -12,7 +17,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
- * What a node's uploaders and its janitor share.
+ * What the threads that look after a node's cold tier share.
  *
  * @param readers makes, for a thread, a reader whose reads the disk's scheduler counts as freeing room
  * @param agreedEnd this node has all before it, and a majority has sealed that alike
@@ -40,5 +45,24 @@ public record Tiering(
                 || storedEnd < Math.max(retention.dueEnd(), agreedEnd.getAsLong() - windowBytes)
                 || terms.commit() + segments.geometry().segmentBytes()
                         >= retention.room().end();
+    }
+
+    ColdReader newColdReader(Context node) {
+        return new ColdReader(store, node.geometry(), node.host().memory());
+    }
+
+    Packer newPacker(Context node, Network network) {
+        return new Packer(store, node.geometry(), node.host().memory(), node.id(), network::giveWay);
+    }
+
+    /** Dates the segments of both tiers, for the thread that has those readers. */
+    SegmentDates newDates(Context node, ColdReader cold, StreamReader reader) {
+        UnsafeBuffer stride = node.host().memory().allocate(node.geometry().strideBytes());
+        return new SegmentDates(
+                node.geometry(),
+                stride,
+                at -> at < segments.oldest() ? cold.read(at, stride) : reader.read(at, stride) > 0,
+                reader::commit,
+                retention);
     }
 }

@@ -50,9 +50,9 @@ public final class Uploader {
         this.parts = parts;
         this.window = window;
         this.tier = parts.tier();
-        this.cold = new ColdReader(parts.store(), node.geometry(), memory);
+        this.cold = parts.newColdReader(node);
         this.reader = parts.readers().apply(network);
-        this.packer = new Packer(parts.store(), node.geometry(), memory, node.id(), network::giveWay);
+        this.packer = parts.newPacker(node, network);
         this.catalog = parts.segments().catalog(memory);
         this.isWanted =
                 segment -> segment < storedByPeers || (parts.lease().mayUpload() && window.mayStart(node.nowNs()));
@@ -120,7 +120,7 @@ public final class Uploader {
             Imprint ours = catalog.get(segment);
             if (existing != null && ours != null && !ours.equals(existing.imprint())) {
                 parts.sealer().doubt(segment);
-                tier.onFailure(ColdTierJanitor.otherHash(segment));
+                tier.onFailure(RecyclingCheck.otherHash(segment));
                 return false;
             }
             if (existing == null || !packer.isIntact(existing)) {

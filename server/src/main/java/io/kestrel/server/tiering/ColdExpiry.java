@@ -1,0 +1,130 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.Retention;
+import io.kestrel.archive.SegmentDates;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.server.Context;
+import io.kestrel.transport.Network;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Deletes from the cold tier what is too old. It has a thread of its own, so that recycling never waits for a deletion. */
+public final class ColdExpiry {
+    static final long MAX_REVIEW_GAP_NS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ColdExpiry.class);
+    private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
+    private static final int NAMES_PER_SWEEP = 128;
+
+    private final Context node;
+    private final Tiering parts;
+    private final Retention retention;
+    private final Store store;
+    private final Segments segments;
+    private final ColdReader cold;
+    private final SegmentDates dates;
+    private final ColdStart start;
+    private final ColdJob job;
+
+    private long reviewDueNs = Long.MIN_VALUE;
+    private long warningDueNs = Long.MIN_VALUE;
+    private long reviewedExpiry;
+
+    public ColdExpiry(Context node, Network network, Tiering parts) {
+        StreamReader reader = parts.readers().apply(network);
+        this.node = node;
+        this.parts = parts;
+        this.retention = parts.retention();
+        this.store = parts.store();
+        this.segments = parts.segments();
+        this.cold = parts.newColdReader(node);
+        this.dates = parts.newDates(node, cold, reader);
+        this.start = new ColdStart(node, parts, cold, reader, dates);
+        this.job = new ColdJob(node, parts.tier(), this::review);
+    }
+
+    /** Takes a step in finding where the store starts and in deleting what is too old. Returns whether there was one. */
+    public boolean advance() {
+        return job.run();
+    }
+
+    /** Returns whether it deleted anything. The disk's start is read first: all before it was in the store by then. */
+    private boolean review() {
+        long expired = segments.expiry().recordedEnd();
+        if (!parts.tier().takeDoubt() && expired == reviewedExpiry && node.nowNs() < reviewDueNs) {
+            return false;
+        }
+        reviewedExpiry = expired;
+        long oldest = segments.oldest();
+        List<String> names = cold.oldestNames(NAMES_PER_SWEEP);
+        long first = ColdReader.firstIn(names);
+        start.review(first, oldest);
+        long limit = Math.min(oldest, parts.peers().oldest());
+        boolean deleted = first < limit && expire(names, limit);
+        start.shareStart(first);
+        long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
+        reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
+        return deleted;
+    }
+
+    /** The node that uploads also deletes: oldest first, and only once the expiry is on record. What has no index goes when a later index is too old. */
+    private boolean expire(List<String> names, long limit) {
+        long timeNs = parts.peers().majorityTimeNs();
+        if (timeNs == 0 || !parts.lease().mayUpload()) {
+            return false;
+        }
+
+        int deleted = 0;
+        for (int i = 0; i < names.size() && Index.segmentOf(names.get(i)) < limit; i++) {
+            long segment = Index.segmentOf(names.get(i));
+            Index index = Index.isName(names.get(i)) ? cold.index(segment) : null;
+            if (index != null && !isOlder(index, timeNs - node.settings().retentionNs())) {
+                break;
+            }
+            if (index != null) {
+                segments.expiry().extendTo(segment + node.geometry().segmentBytes());
+            }
+            for (; index != null && segment < reviewedExpiry && deleted <= i; deleted++) {
+                if (!delete(names.get(deleted))) {
+                    return false;
+                }
+            }
+        }
+        return deleted > 0;
+    }
+
+    /** Its timestamps may have been held back or put ahead, and its date is in the next segment, unless that has expired too. */
+    private boolean isOlder(Index index, long timeNs) {
+        long next = index.imprint().end();
+        boolean looksOld = index.endTimeNs() < timeNs;
+        return (looksOld && next < segments.expiry().end())
+                || ((looksOld || next <= retention.provenOldEnd()) && dates.beganBefore(next, timeNs));
+    }
+
+    /**
+     * An object that the store will not delete, as under a legal hold, is no outage. What follows it stays too, as readers
+     * and audits take the first object for the start of the stream, and a gap after that for a loss.
+     */
+    private boolean delete(String name) {
+        try {
+            store.delete(name);
+            return true;
+        } catch (UncheckedIOException e) {
+            if (node.nowNs() >= warningDueNs) {
+                warningDueNs = node.nowNs() + WARNING_GAP_NS;
+                LOG.warn(
+                        "{} has expired, but stays in the cold tier with all that follows it: {}",
+                        name,
+                        e.getMessage());
+            }
+            return false;
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.AsideCheck;
+import io.kestrel.archive.Catalog;
+import io.kestrel.archive.Imprint;
+import io.kestrel.archive.ReadGate;
+import io.kestrel.archive.SegmentDates;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.SetAside;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.Packer;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Memory;
+import io.kestrel.server.Context;
+import io.kestrel.transport.Network;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Lets go of the files that were set aside, once the cold tier has their segments. It has a thread of its own, so that recycling
+ * never waits for its downloads.
+ */
+public final class SetAsideRelease {
+    private final Context node;
+    private final Tiering parts;
+    private final Segments segments;
+    private final ColdReader cold;
+    private final Catalog catalog;
+    private final StreamReader reader;
+    private final Packer packer;
+    private final SegmentDates dates;
+    private final AsideCheck asideCheck;
+    private final ColdJob releasing;
+
+    private String lastAside = "";
+    /** The store has nothing before this, and age or the record of expiry explains that. */
+    private long expiredEnd;
+
+    private long expiredDueNs = Long.MIN_VALUE;
+
+    public SetAsideRelease(Context node, Network network, Tiering parts) {
+        Memory memory = node.host().memory();
+        this.node = node;
+        this.parts = parts;
+        this.segments = parts.segments();
+        this.cold = parts.newColdReader(node);
+        this.catalog = segments.catalog(memory);
+        this.reader = parts.readers().apply(network);
+        this.packer = parts.newPacker(node, network);
+        this.dates = parts.newDates(node, cold, reader);
+        UnsafeBuffer stride = memory.allocate(node.geometry().strideBytes());
+        this.asideCheck = new AsideCheck(segments.aside(), cold::read, node.geometry(), memory, stride);
+        this.releasing = new ColdJob(node, parts.tier(), this::releaseSetAside);
+    }
+
+    /** Takes a step, and returns whether there was one. */
+    public boolean advance() {
+        return releasing.run();
+    }
+
+    /** A file that was set aside goes once the store has a sound copy of its segment. Otherwise the file is uploaded. */
+    private boolean releaseSetAside() {
+        String name = segments.aside().after(lastAside);
+        if (name == null) {
+            return false;
+        }
+        boolean isNewRound = name.compareTo(lastAside) <= 0;
+        lastAside = isNewRound ? "" : name;
+        if (isNewRound) {
+            releasing.backOff();
+            return false;
+        }
+        if (asideCheck.isOfOtherStream(name)) {
+            return true;
+        }
+        long segment = SetAside.segmentOf(name);
+        Imprint ours = catalog.get(segment);
+        Index index = cold.index(segment);
+        boolean isThere = cold.hasObject(index);
+        if (isThere && ours != null && !ours.equals(index.imprint())) {
+            parts.sealer().doubt(segment);
+        } else if (isThere && packer.isIntact(index)) {
+            if (asideCheck.mayGo(name)) {
+                parts.guard().confirm();
+                segments.aside().release(name);
+            }
+        } else if (segment < segments.oldest() && segment < parts.agreedEnd().getAsLong()) {
+            if (ours == null) {
+                parts.sealer().doubt(segment);
+            } else if (!mayHaveExpired(segment)) {
+                upload(name, ours, index);
+            }
+        }
+        return true;
+    }
+
+    /** An old backup, or a node that was down, has what the store has since expired. Such a file stays aside until it goes for its age. */
+    private boolean mayHaveExpired(long segment) {
+        if (segment >= expiredEnd || node.nowNs() >= expiredDueNs) {
+            long timeNs = parts.peers().majorityTimeByKnownRetentionsNs();
+            if (timeNs == 0) {
+                return true;
+            }
+            long first = cold.first();
+            boolean isOld = first != Long.MAX_VALUE
+                    && dates.beganBefore(first, timeNs - node.settings().retentionNs());
+            expiredEnd = isOld ? first : Math.min(first, segments.expiry().end());
+            expiredDueNs = node.nowNs() + ColdExpiry.MAX_REVIEW_GAP_NS;
+        }
+        return segment < expiredEnd;
+    }
+
+    /** The file may be short or damaged. A peer may yet upload that segment, and the store is not to blame. */
+    private void upload(String aside, Imprint imprint, Index existing) {
+        StreamReader file = new StreamReader(
+                parts.terms(), segments.aside().shelf(aside), node.geometry(), ReadGate.OPEN, reader::commit);
+        if (packer.isAsSealed(imprint, file)) {
+            packer.store(packer.pack(imprint, existing, file), () -> {});
+            node.counters().increment(Counter.SEGMENTS_OFFLOADED);
+        }
+    }
+}
