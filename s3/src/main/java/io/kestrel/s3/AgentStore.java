@@ -27,6 +27,7 @@ public final class AgentStore implements Store {
 
     private static final long PACER_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
+    private final String location;
     private final List<String> command;
     private final boolean isOnThisHost;
 
@@ -40,6 +41,7 @@ public final class AgentStore implements Store {
 
     /** As for {@link S3Store}. */
     public AgentStore(String location, String endpoint) {
+        this.location = location;
         this.isOnThisHost = endpoint.matches("https?://(localhost|127\\.[\\d.]+)([:/].*)?");
         this.command = List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -71,6 +73,11 @@ public final class AgentStore implements Store {
     @Override
     public List<String> list(String after, int limit) {
         return ask(Call.Kind.LIST, after, 0, null, limit).text.lines().toList();
+    }
+
+    @Override
+    public String location() {
+        return location;
     }
 
     @Override

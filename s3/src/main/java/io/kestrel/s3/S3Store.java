@@ -1,10 +1,16 @@
 package io.kestrel.s3;
 
+import static software.amazon.awssdk.http.HttpStatusCode.FORBIDDEN;
+import static software.amazon.awssdk.http.HttpStatusCode.INTERNAL_SERVER_ERROR;
+import static software.amazon.awssdk.http.HttpStatusCode.NOT_FOUND;
+
+import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -15,7 +21,6 @@ import org.agrona.io.DirectBufferInputStream;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
@@ -26,9 +31,10 @@ import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectLockLegalHoldStatus;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * Objects under one prefix of a bucket. Credentials and the region come from where the AWS SDK usually looks, so no
@@ -36,6 +42,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 public final class S3Store implements Store {
     private static final int RANGE_NOT_SATISFIABLE = 416;
+    private static final int NOT_IMPLEMENTED = 501;
+    private static final Pattern ASKS_FOR_MD5 = Pattern.compile("content-md5", Pattern.CASE_INSENSITIVE);
     private static final int CHUNK_BYTES = 64 << 10;
     private static final Pattern CONTENT_RANGE = Pattern.compile("bytes (\\d{1,18})-\\d+/(\\d{1,18})");
     private static final Duration SILENCE = Duration.ofSeconds(20);
@@ -48,6 +56,11 @@ public final class S3Store implements Store {
 
     private final Supplier<IntUnaryOperator> pacers;
     private S3Client client;
+
+    /** A bucket with Object Lock refuses a write without an MD5, which costs other buckets' users half a core at peak. */
+    private volatile boolean wantsMd5;
+
+    private volatile boolean seesLocks;
 
     /**
      * @param location {@code s3://BUCKET/PREFIX}
@@ -73,10 +86,17 @@ public final class S3Store implements Store {
     public void put(String name, UnsafeBuffer from, int length) {
         RequestBody body = RequestBody.fromContentProvider(
                 () -> new DirectBufferInputStream(from, 0, length), length, "application/octet-stream");
+        String md5 = wantsMd5 ? md5(from, length) : null;
         try {
-            client().putObject(request -> request.bucket(bucket).key(prefix + name), body);
+            client().putObject(
+                            request -> request.bucket(bucket).key(prefix + name).contentMD5(md5), body);
         } catch (SdkException e) {
-            throw failure("write " + name + " in", e);
+            if (md5 != null
+                    || !ASKS_FOR_MD5.matcher(String.valueOf(e.getMessage())).find()) {
+                throw failure("write " + name + " in", e);
+            }
+            wantsMd5 = true;
+            put(name, from, length);
         }
     }
 
@@ -109,28 +129,25 @@ public final class S3Store implements Store {
     @Override
     public List<String> list(String after, int limit) {
         try {
-            // A page may be short, or empty, and still not be the last. Not every server knows start-after.
-            return client()
-                    .listObjectsV2Paginator(request -> request.bucket(bucket)
-                            .prefix(prefix)
-                            .startAfter(after.isEmpty() ? null : prefix + after)
-                            .maxKeys(limit))
-                    .stream()
-                    .flatMap(page -> requireWhole(page).contents().stream())
-                    .map(object -> object.key().substring(prefix.length()))
-                    .filter(name -> name.compareTo(after) > 0)
-                    .limit(limit)
-                    .toList();
+            return new BucketListing(client(), bucket, prefix).firstAfter(after, limit);
         } catch (SdkException e) {
             throw failure("list", e);
         }
     }
 
     @Override
+    public String location() {
+        return location;
+    }
+
+    @Override
     public void delete(String name) {
         try {
+            if (Index.segmentOf(name) >= 0) {
+                requireUnlocked(name);
+            }
             client().deleteObject(request -> request.bucket(bucket).key(prefix + name));
-        } catch (SdkException e) {
+        } catch (SdkException | IOException e) {
             throw failure("delete " + name + " in", e);
         }
     }
@@ -151,12 +168,68 @@ public final class S3Store implements Store {
         return Math.clamp(Long.parseLong(range.group(2)) - offset, 0, length);
     }
 
-    /** As for {@link #bytesIn}: only a real listing says whether it is truncated. */
-    private static ListObjectsV2Response requireWhole(ListObjectsV2Response page) {
-        if (page.isTruncated() == null || (page.isTruncated() && page.nextContinuationToken() == null)) {
-            throw SdkClientException.create("the answer is not a listing");
+    /**
+     * A versioned bucket accepts the deletion of a locked object, and hides the object behind a delete marker. So the lock has to be
+     * looked for first.
+     */
+    private void requireUnlocked(String name) throws IOException {
+        GetObjectResponse object;
+        try {
+            object = client().getObjectAsBytes(
+                            request -> request.bucket(bucket).key(prefix + name).range("bytes=0-0"))
+                    .response();
+        } catch (S3Exception e) {
+            // An object that is missing, empty or unreadable is of no use to the stream, and a locked version of it
+            // stays anyway.
+            if (List.of(NOT_FOUND, RANGE_NOT_SATISFIABLE, FORBIDDEN).contains(e.statusCode())) {
+                return;
+            }
+            throw e;
         }
-        return page;
+        if (object.objectLockLegalHoldStatus() == ObjectLockLegalHoldStatus.ON) {
+            throw new IOException("it is under a legal hold");
+        }
+        Instant lockedUntil = object.objectLockRetainUntilDate();
+        if (lockedUntil != null && lockedUntil.isAfter(Instant.now())) {
+            throw new IOException("it is locked until " + lockedUntil);
+        }
+        if (object.versionId() != null && !object.versionId().equals("null") && !maySeeLocks(name)) {
+            throw new IOException(
+                    "the bucket keeps versions, and does not say whether this one is locked; allow the nodes"
+                            + " s3:GetObjectLegalHold and s3:GetObjectRetention");
+        }
+    }
+
+    /** An answer silently leaves out the locks that the caller may not see, so the right to see them is tried until it is found. */
+    private boolean maySeeLocks(String name) {
+        String key = prefix + name;
+        seesLocks = seesLocks
+                || (isAllowed(() -> client().getObjectLegalHold(
+                                        request -> request.bucket(bucket).key(key)))
+                        && isAllowed(() -> client().getObjectRetention(
+                                        request -> request.bucket(bucket).key(key))));
+        return seesLocks;
+    }
+
+    /** Any other refusal says that the object, the bucket or the server has no locks. */
+    private static boolean isAllowed(Runnable request) {
+        try {
+            request.run();
+            return true;
+        } catch (S3Exception e) {
+            if (e.statusCode() >= INTERNAL_SERVER_ERROR && e.statusCode() != NOT_IMPLEMENTED) {
+                throw e;
+            }
+            return e.statusCode() != FORBIDDEN;
+        }
+    }
+
+    private static String md5(UnsafeBuffer from, int length) {
+        try {
+            return Md5Utils.md5AsBase64(new DirectBufferInputStream(from, 0, length));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private synchronized S3Client client() {

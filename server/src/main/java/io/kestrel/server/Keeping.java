@@ -1,9 +1,5 @@
 package io.kestrel.server;
 
-import io.kestrel.server.tiering.SetAsideRelease;
-import io.kestrel.server.tiering.ColdExpiry;
-import io.kestrel.server.tiering.RepairFromCold;
-import io.kestrel.server.tiering.RecyclingCheck;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.HashAhead;
 import io.kestrel.archive.ReadGate;
@@ -17,9 +13,13 @@ import io.kestrel.archive.cold.Tiers;
 import io.kestrel.log.Memory;
 import io.kestrel.server.replay.ColdReaderPool;
 import io.kestrel.server.storage.ReadClass;
+import io.kestrel.server.tiering.ColdExpiry;
 import io.kestrel.server.tiering.ColdScrub;
 import io.kestrel.server.tiering.HeadStart;
 import io.kestrel.server.tiering.PeerArchives;
+import io.kestrel.server.tiering.RecyclingCheck;
+import io.kestrel.server.tiering.RepairFromCold;
+import io.kestrel.server.tiering.SetAsideRelease;
 import io.kestrel.server.tiering.StoredRevocations;
 import io.kestrel.server.tiering.Tiering;
 import io.kestrel.server.tiering.UploadLease;
@@ -111,14 +111,12 @@ final class Keeping implements Retention.Custody {
                     scrub);
             workers.add(chore("disk-cold-trial", network -> new UploadTrial(node, network, tiering)::advance));
             workers.add(chore("disk-janitor", network -> {
-RecyclingCheck check = new RecyclingCheck(node, network, tiering);
-RepairFromCold repair = new RepairFromCold(node, network, tiering);
-return () -> Boolean.logicalOr(check.advance(), repair.advance());
-}));
-            workers.add(
-                    chore("disk-cold-expiry", network -> new ColdExpiry(node, network, tiering)::advance));
-            workers.add(
-                    chore("disk-cold-aside", network -> new SetAsideRelease(node, network, tiering)::advance));
+                RecyclingCheck check = new RecyclingCheck(node, network, tiering);
+                RepairFromCold repair = new RepairFromCold(node, network, tiering);
+                return () -> Boolean.logicalOr(check.advance(), repair.advance());
+            }));
+            workers.add(chore("disk-cold-expiry", network -> new ColdExpiry(node, network, tiering)::advance));
+            workers.add(chore("disk-cold-aside", network -> new SetAsideRelease(node, network, tiering)::advance));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
                 workers.add(chore("disk-cold-" + i, this::addColdReader));
                 workers.add(

@@ -54,7 +54,10 @@ public final class ColdReader {
         for (int limit = wanted; ; limit *= 2) {
             List<String> names = store.list(limit);
             if (names.size() < limit || names.stream().anyMatch(Index::isName)) {
-                return names.stream().filter(name -> Index.segmentOf(name) >= 0).sorted().toList();
+                return names.stream()
+                        .filter(name -> Index.segmentOf(name) >= 0)
+                        .sorted()
+                        .toList();
             }
         }
     }

@@ -137,7 +137,9 @@ final class ColdStart {
      */
     private boolean followsOldSegment(long gap, long first) {
         Index before = null;
-        for (long segment = gap; before == null && segment >= first; segment -= node.geometry().segmentBytes()) {
+        for (long segment = gap;
+                before == null && segment >= first;
+                segment -= node.geometry().segmentBytes()) {
             before = cold.index(segment);
         }
         long timeNs = parts.peers().majorityTimeByKnownRetentionsNs();

@@ -1,20 +1,20 @@
 package io.kestrel.server.tiering;
 
-import org.agrona.concurrent.UnsafeBuffer;
-import io.kestrel.server.Context;
-import io.kestrel.archive.cold.Packer;
-import io.kestrel.archive.cold.ColdReader;
-import io.kestrel.archive.SegmentDates;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Sealer;
+import io.kestrel.archive.SegmentDates;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
+import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.Context;
 import io.kestrel.transport.Network;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * What the threads that look after a node's cold tier share.

@@ -225,13 +225,13 @@ public final class Bucket {
             return names;
         }
 
-    @Override
-    public String location() {
-        return "bucket";
-    }
+        @Override
+        public String location() {
+            return "bucket";
+        }
 
-    @Override
-    public void delete(String name) {
+        @Override
+        public void delete(String name) {
             step();
             if (deleteNs > 0 && world.running != null) {
                 world.running.blockUntil(world.nowNs() + deleteNs);
