@@ -4,6 +4,7 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.Via;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -16,6 +17,7 @@ abstract class Actor implements Worker {
     final Venue venue;
     final World world;
     final Program program;
+    final RandomStream random;
 
     private final Network network;
 
@@ -23,6 +25,7 @@ abstract class Actor implements Worker {
         this.venue = venue;
         this.world = venue.world;
         this.program = machine.start(name + " on " + machine);
+        this.random = world.stream(name);
         this.network = program.host().networks().get();
     }
 

@@ -9,6 +9,7 @@ import io.kestrel.log.From;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,11 +25,13 @@ final class Aftermath {
     private static final int PROBE_CLIENT = 900;
 
     private final Venue venue;
+    private final RandomStream random;
     private Gateway probe;
     private boolean someAreHalfConnected;
 
     Aftermath(Venue venue) {
         this.venue = venue;
+        this.random = venue.world.stream("aftermath");
     }
 
     /** If a sound majority is in good standing, it must serve on its own, whatever becomes of the others. */
@@ -39,12 +42,12 @@ final class Aftermath {
         if (sound.size() < venue.majority()) {
             return;
         }
-        Collections.shuffle(sound, venue.world.random());
+        Collections.shuffle(sound, random);
         List<Member> chosen = sound.subList(0, venue.majority());
         List<Member> others = new ArrayList<>(venue.members);
         others.removeAll(chosen);
         Faults faults = new Faults(venue);
-        if (venue.world.chance(0.5)) {
+        if (random.chance(0.5)) {
             others.forEach(Member::kill);
         } else {
             someAreHalfConnected = true;
@@ -73,8 +76,8 @@ final class Aftermath {
                 "every node has a witness",
                 LIMIT_NS,
                 () -> venue.members.stream().allMatch(Member::hasWitness));
-        Program operator = Operator.start(venue, venue.anyHost(), OptionalInt.empty());
-        Reader.start(venue, venue.anyHost(), From.START, Subscriber.Options.DEFAULTS);
+        Program operator = Operator.start(venue, venue.anyHost(random), OptionalInt.empty());
+        Reader.start(venue, venue.anyHost(random), From.START, Subscriber.Options.DEFAULTS);
         venue.await("a leader is confirmed", LIMIT_NS, () -> !operator.isAlive());
         new Homecoming(venue, "every subscriber is at the end", _ -> true).require(LIMIT_NS);
         for (Member member : venue.members) {
@@ -98,10 +101,10 @@ final class Aftermath {
     private void halfConnect(Member member, Faults faults) {
         member.start();
         for (Member peer : venue.members) {
-            if (peer != member && venue.world.chance(0.5)) {
+            if (peer != member && random.chance(0.5)) {
                 faults.cut(List.of(member.machine), List.of(peer.machine), 10 * LIMIT_NS);
             }
-            if (peer != member && venue.world.chance(0.5)) {
+            if (peer != member && random.chance(0.5)) {
                 faults.cut(List.of(peer.machine), List.of(member.machine), 10 * LIMIT_NS);
             }
         }
@@ -123,7 +126,7 @@ final class Aftermath {
     }
 
     private Machine connectedHost() {
-        return someAreHalfConnected ? venue.world.oneOf(venue.clientHosts) : venue.anyHost();
+        return someAreHalfConnected ? random.oneOf(venue.clientHosts) : venue.anyHost(random);
     }
 
     private void startProbe() {

@@ -4,7 +4,7 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 
 import io.kestrel.client.Via;
-import io.kestrel.sim.world.World;
+import io.kestrel.sim.world.RandomStream;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,25 +14,25 @@ final class Crowd {
     private static final int MAX_ZOMBIES = 3;
 
     private final Venue venue;
-    private final World world;
+    private final RandomStream random;
     private final List<Gateway> seats = new ArrayList<>();
     private final int readerCount;
 
     Crowd(Venue venue) {
         this.venue = venue;
-        this.world = venue.world;
-        this.readerCount = 1 + world.random().nextInt(3);
-        int gateways = 1 + world.random().nextInt(4);
-        boolean twins = world.chance(0.3);
+        this.random = venue.world.stream("crowd");
+        this.readerCount = 1 + random.nextInt(3);
+        int gateways = 1 + random.nextInt(4);
+        boolean twins = random.chance(0.3);
         for (int i = 0; i < gateways; i++) {
             Gateway.Load load = new Gateway.Load(
                     i * CLIENTS_PER_GATEWAY,
-                    1 + world.random().nextInt(CLIENTS_PER_GATEWAY),
+                    1 + random.nextInt(CLIENTS_PER_GATEWAY),
                     twins && i == 0,
-                    gateways * world.spread(3 * MS, 15 * MS),
-                    world.oneOf(List.of(8, 30, 30, 100)),
-                    world.oneOf(List.of(0.0, 0.01, 0.05)),
-                    world.spread(50 * MS, 5 * SECOND));
+                    gateways * random.spread(3 * MS, 15 * MS),
+                    random.oneOf(List.of(8, 30, 30, 100)),
+                    random.oneOf(List.of(0.0, 0.01, 0.05)),
+                    random.spread(50 * MS, 5 * SECOND));
             seats.add(start(load));
         }
         if (twins) {
@@ -50,10 +50,10 @@ final class Crowd {
 
     /** A new process takes over one gateway's client IDs. The old one may not know, and live on. */
     void restartGateway() {
-        int seat = world.random().nextInt(seats.size());
+        int seat = random.nextInt(seats.size());
         Gateway old = seats.get(seat);
-        if (world.chance(0.5) || venue.gateways.size() >= seats.size() + MAX_ZOMBIES) {
-            old.stop(world.chance(0.3));
+        if (random.chance(0.5) || venue.gateways.size() >= seats.size() + MAX_ZOMBIES) {
+            old.stop(random.chance(0.3));
         }
         seats.set(seat, start(old.load));
     }
@@ -65,12 +65,12 @@ final class Crowd {
 
     void restartReader() {
         if (!venue.readers.isEmpty()) {
-            world.oneOf(venue.readers).program.kill();
+            random.oneOf(venue.readers).program.kill();
         }
         Reader.startAnywhere(venue);
     }
 
     private Gateway start(Gateway.Load load) {
-        return Gateway.start(venue, venue.anyHost(), load, world.chance(0.8) ? Via.AUTO : Via.UDP);
+        return Gateway.start(venue, venue.anyHost(random), load, random.chance(0.8) ? Via.AUTO : Via.UDP);
     }
 }

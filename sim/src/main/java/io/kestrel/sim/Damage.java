@@ -5,6 +5,7 @@ import io.kestrel.client.NodeState;
 import io.kestrel.sim.check.Holder;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.World;
 import java.util.Arrays;
 import java.util.List;
@@ -14,11 +15,13 @@ import java.util.OptionalLong;
 final class Damage {
     private final Venue venue;
     private final World world;
+    private final RandomStream random;
     private final Folder[] backups;
 
     Damage(Venue venue) {
         this.venue = venue;
         this.world = venue.world;
+        this.random = world.stream("disk damage");
         this.backups = new Folder[venue.members.size()];
     }
 
@@ -67,7 +70,7 @@ final class Damage {
         if (changed.isEmpty()) {
             return OptionalLong.empty();
         }
-        String file = world.oneOf(changed);
+        String file = random.oneOf(changed);
         int offset = Arrays.mismatch(backup.syncedBytes(file), folder.syncedBytes(file));
         world.note("it is %s, which differs from offset %d", file, offset);
         world.mark(Mark.OLDER_FILE_RESTORED);
@@ -85,13 +88,12 @@ final class Damage {
             return;
         }
         int length = folder.length(file);
-        switch (world.random().nextInt(4)) {
+        switch (random.nextInt(4)) {
             case 0 -> folder.lose(file);
-            case 1 -> folder.truncate(file, world.random().nextInt(length));
+            case 1 -> folder.truncate(file, random.nextInt(length));
             default -> {
-                int sector = world.random().nextInt(length) & -512;
-                folder.flipBit(
-                        file, Math.min(length - 1, sector + world.random().nextInt(32)), anyBit());
+                int sector = random.nextInt(length) & -512;
+                folder.flipBit(file, Math.min(length - 1, sector + random.nextInt(32)), anyBit());
             }
         }
     }
@@ -127,9 +129,7 @@ final class Damage {
     }
 
     long anyPosition(long from, long to) {
-        return world.chance(0.5)
-                ? to - world.spread(1, to - from)
-                : world.random().nextLong(from, to);
+        return random.chance(0.5) ? to - random.spread(1, to - from) : random.nextLong(from, to);
     }
 
     /** Stops the node, whose disk is about to be changed. */
@@ -153,6 +153,6 @@ final class Damage {
     }
 
     private int anyBit() {
-        return world.random().nextInt(Byte.SIZE);
+        return random.nextInt(Byte.SIZE);
     }
 }

@@ -4,6 +4,7 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.Publisher;
 import io.kestrel.sim.check.Publishing;
 import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.World;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,6 +22,7 @@ final class Desk {
 
     private final Venue venue;
     private final World world;
+    private final RandomStream random;
     private final Publisher publisher;
     private final boolean twin;
     private final int maxPayloadBytes;
@@ -32,6 +34,7 @@ final class Desk {
     Desk(Venue venue, Connection connection, int client, boolean twin) {
         this.venue = venue;
         this.world = venue.world;
+        this.random = world.stream("client " + client);
         this.twin = twin;
         this.maxPayloadBytes = connection.maxPayloadBytes();
         this.check = venue.history.open(client, twin);
@@ -51,7 +54,7 @@ final class Desk {
     /** After a refusal the number comes round again, with the same bytes or with others. */
     void publish() {
         long seq = publisher.nextSeq();
-        boolean again = offered.containsKey(seq) && world.chance(0.5);
+        boolean again = offered.containsKey(seq) && random.chance(0.5);
         offer(seq, again ? offered.get(seq) : twin ? payload(publisher.client() + (seq << 20)) : freshPayload());
     }
 
@@ -61,10 +64,10 @@ final class Desk {
         if (used < 1) {
             return;
         }
-        long seq = used - world.random().nextLong(world.chance(0.5) ? Math.min(RECENT, used) : used);
+        long seq = used - random.nextLong(random.chance(0.5) ? Math.min(RECENT, used) : used);
         if (seq > publisher.lastSequenced()) {
             offer(seq, offered.get(seq));
-        } else if (world.chance(0.7)) {
+        } else if (random.chance(0.7)) {
             offer(seq, venue.chronicle.claim(publisher.client(), seq, check).payload());
         } else {
             offer(seq, freshPayload());
@@ -113,7 +116,7 @@ final class Desk {
     }
 
     private byte[] freshPayload() {
-        return payload(world.random().nextLong());
+        return payload(random.nextLong());
     }
 
     private byte[] payload(long seed) {

@@ -6,6 +6,7 @@ import static io.kestrel.sim.world.World.US;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 final class ElectionStrikes {
     private final Venue venue;
     private final World world;
+    private final RandomStream random;
     private final Faults faults;
     private final Outages outages;
     private final List<Frozen> frozen = new ArrayList<>();
@@ -28,12 +30,13 @@ final class ElectionStrikes {
     ElectionStrikes(Venue venue, Faults faults, Outages outages) {
         this.venue = venue;
         this.world = venue.world;
+        this.random = world.stream("election faults");
         this.faults = faults;
         this.outages = outages;
     }
 
     void churn() {
-        leadersToSilence = 1 + world.random().nextInt(6);
+        leadersToSilence = 1 + random.nextInt(6);
         venue.leader().ifPresent(this::silence);
     }
 
@@ -52,7 +55,7 @@ final class ElectionStrikes {
     void onMoment(Moment moment, Member member) {
         if (moment == Moment.ELECTED && leadersToSilence > 0) {
             leadersToSilence--;
-            faults.later(world.chance(0.5) ? 0 : world.spread(1, 2000) * US, () -> silence(member));
+            faults.later(random.chance(0.5) ? 0 : random.spread(1, 2000) * US, () -> silence(member));
         } else if (moment == Moment.STOOD
                 && nextFreeze != null
                 && !frozenCandidates().contains(member)) {
@@ -72,7 +75,7 @@ final class ElectionStrikes {
     /** Publishers still reach it, so its log grows. */
     private void silence(Member leader) {
         long timeoutNs = venue.plan.settings().electionTimeoutNs();
-        faults.partition(List.of(leader.machine), somePeers(0.9), world.spread(timeoutNs, 3 * timeoutNs));
+        faults.partition(List.of(leader.machine), somePeers(0.9), random.spread(timeoutNs, 3 * timeoutNs));
     }
 
     /**
@@ -84,19 +87,19 @@ final class ElectionStrikes {
         Faults own = new Faults(venue);
         Frozen entry = new Frozen(candidate, own);
         frozen.add(entry);
-        long lastsNs = 5 * venue.plan.settings().electionTimeoutNs() + outages.duration();
+        long lastsNs = 5 * venue.plan.settings().electionTimeoutNs() + outages.duration(random);
         Program process = candidate.program();
-        own.cut(List.of(candidate.machine), somePeers(world.oneOf(List.of(0.0, 0.3, 1.0))), lastsNs);
-        boolean diskHangs = world.chance(0.5);
+        own.cut(List.of(candidate.machine), somePeers(random.oneOf(List.of(0.0, 0.3, 1.0))), lastsNs);
+        boolean diskHangs = random.chance(0.5);
         if (diskHangs) {
             process.tasks().stream()
                     .filter(task -> task.name().equals("disk-writer"))
                     .forEach(writer -> {
                         writer.hold(lastsNs);
-                        own.undoAfter(lastsNs, () -> writer.endHoldAfter(world.spread(MS, 200 * MS)));
+                        own.undoAfter(lastsNs, () -> writer.endHoldAfter(random.spread(MS, 200 * MS)));
                     });
         }
-        own.later(world.spread(100, 10_000) * US, () -> {
+        own.later(random.spread(100, 10_000) * US, () -> {
             own.isolate(candidate, lastsNs);
             if (!diskHangs) {
                 own.pause(process, lastsNs);
@@ -118,7 +121,7 @@ final class ElectionStrikes {
     private List<Machine> somePeers(double share) {
         return venue.members.stream()
                 .map(peer -> peer.machine)
-                .filter(_ -> world.chance(share))
+                .filter(_ -> random.chance(share))
                 .toList();
     }
 }

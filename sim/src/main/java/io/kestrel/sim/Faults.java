@@ -6,6 +6,7 @@ import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.Weather;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Address;
@@ -16,12 +17,14 @@ import java.util.List;
 final class Faults {
     private final Venue venue;
     private final World world;
+    private final RandomStream random;
     private final List<Runnable> undos = new ArrayList<>();
     private int heals;
 
     Faults(Venue venue) {
         this.venue = venue;
         this.world = venue.world;
+        this.random = world.stream("echoes");
     }
 
     void heal() {
@@ -161,14 +164,14 @@ final class Faults {
     void echo(Member member, long durationNs) {
         for (Datagram datagram : venue.wiretap.tape(member)) {
             world.mark(Mark.DATAGRAM_FROM_EARLIER_LIFE);
-            venue.fabric.deliver(datagram, world.random().nextLong(durationNs));
+            venue.fabric.deliver(datagram, random.nextLong(durationNs));
         }
     }
 
     /** What the peers have said to that node, at any time since the run began, reaches it again within that time. */
     void replayTo(Member member, long durationNs) {
         for (Datagram datagram : venue.wiretap.everSentTo(member)) {
-            venue.fabric.deliver(datagram, world.random().nextLong(durationNs));
+            venue.fabric.deliver(datagram, random.nextLong(durationNs));
         }
     }
 
@@ -176,7 +179,7 @@ final class Faults {
     void echoBallots(Member from, Member to, long durationNs) {
         for (Datagram datagram : venue.wiretap.ballots(from)) {
             if (datagram.to() == to.address()) {
-                venue.fabric.deliver(datagram, world.random().nextLong(durationNs));
+                venue.fabric.deliver(datagram, random.nextLong(durationNs));
             }
         }
     }

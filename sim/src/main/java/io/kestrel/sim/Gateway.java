@@ -123,15 +123,15 @@ final class Gateway extends Actor {
             burstDueNs = isFinished() ? Long.MAX_VALUE : world.nowNs() + LAST_WORD_GAP_NS;
             return;
         }
-        for (long left = world.spread(1, load.maxBurst + 1); left > 0; left--) {
-            Desk desk = world.oneOf(desks);
-            if (world.chance(load.retries)) {
+        for (long left = random.spread(1, load.maxBurst + 1); left > 0; left--) {
+            Desk desk = random.oneOf(desks);
+            if (random.chance(load.retries)) {
                 desk.retry();
             } else {
                 desk.publish();
             }
         }
-        burstDueNs = world.nowNs() + world.random().nextLong(2 * load.gapNs);
+        burstDueNs = world.nowNs() + random.nextLong(2 * load.gapNs);
     }
 
     @Override

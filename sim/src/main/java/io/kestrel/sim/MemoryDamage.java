@@ -8,6 +8,7 @@ import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class MemoryDamage implements Drive.Watcher {
     private final Venue venue;
     private final World world;
+    private final RandomStream random;
     private final Member member;
     private final Program process;
     private final TermBuffers terms;
@@ -31,6 +33,7 @@ final class MemoryDamage implements Drive.Watcher {
     MemoryDamage(Venue venue, Member member) {
         this.venue = venue;
         this.world = venue.world;
+        this.random = world.stream("memory damage of " + member);
         this.member = member;
         this.process = member.program();
         String name = Cluster.streamName(venue.cluster.feedAddress(member.id));
@@ -70,7 +73,7 @@ final class MemoryDamage implements Drive.Watcher {
                 .map(Flip::sound)
                 .findFirst()
                 .orElse(present);
-        byte flipped = (byte) (present ^ 1 << world.random().nextInt(Byte.SIZE));
+        byte flipped = (byte) (present ^ 1 << random.nextInt(Byte.SIZE));
         ring.putByte(offset, flipped);
         flips.add(new Flip(position, sound, flipped));
     }

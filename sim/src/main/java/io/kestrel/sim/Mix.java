@@ -2,8 +2,7 @@ package io.kestrel.sim;
 
 import static io.kestrel.sim.world.World.MS;
 
-import io.kestrel.sim.world.Mark;
-import io.kestrel.sim.world.World;
+import io.kestrel.sim.world.RandomStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,24 +21,26 @@ record Mix(List<Fault> kinds, List<Moment> moments, long meanGapNs, double aimed
             .toList();
 
     /** From a tenth of all kinds to every one, aimed at any moment. */
-    static Mix broad(World world) {
-        double share = world.oneOf(List.of(0.1, 0.2, 0.4, 1.0));
+    static Mix broad(RandomStream random) {
+        double share = random.oneOf(List.of(0.1, 0.2, 0.4, 1.0));
         List<Fault> kinds = new ArrayList<>();
         while (kinds.isEmpty()) {
-            Arrays.stream(Fault.values()).filter(_ -> world.chance(share)).forEach(kinds::add);
+            Arrays.stream(Fault.values()).filter(_ -> random.chance(share)).forEach(kinds::add);
         }
         return new Mix(
-                kinds, List.of(Moment.values()), world.spread(25 * MS, 250 * MS), world.oneOf(List.of(0.0, 0.5, 0.9)));
+                kinds,
+                List.of(Moment.values()),
+                random.spread(25 * MS, 250 * MS),
+                random.oneOf(List.of(0.0, 0.5, 0.9)));
     }
 
     /** Swarm testing (Groce et al., 2012): one to four kinds, each many times over, aimed at the same few moments. */
-    static Mix swarm(World world) {
-        world.mark(Mark.SWARM_RUN);
+    static Mix swarm(RandomStream random) {
         return new Mix(
-                some(world, SWARM_KINDS, 1 + world.random().nextInt(4)),
-                some(world, List.of(Moment.values()), 1 + world.random().nextInt(3)),
-                world.spread(10 * MS, 150 * MS),
-                world.oneOf(List.of(0.0, 0.5, 0.9)));
+                some(random, SWARM_KINDS, 1 + random.nextInt(4)),
+                some(random, List.of(Moment.values()), 1 + random.nextInt(3)),
+                random.spread(10 * MS, 150 * MS),
+                random.oneOf(List.of(0.0, 0.5, 0.9)));
     }
 
     boolean needsBackups() {
@@ -47,9 +48,9 @@ record Mix(List<Fault> kinds, List<Moment> moments, long meanGapNs, double aimed
                 kinds, List.of(Fault.RESTORE, Fault.OLDER_FILE, Fault.AMBUSH, Fault.RELAPSE, Fault.FREEZE_CANDIDATE));
     }
 
-    private static <T> List<T> some(World world, List<T> all, int count) {
+    private static <T> List<T> some(RandomStream random, List<T> all, int count) {
         List<T> shuffled = new ArrayList<>(all);
-        Collections.shuffle(shuffled, world.random());
+        Collections.shuffle(shuffled, random);
         return shuffled.subList(0, count);
     }
 }

@@ -5,6 +5,7 @@ import static io.kestrel.sim.world.World.SECOND;
 import static io.kestrel.sim.world.World.US;
 
 import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.Weather;
 import io.kestrel.sim.world.World;
 import java.util.HashMap;
@@ -20,27 +21,40 @@ final class Nemesis {
 
     private final Venue venue;
     private final World world;
+    /** No draw from this stream depends on what the cluster does, so a seed deals the same faults to any build. */
+    private final RandomStream schedule;
+
+    private final RandomStream chores;
     private final Crowd crowd;
     private final Strikes strikes;
     private final Mix mix;
     private final Weather climate;
-    private final Map<Moment, Fault> traps = new HashMap<>();
+    private final Map<Moment, Dealt> traps = new HashMap<>();
     private boolean active = true;
+
+    /** A fault, and the stream that decides its victim and its severity. */
+    private record Dealt(Fault kind, RandomStream random) {}
 
     Nemesis(Venue venue, Crowd crowd) {
         this.venue = venue;
         this.world = venue.world;
         this.crowd = crowd;
-        this.climate = world.chance(0.5) ? Weather.CALM : Weather.random(world, 0.05);
-        this.strikes = new Strikes(venue, crowd, climate, world.spread(100 * MS, SECOND));
-        this.mix = world.chance(SWARM_SHARE) ? Mix.swarm(world) : Mix.broad(world);
+        this.schedule = world.stream("fault schedule");
+        this.chores = world.stream("chores");
+        this.climate = schedule.chance(0.5) ? Weather.CALM : Weather.random(schedule, 0.05);
+        this.strikes = new Strikes(venue, crowd, climate, schedule.spread(100 * MS, SECOND));
+        boolean isSwarm = schedule.chance(SWARM_SHARE);
+        this.mix = isSwarm ? Mix.swarm(schedule) : Mix.broad(schedule);
+        if (isSwarm) {
+            world.mark(Mark.SWARM_RUN);
+        }
     }
 
     void start() {
         world.note("faults: %s in %s", mix, climate);
         venue.fabric.setWeather(climate);
         venue.aim(this::onMoment);
-        world.after(world.random().nextLong(3 * mix.meanGapNs()), this::deal);
+        world.after(schedule.nextLong(3 * mix.meanGapNs()), this::deal);
         doChores();
     }
 
@@ -57,27 +71,36 @@ final class Nemesis {
         if (!active) {
             return;
         }
-        if (world.chance(mix.aimedShare())) {
-            traps.put(world.oneOf(mix.moments()), world.oneOf(mix.kinds()));
+        if (schedule.chance(mix.aimedShare())) {
+            traps.put(schedule.oneOf(mix.moments()), nextFault());
         }
-        if (!world.chance(mix.aimedShare() / 2)) {
-            strikes.strike(world.oneOf(mix.kinds()), victim());
+        if (!schedule.chance(mix.aimedShare() / 2)) {
+            Dealt fault = nextFault();
+            strikes.strike(fault.kind, victim(fault), fault.random);
         }
-        world.after(world.random().nextLong(2 * mix.meanGapNs()), this::deal);
+        world.after(schedule.nextLong(2 * mix.meanGapNs()), this::deal);
+    }
+
+    private Dealt nextFault() {
+        Fault kind = schedule.oneOf(mix.kinds());
+        world.note("deals %s", kind);
+        return new Dealt(kind, world.stream("fault"));
     }
 
     private void onMoment(Moment moment, Member member) {
         strikes.onMoment(moment, member);
-        if (moment == Moment.TRUNCATED && mix.needsBackups() && world.chance(0.5)) {
+        if (moment == Moment.TRUNCATED
+                && mix.needsBackups()
+                && world.stream("backup").chance(0.5)) {
             // Truncation writes nothing, so this copy has the tail that was dropped.
             strikes.backUp(member);
         }
-        Fault kind = traps.remove(moment);
-        if (kind != null) {
-            world.after(world.spread(1, 2000) * US, () -> {
+        Dealt fault = traps.remove(moment);
+        if (fault != null) {
+            world.after(fault.random.spread(1, 2000) * US, () -> {
                 if (active) {
                     world.mark(Mark.FAULT_AIMED);
-                    strikes.strike(kind, world.chance(0.75) ? member : victim());
+                    strikes.strike(fault.kind, fault.random.chance(0.75) ? member : victim(fault), fault.random);
                 }
             });
         }
@@ -90,22 +113,22 @@ final class Nemesis {
         }
         for (Member member : venue.members) {
             strikes.restartIfDue(member);
-            if (mix.needsBackups() && world.chance(0.04)) {
+            if (mix.needsBackups() && chores.chance(0.04)) {
                 strikes.backUp(member);
             }
         }
-        if (world.chance(0.1)) {
+        if (chores.chance(0.1)) {
             venue.startRelays();
             crowd.replaceTheDead();
         }
-        if (world.chance(0.05)) {
+        if (chores.chance(0.05)) {
             strikes.askWhoLeads();
         }
-        world.after(world.random().nextLong(2 * CHORE_GAP_NS), this::doChores);
+        world.after(chores.nextLong(2 * CHORE_GAP_NS), this::doChores);
     }
 
-    private Member victim() {
-        Member anyone = world.oneOf(venue.members);
-        return world.chance(0.5) ? anyone : venue.leader().orElse(anyone);
+    private Member victim(Dealt fault) {
+        Member anyone = fault.random.oneOf(venue.members);
+        return fault.random.chance(0.5) ? anyone : venue.leader().orElse(anyone);
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.sim;
 
 import static io.kestrel.sim.world.World.MS;
 
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.World;
 import java.util.function.BooleanSupplier;
 
@@ -27,18 +28,18 @@ final class Outages {
         return longestNs;
     }
 
-    long duration() {
-        return world.spread(10 * MS, longestNs);
+    long duration(RandomStream random) {
+        return random.spread(10 * MS, longestNs);
     }
 
     /** What it said just before may arrive in its next life. */
-    void takeDown(Member member, Runnable how) {
+    void takeDown(RandomStream random, Member member, Runnable how) {
         how.run();
-        long downNs = world.spread(MS, longestNs);
+        long downNs = random.spread(MS, longestNs);
         long dueNs = world.nowNs() + downNs;
         keepDownUntil(member, () -> world.nowNs() >= dueNs);
-        if (world.chance(0.3)) {
-            faults.echo(member, downNs + duration());
+        if (random.chance(0.3)) {
+            faults.echo(member, downNs + duration(random));
         }
     }
 
@@ -54,7 +55,7 @@ final class Outages {
     void restartIfDue(Member member, double echoes) {
         if (!member.isRunning() && restartIsDue[member.id].getAsBoolean()) {
             member.start();
-            if (world.chance(echoes)) {
+            if (world.stream("restart of " + member).chance(echoes)) {
                 venue.members.stream()
                         .filter(peer -> !peer.leads())
                         .forEach(peer -> faults.echoBallots(peer, member, MS));

@@ -5,7 +5,7 @@ import static io.kestrel.sim.world.World.SECOND;
 import static io.kestrel.sim.world.World.US;
 
 import io.kestrel.client.Settings;
-import io.kestrel.sim.world.World;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.transport.Impairment;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +39,8 @@ record Plan(
         GO_COLD
     }
 
-    static Plan random(World world) {
-        Retention retention = world.oneOf(List.of(
+    static Plan random(RandomStream random) {
+        Retention retention = random.oneOf(List.of(
                 Retention.KEEP_ALL,
                 Retention.KEEP_ALL,
                 Retention.KEEP_ALL,
@@ -50,40 +50,40 @@ record Plan(
                 Retention.FILL_UP,
                 Retention.GO_COLD,
                 Retention.GO_COLD));
-        boolean cold = retention == Retention.GO_COLD || (retention == Retention.EXPIRE_BY_AGE && world.chance(0.5));
-        int segmentBytes = world.oneOf(List.of(16, 16, 32, retention == Retention.KEEP_ALL ? 64 : 16)) << 10;
-        int terms = world.oneOf(List.of(4, 4, 8));
-        int budgetSegments = MIN_BUDGET_SEGMENTS + terms - 4 + world.random().nextInt(6);
+        boolean cold = retention == Retention.GO_COLD || (retention == Retention.EXPIRE_BY_AGE && random.chance(0.5));
+        int segmentBytes = random.oneOf(List.of(16, 16, 32, retention == Retention.KEEP_ALL ? 64 : 16)) << 10;
+        int terms = random.oneOf(List.of(4, 4, 8));
+        int budgetSegments = MIN_BUDGET_SEGMENTS + terms - 4 + random.nextInt(6);
         boolean budgeted = retention == Retention.EXPIRE_BY_SIZE || retention == Retention.FILL_UP || cold;
         Settings settings = new Settings(
                 segmentBytes,
                 terms,
-                world.oneOf(List.of(600, 1500, 1500, 9000)),
-                world.oneOf(List.of(20, 30, 30, 100)) * MS,
-                1 + world.random().nextInt(3),
+                random.oneOf(List.of(600, 1500, 1500, 9000)),
+                random.oneOf(List.of(20, 30, 30, 100)) * MS,
+                1 + random.nextInt(3),
                 0,
-                segmentBytes / world.oneOf(List.of(1, 2)),
+                segmentBytes / random.oneOf(List.of(1, 2)),
                 256,
-                retention == Retention.EXPIRE_BY_AGE ? world.spread(200 * MS, SECOND) : TimeUnit.DAYS.toNanos(30),
+                retention == Retention.EXPIRE_BY_AGE ? random.spread(200 * MS, SECOND) : TimeUnit.DAYS.toNanos(30),
                 budgeted ? (long) budgetSegments * segmentBytes : Long.MAX_VALUE,
                 retention == Retention.EXPIRE_BY_SIZE,
-                1 + world.random().nextInt(2),
-                world.spread(2 << 20, 1 << 30),
-                segmentBytes / 4 * world.spread(400, 1500),
-                cold ? new Settings.Cold("bucket", "", 1 + world.random().nextInt(3)) : Settings.Cold.NONE,
+                1 + random.nextInt(2),
+                random.spread(2 << 20, 1 << 30),
+                segmentBytes / 4 * random.spread(400, 1500),
+                cold ? new Settings.Cold("bucket", "", 1 + random.nextInt(3)) : Settings.Cold.NONE,
                 "",
                 Impairment.NONE,
                 BEHIND_AFTER_NS,
                 true,
                 Map.of());
         return new Plan(
-                world.chance(0.65) ? 3 : 5,
-                world.oneOf(List.of(0, 0, 1, 2)),
+                random.chance(0.65) ? 3 : 5,
+                random.oneOf(List.of(0, 0, 1, 2)),
                 retention,
                 settings,
-                world.spread(20 * US, 500 * US),
-                world.spread(30 * US, MS),
-                world.oneOf(List.of(0.0, 0.02, 0.2)));
+                random.spread(20 * US, 500 * US),
+                random.spread(30 * US, MS),
+                random.oneOf(List.of(0.0, 0.02, 0.2)));
     }
 
     /** For scenarios: the default timing, and everything is kept. */

@@ -9,7 +9,7 @@ import io.kestrel.sim.check.Reading;
 import io.kestrel.sim.check.Timeliness;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
-import io.kestrel.sim.world.World;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.time.Instant;
@@ -40,21 +40,20 @@ final class Reader extends Actor {
 
     /** On any host, from any kind of place, by any route. */
     static Reader startAnywhere(Venue venue) {
-        World world = venue.world;
+        RandomStream random = venue.world.stream("start of a reader");
         List<From> places = new ArrayList<>(List.of(From.START, From.LIVE, From.LIVE));
         if (!venue.chronicle.entries().isEmpty()) {
             Entry entry =
-                    world.chance(0.3) ? venue.chronicle.entries().getLast() : world.oneOf(venue.chronicle.entries());
+                    random.chance(0.3) ? venue.chronicle.entries().getLast() : random.oneOf(venue.chronicle.entries());
             places.add(From.position(entry.position()));
             places.add(From.position(entry.end()));
             places.add(From.number(entry.number()));
-            places.add(From.time(
-                    Instant.EPOCH.plusNanos(entry.timeNs() - world.random().nextInt(2))));
+            places.add(From.time(Instant.EPOCH.plusNanos(entry.timeNs() - random.nextInt(2))));
         }
-        long oneFeed = venue.cluster.feedAddress(world.oneOf(venue.members).id);
+        long oneFeed = venue.cluster.feedAddress(random.oneOf(venue.members).id);
         Subscriber.Options options = new Subscriber.Options(
-                world.chance(0.7) ? Via.AUTO : Via.UDP, world.chance(0.2) ? List.of(oneFeed) : List.of());
-        return start(venue, venue.anyHost(), world.oneOf(places), options);
+                random.chance(0.7) ? Via.AUTO : Via.UDP, random.chance(0.2) ? List.of(oneFeed) : List.of());
+        return start(venue, venue.anyHost(random), random.oneOf(places), options);
     }
 
     /** Through that node's feed alone, from the last message at or before that position. */
@@ -65,7 +64,8 @@ final class Reader extends Actor {
                 .map(entry -> From.position(entry.position()))
                 .orElse(From.START);
         List<Long> feed = List.of(venue.cluster.feedAddress(member.id));
-        return start(venue, venue.anyHost(), from, new Subscriber.Options(Via.UDP, feed));
+        RandomStream random = venue.world.stream("start of a reader of " + member);
+        return start(venue, venue.anyHost(random), from, new Subscriber.Options(Via.UDP, feed));
     }
 
     Via via() {

@@ -4,6 +4,7 @@ import static io.kestrel.sim.world.World.SECOND;
 import static io.kestrel.sim.world.World.US;
 
 import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.World;
 import java.util.EnumSet;
 import java.util.List;
@@ -18,6 +19,7 @@ final class Relapses {
 
     private final Venue venue;
     private final World world;
+    private final RandomStream random;
     private final Faults faults;
     private final Outages outages;
     private Member victim;
@@ -27,6 +29,7 @@ final class Relapses {
     Relapses(Venue venue, Faults faults, Outages outages) {
         this.venue = venue;
         this.world = venue.world;
+        this.random = world.stream("relapses");
         this.faults = faults;
         this.outages = outages;
     }
@@ -37,14 +40,14 @@ final class Relapses {
             return false;
         }
         victim = null;
-        killsLeft = 1 + world.random().nextInt(MAX_KILLS);
+        killsLeft = 1 + random.nextInt(MAX_KILLS);
         faults.undoAfter(2 * LONGEST_ABSENCE_NS, () -> killsLeft = 0);
         return true;
     }
 
     void follow(Member member) {
         victim = member;
-        steps = STEPS.stream().filter(_ -> world.chance(0.6)).toList();
+        steps = STEPS.stream().filter(_ -> random.chance(0.6)).toList();
     }
 
     boolean follows(Member member) {
@@ -54,15 +57,15 @@ final class Relapses {
     void onMoment(Moment moment, Member member) {
         if (member == victim && killsLeft > 0 && steps.contains(moment)) {
             killsLeft--;
-            faults.later(world.spread(10, 10_000) * US, () -> kill(member, moment));
+            faults.later(random.spread(10, 10_000) * US, () -> kill(member, moment));
         }
     }
 
     /** One that was level may stay away until the leader has recycled what it needs next. */
     private void kill(Member member, Moment moment) {
         world.mark(Mark.KILLED_AGAIN_ON_ITS_WAY_BACK);
-        outages.takeDown(member, member::kill);
-        if (moment == Moment.GAINED_STANDING && world.chance(0.7)) {
+        outages.takeDown(random, member, member::kill);
+        if (moment == Moment.GAINED_STANDING && random.chance(0.7)) {
             long end = venue.chronicle.end();
             long deadlineNs = world.nowNs() + LONGEST_ABSENCE_NS;
             outages.keepDownUntil(member, () -> world.nowNs() >= deadlineNs || isRecycled(end));

@@ -8,7 +8,6 @@ import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
-import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A publisher that writes rubbish over its own shared memory. It may come to any harm, and nobody else to any. */
@@ -39,7 +38,7 @@ final class Scribbler extends Actor implements Publisher.Listener {
     public int doWork() {
         publisher.offer(payload, 0, payload.capacity());
         connection.poll();
-        if (publisher.lastSequenced() > 0 && world.chance(0.1)) {
+        if (publisher.lastSequenced() > 0 && random.chance(0.1)) {
             program.regions().forEach(this::scribble);
         }
         return 0;
@@ -57,7 +56,6 @@ final class Scribbler extends Actor implements Publisher.Listener {
     public void onFailed(long seq, Failure failure) {}
 
     private void scribble(UnsafeBuffer region) {
-        SplittableRandom random = world.random();
         world.mark(Mark.PUBLISHER_SCRIBBLED);
         int counter = random.nextInt(COUNTERS) * COUNTER_BYTES;
         switch (random.nextInt(4)) {

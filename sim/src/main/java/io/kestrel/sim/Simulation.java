@@ -5,6 +5,7 @@ import static io.kestrel.sim.world.World.MS;
 import io.kestrel.client.Cluster;
 import io.kestrel.log.Counter;
 import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
 import java.util.LinkedHashMap;
@@ -55,11 +56,17 @@ public final class Simulation {
 
     /** @param trace takes a line for each event of note, or is null */
     public static Result run(long seed, Consumer<String> trace) {
+        return run(seed, trace, _ -> {});
+    }
+
+    /** @param addition adds to the installation before its clients and faults start */
+    static Result run(long seed, Consumer<String> trace, Consumer<Venue> addition) {
         World world = new World(seed, trace);
         Venue venue = null;
         Violation violation = null;
         try {
-            venue = new Venue(world, Plan.random(world));
+            venue = new Venue(world, Plan.random(world.stream("plan")));
+            addition.accept(venue);
             play(venue);
         } catch (Violation broken) {
             violation = broken;
@@ -78,9 +85,10 @@ public final class Simulation {
 
     private static void play(Venue venue) {
         World world = venue.world;
+        RandomStream random = world.stream("phases");
         Nemesis nemesis = new Nemesis(venue, new Crowd(venue));
         nemesis.start();
-        world.runFor(world.random().nextLong(1000 * MS, 2500 * MS));
+        world.runFor(random.nextLong(1000 * MS, 2500 * MS));
         nemesis.stop();
         if (venue.plan.retention() == Plan.Retention.FILL_UP) {
             Cluster old = venue.cluster;
@@ -88,7 +96,7 @@ public final class Simulation {
             venue.members.forEach(Member::kill);
         }
         Aftermath aftermath = new Aftermath(venue);
-        if (world.chance(0.4)) {
+        if (random.chance(0.4)) {
             aftermath.requireServiceFromBareMajority();
         }
         aftermath.requireFullRecovery();

@@ -4,6 +4,7 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.US;
 
 import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.World;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +15,7 @@ final class StorageStrikes {
 
     private final Venue venue;
     private final World world;
+    private final RandomStream random;
     private final Faults faults;
     private final Outages outages;
     private final Damage damage;
@@ -22,6 +24,7 @@ final class StorageStrikes {
     StorageStrikes(Venue venue, Faults faults, Outages outages) {
         this.venue = venue;
         this.world = venue.world;
+        this.random = world.stream("storage faults");
         this.faults = faults;
         this.outages = outages;
         this.damage = new Damage(venue);
@@ -33,17 +36,17 @@ final class StorageStrikes {
             return;
         }
         switch (kind) {
-            case WIPE -> outages.takeDown(member, () -> damage.wipe(member, coin()));
-            case RESTORE -> outages.takeDown(member, () -> damage.restore(member, coin()));
+            case WIPE -> outages.takeDown(random, member, () -> damage.wipe(member, coin()));
+            case RESTORE -> outages.takeDown(random, member, () -> damage.restore(member, coin()));
             case SWAP_HOST -> swapHost(member);
-            case OLDER_FILE -> outages.takeDown(member, () -> restoreOneFile(member));
+            case OLDER_FILE -> outages.takeDown(random, member, () -> restoreOneFile(member));
             case LOST_WRITES -> strayWrites(member, false);
             case MISDIRECTED_WRITES -> strayWrites(member, true);
             case FLIP_BIT -> flipBit(member);
             case FLIP_MEMORY_BIT -> flipMemoryBit(member);
-            case CUT_SEGMENT -> outages.takeDown(member, () -> cutSegment(member));
+            case CUT_SEGMENT -> outages.takeDown(random, member, () -> cutSegment(member));
             case SPOIL_FILE ->
-                outages.takeDown(member, () -> damage.spoil(member, coin() ? "ballot" : "start", coin()));
+                outages.takeDown(random, member, () -> damage.spoil(member, coin() ? "ballot" : "start", coin()));
             default -> throw new IllegalArgumentException(kind + " leaves no node faulty");
         }
     }
@@ -52,7 +55,7 @@ final class StorageStrikes {
     void strikeAnyhow(Member member) {
         List<Fault> all =
                 Arrays.stream(Fault.values()).filter(Fault::leavesNodeFaulty).toList();
-        strike(world.oneOf(coin() ? all : List.of(Fault.WIPE, Fault.RESTORE)), member);
+        strike(random.oneOf(coin() ? all : List.of(Fault.WIPE, Fault.RESTORE)), member);
     }
 
     /** Keeps a copy of its disk, for a later {@link Fault#RESTORE} or {@link Fault#OLDER_FILE}. */
@@ -63,9 +66,9 @@ final class StorageStrikes {
     /** A move to a new host is often rolled back, whether or not that host has been admitted by then. */
     private void swapHost(Member member) {
         if (!hosts.hasSpare(member) && coin()) {
-            faults.later(100 * MS + outages.duration(), () -> strike(Fault.SWAP_HOST, member));
+            faults.later(100 * MS + outages.duration(random), () -> strike(Fault.SWAP_HOST, member));
         }
-        outages.takeDown(member, () -> hosts.swap(member));
+        outages.takeDown(random, member, () -> hosts.swap(member));
     }
 
     private void restoreOneFile(Member member) {
@@ -74,13 +77,13 @@ final class StorageStrikes {
 
     /** Damage to a small file shows at the next start, so the fault ends with one. */
     private void strayWrites(Member member, boolean misdirects) {
-        int writes = (int) world.spread(1, MAX_STRAY_WRITES + 1);
+        int writes = (int) random.spread(1, MAX_STRAY_WRITES + 1);
         StrayWrites stray = StrayWrites.start(venue, damage, member, misdirects, writes);
         long position = member.state() == null ? 0 : member.state().commit();
-        faults.undoAfter(outages.duration(), () -> {
+        faults.undoAfter(outages.duration(random), () -> {
             stray.stop();
-            if (stray.struckSmallFile() || world.chance(0.3)) {
-                outages.takeDown(member, member::kill);
+            if (stray.struckSmallFile() || random.chance(0.3)) {
+                outages.takeDown(random, member, member::kill);
             }
             mayReplay(member, position);
         });
@@ -89,7 +92,7 @@ final class StorageStrikes {
     private void flipBit(Member member) {
         damage.flipBit(member, damage.anyPosition(member));
         if (coin()) {
-            outages.takeDown(member, coin() ? member::kill : member::losePower);
+            outages.takeDown(random, member, coin() ? member::kill : member::losePower);
         }
     }
 
@@ -105,7 +108,7 @@ final class StorageStrikes {
             return;
         }
         boolean[] armed = {true};
-        faults.undoAfter(outages.duration(), () -> armed[0] = false);
+        faults.undoAfter(outages.duration(random), () -> armed[0] = false);
         member.afterEachCoreCycle(() -> {
             if (armed[0] && memory.end() > end) {
                 armed[0] = false;
@@ -128,11 +131,11 @@ final class StorageStrikes {
     /** The scrub goes round these small archives within moments, so a reader must be waiting if it is to come first. */
     private void mayReplay(Member member, long position) {
         if (coin()) {
-            faults.later(world.spread(1, 2000) * US, () -> Reader.startOn(venue, member, position));
+            faults.later(random.spread(1, 2000) * US, () -> Reader.startOn(venue, member, position));
         }
     }
 
     private boolean coin() {
-        return world.chance(0.5);
+        return random.chance(0.5);
     }
 }

@@ -5,6 +5,7 @@ import io.kestrel.server.Identity;
 import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.World;
 
 /**
@@ -13,6 +14,7 @@ import io.kestrel.sim.world.World;
  */
 final class StrayWrites implements Drive.Watcher {
     private final World world;
+    private final RandomStream random;
     private final Damage damage;
     private final Member member;
     private final boolean misdirects;
@@ -22,6 +24,7 @@ final class StrayWrites implements Drive.Watcher {
 
     private StrayWrites(Venue venue, Damage damage, Member member, boolean misdirects, int writes) {
         this.world = venue.world;
+        this.random = world.stream("stray writes of " + member);
         this.damage = damage;
         this.member = member;
         this.misdirects = misdirects;
@@ -61,9 +64,9 @@ final class StrayWrites implements Drive.Watcher {
 
     private void land(Drive.Write write) {
         Folder folder = member.drive.folder();
-        String file = world.chance(0.5) ? write.file() : world.oneOf(folder.names());
+        String file = random.chance(0.5) ? write.file() : random.oneOf(folder.names());
         if (folder.length(file) > 0) {
-            int offset = world.random().nextInt(folder.length(file)) & -Drive.SECTOR_BYTES;
+            int offset = random.nextInt(folder.length(file)) & -Drive.SECTOR_BYTES;
             world.note("it lands in %s at %d", file, offset);
             overwrite(file, offset, write.bytes());
         }

@@ -16,6 +16,7 @@ import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Fabric;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.TraceLogging;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
@@ -52,6 +53,8 @@ final class Venue {
     final Wiretap wiretap;
     Cluster cluster;
 
+    private final RandomStream keys;
+    private final RandomStream audits;
     private BiConsumer<Moment, Member> aim;
 
     /** Formats and starts the nodes and relays. */
@@ -60,7 +63,9 @@ final class Venue {
         this.plan = plan;
         this.fabric = new Fabric(world, plan.networkLatencyNs());
         this.bucket = new Bucket(world, plan.interleaving());
-        this.nodeKey = Key.found(world.random().nextLong(), world.random());
+        this.keys = world.stream("keys");
+        this.audits = world.stream("audits");
+        this.nodeKey = Key.found(keys.nextLong(), keys);
         this.elections = new Elections(plan.nodes());
         this.relays = new Program[plan.relays()];
         IntStream.range(0, plan.nodes()).forEach(id -> members.add(new Member(this, id)));
@@ -107,11 +112,11 @@ final class Venue {
     }
 
     Key key(Grant.Role role, int firstClient, int lastClient) {
-        return nodeKey.issue(new Grant(world.random().nextLong(), role, firstClient, lastClient));
+        return nodeKey.issue(new Grant(keys.nextLong(), role, firstClient, lastClient));
     }
 
-    Machine anyHost() {
-        return world.oneOf(fabric.machines());
+    Machine anyHost(RandomStream random) {
+        return random.oneOf(fabric.machines());
     }
 
     int majority() {
@@ -181,7 +186,7 @@ final class Venue {
     }
 
     private void audit() {
-        chronicle.audit(world.random());
+        chronicle.audit(audits);
         members.forEach(Member::checkHealing);
         gateways.removeIf(gateway -> !gateway.isAlive());
         readers.removeIf(reader -> !reader.isAlive());

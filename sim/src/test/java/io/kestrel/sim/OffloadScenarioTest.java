@@ -202,7 +202,7 @@ class OffloadScenarioTest {
         stage.gateway.finish();
         stage.world.runFor(10 * SECOND);
         stage.venue.bucket.slowDownloads(_ -> true, SECOND);
-        Gateway.start(stage.venue, stage.venue.anyHost(), Gateway.Load.steady(2), Via.UDP);
+        Gateway.start(stage.venue, stage.venue.anyHost(stage.world.random()), Gateway.Load.steady(2), Via.UDP);
         stage.world.runFor(3 * SECOND);
         long uploads = stage.venue.count(Counter.SEGMENTS_OFFLOADED);
 
@@ -308,7 +308,8 @@ class OffloadScenarioTest {
 
         long onDisk = leader.state().oldest() + 3L * stage.venue.plan.settings().segmentBytes();
         Reader local = stage.read(leader, From.position(onDisk));
-        Gateway gateway = Gateway.start(stage.venue, stage.venue.anyHost(), Gateway.Load.steady(2), Via.UDP);
+        Gateway gateway =
+                Gateway.start(stage.venue, stage.venue.anyHost(stage.world.random()), Gateway.Load.steady(2), Via.UDP);
 
         stage.await("both get on", () -> local.isFinished() && gateway.acknowledged() > 20);
         assertThat(local.isAlive()).isTrue();

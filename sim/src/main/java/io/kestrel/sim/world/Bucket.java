@@ -161,9 +161,11 @@ public final class Bucket {
 
     private final class Client implements Store {
         private final Program program;
+        private final RandomStream random;
 
         Client(Program program) {
             this.program = program;
+            this.random = program.stream("store");
         }
 
         @Override
@@ -178,9 +180,9 @@ public final class Bucket {
                     && (isUnlucky()
                             || (damagedUploads > 0
                                     && affected.test(program.machine)
-                                    && world.chance(damagedUploads)))) {
+                                    && random.chance(damagedUploads)))) {
                 world.mark(Mark.UPLOAD_DAMAGED);
-                bytes[world.random().nextInt(length)] ^= 1;
+                bytes[random.nextInt(length)] ^= 1;
             }
             if (name.endsWith(".zst") && uploadNs.applyAsLong(program.machine) > 0 && world.running != null) {
                 world.running.blockUntil(world.nowNs() + uploadNs.applyAsLong(program.machine));
@@ -275,7 +277,7 @@ public final class Bucket {
         /** A slow call returns at once, and its thread pays before its next cycle. */
         private void step() {
             Task caller = world.running;
-            if (caller != null && program.isAlive() && world.chance(interleaving)) {
+            if (caller != null && program.isAlive() && caller.timing.chance(interleaving)) {
                 world.interleave();
             }
             if (!program.isAlive()) {
@@ -283,8 +285,7 @@ public final class Bucket {
             }
             if (caller != null) {
                 callers.add(caller);
-                caller.awaitStore(
-                        world.random().nextLong(World.MS + (affected.test(program.machine) ? slownessNs : 0)));
+                caller.awaitStore(caller.timing.nextLong(World.MS + (affected.test(program.machine) ? slownessNs : 0)));
             }
             if (isUnlucky()) {
                 world.mark(Mark.STORE_CALL_FAILED);
@@ -293,7 +294,7 @@ public final class Bucket {
         }
 
         private boolean isUnlucky() {
-            return affected.test(program.machine) && world.chance(failures);
+            return affected.test(program.machine) && random.chance(failures);
         }
     }
 }

@@ -12,6 +12,9 @@ public final class Drive {
     private static final long ROOMY_BYTES = 1L << 40;
 
     final World world;
+    /** Decides which calls fail, and what a loss of power leaves. */
+    final RandomStream random;
+
     final long latencyNs;
 
     /** The share of calls during which the rest of the world goes on. */
@@ -66,6 +69,7 @@ public final class Drive {
 
     public Drive(World world, long latencyNs, double interleaving) {
         this.world = world;
+        this.random = world.stream("drive");
         this.latencyNs = latencyNs;
         this.interleaving = interleaving;
         this.folder = new Folder(world);

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -31,7 +30,7 @@ public final class Fabric {
     public Fabric(World world, long latencyNs) {
         this.world = world;
         this.latencyNs = latencyNs;
-        Arrays.setAll(links, i -> new Link());
+        Arrays.setAll(links, i -> new Link(world.stream("link " + i / MAX_MACHINES + " to " + i % MAX_MACHINES)));
     }
 
     public Machine addMachine() {
@@ -124,36 +123,35 @@ public final class Fabric {
             if (waitNs < 0) {
                 world.mark(Mark.LINK_QUEUE_OVERFLOWED);
             } else {
-                carry(datagram, ownNs + waitNs + latencyNs);
+                carry(link(from, to).random, datagram, ownNs + waitNs + latencyNs);
             }
         }
     }
 
-    private void carry(Datagram datagram, long delayNs) {
-        if (world.chance(weather.stragglers())) {
+    private void carry(RandomStream random, Datagram datagram, long delayNs) {
+        if (random.chance(weather.stragglers())) {
             world.mark(Mark.DATAGRAM_STRAGGLED);
-            deliver(datagram, world.spread(World.MS, MAX_STRAGGLE_NS));
+            deliver(datagram, random.spread(World.MS, MAX_STRAGGLE_NS));
         }
-        if (world.chance(weather.corruption())) {
+        if (random.chance(weather.corruption())) {
             world.mark(Mark.DATAGRAM_CORRUPTED);
-            deliver(corrupt(datagram), delayNs);
-        } else if (world.chance(weather.loss())) {
+            deliver(corrupt(random, datagram), delayNs);
+        } else if (random.chance(weather.loss())) {
             world.mark(Mark.DATAGRAM_LOST);
         } else {
-            deliver(datagram, delayNs + jitterNs());
-            if (world.chance(weather.duplication())) {
+            deliver(datagram, delayNs + jitterNs(random));
+            if (random.chance(weather.duplication())) {
                 world.mark(Mark.DATAGRAM_DUPLICATED);
-                deliver(datagram, 2 * delayNs + jitterNs());
+                deliver(datagram, 2 * delayNs + jitterNs(random));
             }
         }
     }
 
-    private long jitterNs() {
-        return weather.jitterNs() == 0 ? 0 : world.random().nextLong(weather.jitterNs());
+    private long jitterNs(RandomStream random) {
+        return weather.jitterNs() == 0 ? 0 : random.nextLong(weather.jitterNs());
     }
 
-    private Datagram corrupt(Datagram datagram) {
-        SplittableRandom random = world.random();
+    private static Datagram corrupt(RandomStream random, Datagram datagram) {
         int length = datagram.bytes().length;
         byte[] bytes = Arrays.copyOf(datagram.bytes(), random.nextInt(4) == 0 ? 1 + random.nextInt(length) : length);
         int reach = random.nextBoolean() ? Math.min(64, bytes.length) : bytes.length;

@@ -63,8 +63,9 @@ public final class Folder {
     }
 
     public void losePower() {
+        RandomStream random = world.stream("loss of power");
         for (Change change : unsynced) {
-            if (world.chance(0.5)) {
+            if (random.chance(0.5)) {
                 change.applyTo(synced);
             } else {
                 world.mark(Mark.FOLDER_CHANGE_LOST);
@@ -73,12 +74,13 @@ public final class Folder {
         unsynced.clear();
         live.clear();
         live.putAll(synced);
-        live.values().forEach(file -> file.loseUnsynced(world));
+        live.values().forEach(file -> file.loseUnsynced(world, random));
     }
 
     /** As on a device that does not write a sector whole or not at all. */
     public void losePowerAndGarbleSectors() {
-        live.values().forEach(file -> file.garbleUnsynced(world));
+        RandomStream random = world.stream("garbled sectors");
+        live.values().forEach(file -> file.garbleUnsynced(random));
         losePower();
     }
 

@@ -51,14 +51,14 @@ final class Inode {
     }
 
     /** Each unsynced write of each sector lands or does not. */
-    void loseUnsynced(World world) {
+    void loseUnsynced(World world, RandomStream random) {
         if (unsynced.isEmpty()) {
             return;
         }
-        double landing = world.oneOf(List.of(0.0, 0.5, 0.9, 1.0));
+        double landing = random.oneOf(List.of(0.0, 0.5, 0.9, 1.0));
         for (Write write : unsynced) {
             for (int at = 0; at < write.bytes.length; at += Drive.SECTOR_BYTES) {
-                if (world.chance(landing)) {
+                if (random.chance(landing)) {
                     synced = apply(synced, write, at, Drive.SECTOR_BYTES);
                 } else if (landing > 0) {
                     world.mark(Mark.WRITE_TORN);
@@ -71,9 +71,9 @@ final class Inode {
     }
 
     /** Every sector that is being written is left with neither its old bytes nor its new. */
-    void garbleUnsynced(World world) {
+    void garbleUnsynced(RandomStream random) {
         for (Write write : unsynced) {
-            world.random().nextBytes(write.bytes);
+            random.nextBytes(write.bytes);
         }
         owedToCopies.clear();
         sync();

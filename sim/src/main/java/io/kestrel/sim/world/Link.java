@@ -4,6 +4,7 @@ import org.agrona.collections.LongHashSet;
 
 /** One direction between two hosts. */
 final class Link {
+    final RandomStream random;
     final LongHashSet blocked = new LongHashSet();
     /** How many partitions cut it at present. */
     int cuts;
@@ -16,6 +17,10 @@ final class Link {
     long queueBytes;
 
     private long busyUntilNs;
+
+    Link(RandomStream random) {
+        this.random = random;
+    }
 
     boolean passes(Datagram datagram) {
         return cuts == 0 && !blocked.contains(datagram.to()) && datagram.bytes().length <= maxDatagramBytes;

@@ -17,6 +17,7 @@ public final class Machine {
     final Map<String, byte[]> regions = new TreeMap<>();
     final List<Program> programs = new ArrayList<>();
 
+    private final RandomStream random;
     private long clockOffsetNs;
     private long wallOffsetNs;
     private long furthestWallOffsetNs;
@@ -30,7 +31,8 @@ public final class Machine {
         this.world = world;
         this.fabric = fabric;
         this.index = index;
-        this.wallOffsetNs = WALL_START_NS + world.random().nextLong(20 * World.MS);
+        this.random = world.stream("clocks of host " + index);
+        this.wallOffsetNs = WALL_START_NS + random.nextLong(20 * World.MS);
         boot();
     }
 
@@ -113,7 +115,7 @@ public final class Machine {
     }
 
     private void boot() {
-        clockOffsetNs = world.spread(World.SECOND, 1_000_000 * World.SECOND) - world.nowNs();
+        clockOffsetNs = random.spread(World.SECOND, 1_000_000 * World.SECOND) - world.nowNs();
     }
 
     @Override

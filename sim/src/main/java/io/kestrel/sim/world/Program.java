@@ -19,6 +19,7 @@ public final class Program {
 
     private final String name;
     private final SimMemory memory;
+    private final RandomStream entropy;
     private final Host host;
     private final List<Task> tasks = new ArrayList<>();
     private Predicate<Throwable> isExpected = failure -> false;
@@ -30,8 +31,8 @@ public final class Program {
         this.machine = machine;
         this.name = name;
         this.memory = new SimMemory(machine);
-        this.host =
-                new Host(machine::nanoTime, machine::wallTimeNs, world.random().split(), memory, this::newNetwork);
+        this.entropy = stream("entropy");
+        this.host = new Host(machine::nanoTime, machine::wallTimeNs, this::nextRandom, memory, this::newNetwork);
     }
 
     public Machine machine() {
@@ -111,6 +112,17 @@ public final class Program {
     /** The shared regions that it has made and still maps. */
     public List<UnsafeBuffer> regions() {
         return memory.created;
+    }
+
+    /** Makes a new stream for a part of this process. */
+    RandomStream stream(String part) {
+        return world.stream(machine + "/" + name + "/" + part);
+    }
+
+    /** Each thread has its own generator, and so has the code that runs outside all of them. */
+    private long nextRandom() {
+        Task task = world.running;
+        return (task != null && task.program == this ? task.entropy : entropy).nextLong();
     }
 
     private Network newNetwork() {

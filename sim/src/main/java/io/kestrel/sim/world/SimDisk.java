@@ -109,7 +109,7 @@ final class SimDisk implements Disk {
     }
 
     private void mayFail(String call) {
-        if (world.chance(drive.otherFailures)) {
+        if (drive.random.chance(drive.otherFailures)) {
             throw failure(call + " failed: Input/output error");
         }
     }
@@ -124,7 +124,7 @@ final class SimDisk implements Disk {
     private void stepUnlocked() {
         requireAlive();
         drive.step();
-        if (world.running != null && program.isAlive() && world.chance(drive.interleaving)) {
+        if (world.running != null && program.isAlive() && world.running.timing.chance(drive.interleaving)) {
             world.mark(Mark.RAN_DURING_DISK_CALL);
             world.interleave();
         }
@@ -141,7 +141,7 @@ final class SimDisk implements Disk {
     private void takeTime(long delayNs, long slownessNs, int bytes) {
         if (world.running != null) {
             world.running.hold(
-                    delayNs + drive.queue(bytes) + world.random().nextLong(2 * drive.latencyNs + slownessNs));
+                    delayNs + drive.queue(bytes) + world.running.timing.nextLong(2 * drive.latencyNs + slownessNs));
         }
     }
 
@@ -166,7 +166,7 @@ final class SimDisk implements Disk {
             requireUsable(offset | at | length);
             stepUnlocked();
             mayFail("read");
-            if (drive.world.chance(drive.readFailures)
+            if (drive.random.chance(drive.readFailures)
                     || drive.isBad(inode, offset, length)
                     || drive.isInterrupted(name)) {
                 throw failure("read failed: Input/output error");
@@ -177,7 +177,7 @@ final class SimDisk implements Disk {
             }
             takeTime(0, drive.readSlownessNs, bytes);
             stepUnlocked();
-            if (bytes > 0 && drive.world.chance(drive.garbledReads)) {
+            if (bytes > 0 && drive.random.chance(drive.garbledReads)) {
                 into.putByte(at + bytes / 2, (byte) (into.getByte(at + bytes / 2) ^ 1));
             }
             if (bytes > 0 && drive.isGarbled(name)) {
@@ -204,9 +204,9 @@ final class SimDisk implements Disk {
         public void sync() {
             requireUsable(0);
             step();
-            if (world.chance(drive.syncFailures)) {
+            if (drive.random.chance(drive.syncFailures)) {
                 // A later sync would succeed, and would not bring these back.
-                inode.loseUnsynced(world);
+                inode.loseUnsynced(world, drive.random);
                 throw failure("sync failed: Input/output error");
             }
             inode.sync();

@@ -12,6 +12,10 @@ public final class Task {
     private static final double PREEMPTIONS = 0.001;
 
     final Program program;
+    /** Decides how late this thread runs, and how long its calls take. */
+    final RandomStream timing;
+    /** What the worker's own code gets from its host's generator. */
+    final RandomStream entropy;
 
     private final World world;
     private final Worker worker;
@@ -35,6 +39,8 @@ public final class Task {
         this.program = program;
         this.world = program.world;
         this.worker = worker;
+        this.timing = program.stream(worker.name() + " timing");
+        this.entropy = program.stream(worker.name() + " entropy");
         this.network = (SimNetwork) worker.network();
         this.usesDisk = worker.name().startsWith("disk");
         network.task = this;
@@ -101,7 +107,7 @@ public final class Task {
     void wake() {
         woken = true;
         if (!inCycle && dueNs - world.nowNs() > WAKE_NS) {
-            runWithin(world.chance(PREEMPTIONS) ? PREEMPTION_NS : WAKE_NS);
+            runWithin(timing.chance(PREEMPTIONS) ? PREEMPTION_NS : WAKE_NS);
         }
     }
 
@@ -116,7 +122,7 @@ public final class Task {
     }
 
     private void runWithin(long windowNs) {
-        runAfter(world.random().nextLong(windowNs));
+        runAfter(timing.nextLong(windowNs));
     }
 
     private void runAfter(long delayNs) {
@@ -181,7 +187,7 @@ public final class Task {
             runWithin(Math.min(TIMER_SLACK_NS, WAKE_NS * ++sleeplessCycles));
         } else {
             sleeplessCycles = 0;
-            runAfter(patienceNs + world.random().nextLong(TIMER_SLACK_NS));
+            runAfter(patienceNs + timing.nextLong(TIMER_SLACK_NS));
         }
         network.sleep();
     }

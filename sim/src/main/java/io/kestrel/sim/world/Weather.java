@@ -10,16 +10,16 @@ public record Weather(double loss, double duplication, double corruption, double
     public static final Weather CALM = new Weather(0, 0, 0, 0, 0);
 
     /** Loses up to that share of datagrams. The other harms scale with it, and each may be absent. */
-    public static Weather random(World world, double worstShare) {
+    public static Weather random(RandomStream random, double worstShare) {
         return new Weather(
-                share(world, worstShare),
-                share(world, worstShare),
-                share(world, worstShare / 4),
-                share(world, worstShare / 4),
-                world.chance(0.5) ? 0 : world.spread(50 * World.US, (long) (worstShare * 40 * World.MS)));
+                share(random, worstShare),
+                share(random, worstShare),
+                share(random, worstShare / 4),
+                share(random, worstShare / 4),
+                random.chance(0.5) ? 0 : random.spread(50 * World.US, (long) (worstShare * 40 * World.MS)));
     }
 
-    private static double share(World world, double worst) {
-        return world.chance(0.3) ? 0 : worst * world.random().nextDouble();
+    private static double share(RandomStream random, double worst) {
+        return random.chance(0.3) ? 0 : worst * random.nextDouble();
     }
 }

@@ -1,19 +1,23 @@
 package io.kestrel.sim.world;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Virtual time, the events that wait in it, and the one source of chance. */
+/** Virtual time, the events that wait in it, and the seed of all chance. */
 public final class World {
     public static final long US = 1_000;
     public static final long MS = 1_000_000;
     public static final long SECOND = 1_000_000_000;
 
-    /** Every event takes this long, so that a worker which never sleeps still sees its deadlines pass. */
+    /**
+     * An event comes at least this long after its cause, so that a worker which never sleeps still sees its deadlines pass.
+     * Events themselves take no time, or those of one worker would delay all the others.
+     */
     private static final long TICK_NS = 20;
 
     private static final long MAX_INTERLEAVE_NS = 600 * US;
@@ -22,7 +26,9 @@ public final class World {
     private static final long MAX_OVERRUN_NS = 50 * MS;
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
-    private final SplittableRandom random;
+    private final long seed;
+    private final Map<String, Integer> streamsByName = new HashMap<>();
+    private final RandomStream script;
     private final Consumer<String> trace;
     private final long[] marks = new long[Mark.values().length];
     private long nowNs;
@@ -42,7 +48,8 @@ public final class World {
 
     /** @param trace takes a line for each event of note; null if nobody reads them */
     public World(long seed, Consumer<String> trace) {
-        this.random = new SplittableRandom(seed);
+        this.seed = seed;
+        this.script = stream("script");
         this.trace = trace;
     }
 
@@ -51,7 +58,7 @@ public final class World {
     }
 
     public void after(long delayNs, Runnable action) {
-        events.add(new Event(nowNs + delayNs, serial++, action));
+        events.add(new Event(nowNs + Math.max(delayNs, TICK_NS), serial++, action));
     }
 
     public void runFor(long durationNs) {
@@ -67,14 +74,14 @@ public final class World {
     void interleave() {
         Task caller = running;
         running = null;
-        runTo(Math.min(nowNs + random.nextLong(MAX_INTERLEAVE_NS), Math.max(nowNs, horizonNs)));
+        runTo(Math.min(nowNs + caller.timing.nextLong(MAX_INTERLEAVE_NS), Math.max(nowNs, horizonNs)));
         running = caller;
     }
 
     private void runTo(long endNs) {
         while (!events.isEmpty() && events.peek().atNs <= endNs) {
             Event event = events.poll();
-            nowNs = Math.max(nowNs + TICK_NS, event.atNs);
+            nowNs = Math.max(nowNs, event.atNs);
             absorb(event.serial ^ nowNs);
             event.action.run();
         }
@@ -93,21 +100,32 @@ public final class World {
         return true;
     }
 
-    public SplittableRandom random() {
-        return random;
+    /**
+     * Makes a new stream, whose numbers depend only on the seed, the name, and how many streams of that name came before.
+     * Each task, link, drive, client and source of faults has its own, so that no part's draws move those of another.
+     */
+    public RandomStream stream(String name) {
+        return new RandomStream(seed, name, streamsByName.merge(name, 1, Integer::sum));
     }
 
+    /** The stream for a test's own choices. No part of the simulator draws from it. */
+    public RandomStream random() {
+        return script;
+    }
+
+    /** A draw from {@link #random}. */
     public boolean chance(double probability) {
-        return probability > 0 && random.nextDouble() < probability;
+        return script.chance(probability);
     }
 
-    /** From {@code least} to {@code most}, with every order of magnitude as likely as any other. */
+    /** A draw from {@link #random}. */
     public long spread(long least, long most) {
-        return (long) (least * StrictMath.pow((double) most / least, random.nextDouble()));
+        return script.spread(least, most);
     }
 
+    /** A draw from {@link #random}. */
     public <T> T oneOf(List<T> choices) {
-        return choices.get(random.nextInt(choices.size()));
+        return script.oneOf(choices);
     }
 
     public void mark(Mark mark) {
