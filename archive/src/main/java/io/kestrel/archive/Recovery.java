@@ -432,7 +432,8 @@ public final class Recovery {
         if (checkpoint.clusterId() != clusterId) {
             throw new ForeignData("holds another cluster's log");
         }
-        if (checkpoint.version() != Checkpoint.VERSION || checkpoint.segmentBytes() != geometry.segmentBytes()) {
+        Frame.requireReadable(chain.batch());
+        if (checkpoint.segmentBytes() != geometry.segmentBytes()) {
             throw new ForeignData("holds a log of format " + checkpoint.version() + " with segments of "
                     + checkpoint.segmentBytes() + " bytes");
         }

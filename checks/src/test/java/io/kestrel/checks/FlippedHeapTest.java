@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One bit flips in a node's heap, as it may in memory that corrects no errors. */
 class FlippedHeapTest {
     @ParameterizedTest
-    @ValueSource(strings = {"revoked", "epochs.starts"})
+    @ValueSource(strings = {"revocations.keys", "epochs.starts"})
     void tableThatHasChangedGoesIntoNoCheckpoint(String table) throws ReflectiveOperationException {
         Ledger ledger = new Ledger(42, new Geometry(1 << 20, 1 << 18));
         ledger.onBatch(1, 0);
@@ -25,7 +25,7 @@ class FlippedHeapTest {
         UnsafeBuffer checkpoint = new UnsafeBuffer(new byte[1024]);
         ledger.writeCheckpoint(checkpoint, 0);
 
-        LongArrayList words = (LongArrayList) get(ledger, table);
+        LongArrayList words = (LongArrayList) Fields.get(ledger, table);
         words.setLong(0, words.getLong(0) ^ 8);
 
         assertThatThrownBy(() -> ledger.writeCheckpoint(checkpoint, 0))
@@ -42,26 +42,13 @@ class FlippedHeapTest {
         rig.programs[(leader + 1) % Rig.NODES].kill();
         rig.programs[(leader + 2) % Rig.NODES].kill();
 
-        Object follower = ((Object[]) get(rig.nodes[leader], "core.leader.quorum.peers"))[(leader + 1) % Rig.NODES];
-        Field durable = field(follower, "durable");
+        Object follower =
+                ((Object[]) Fields.get(rig.nodes[leader], "core.leader.quorum.peers"))[(leader + 1) % Rig.NODES];
+        Field durable = Fields.field(follower, "durable");
         durable.setLong(follower, durable.getLong(follower) ^ 1L << 20);
         sender.offer();
         rig.world.runFor(SECOND);
 
         assertThat(sender.positions).hasSize(1);
-    }
-
-    private static Object get(Object root, String path) throws ReflectiveOperationException {
-        Object found = root;
-        for (String name : path.split("\\.", -1)) {
-            found = field(found, name).get(found);
-        }
-        return found;
-    }
-
-    private static Field field(Object owner, String name) throws NoSuchFieldException {
-        Field field = owner.getClass().getDeclaredField(name);
-        field.setAccessible(true);
-        return field;
     }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.log.UnknownFormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.InvalidPathException;
@@ -36,7 +37,9 @@ final class Errors {
     }
 
     private static String describe(Throwable failure) {
-        boolean expected = failure instanceof KestrelException || failure instanceof UncheckedIOException;
+        boolean expected = failure instanceof KestrelException
+                || failure instanceof UnknownFormatException
+                || failure instanceof UncheckedIOException;
         if (expected) {
             return failure.getMessage();
         }

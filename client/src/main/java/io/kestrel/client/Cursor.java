@@ -5,6 +5,7 @@ import io.kestrel.log.Batch;
 import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.log.History;
+import io.kestrel.log.UnknownFormatException;
 
 /**
  * How far a {@link Subscriber}'s handler has got, wherever the bytes come from. Every call of the handler is made here,
@@ -28,6 +29,9 @@ final class Cursor {
     private boolean behind;
     private long liveAt = Long.MAX_VALUE;
     private boolean closed;
+
+    /** Set at a mandatory record of a later release. Every later poll throws it again, so that none goes on past that record. */
+    private KestrelException unreadable;
 
     /** {@code batch} is the view that the subscriber's chain moves to each batch that it has verified. */
     Cursor(Batch batch, From from, Backlog backlog) {
@@ -92,6 +96,9 @@ final class Cursor {
     }
 
     void deliver(Handler handler) {
+        if (unreadable != null) {
+            throw unreadable;
+        }
         Batch frames = batch;
         boolean tooEarly = from.kind() == From.Kind.TIME && frames.timeNs() < from.value();
         while (!closed && (heldBack || frames.nextFrame())) {
@@ -106,11 +113,22 @@ final class Cursor {
                     position = frames.frameEnd();
                     handler.onMessage(message);
                 }
+            } else {
+                requireReadable(frames);
             }
         }
         if (!closed) {
             inBatch = false;
             position = Math.max(position, frames.end());
+        }
+    }
+
+    private void requireReadable(Batch record) {
+        try {
+            Frame.requireReadable(record);
+        } catch (UnknownFormatException e) {
+            unreadable = new KestrelException(e.getMessage(), e);
+            throw unreadable;
         }
     }
 

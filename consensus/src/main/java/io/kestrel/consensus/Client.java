@@ -5,6 +5,9 @@ public final class Client {
     /** The position of a message that is no longer remembered. */
     public static final long FORGOTTEN = -1;
 
+    /** When a holder began of which the log has no time. */
+    public static final long LONG_AGO = 0;
+
     static final int FIRST_RECENT = 16;
 
     final int id;
@@ -21,7 +24,7 @@ public final class Client {
 
     private long fenceOffsetNs;
 
-    /** The ID of the key that made all of its fences, or 0. */
+    /** As {@link Holder#opener}. */
     long opener;
     /** The position of the revocation that has freed it, if one has. */
     long freedAt;
@@ -120,9 +123,19 @@ public final class Client {
         return recentTwins == null ? 0 : recentTwins[slot(seq)];
     }
 
-    /** Whether the revocation of some key would free it. */
-    boolean isFreeable() {
-        return lastSeq == 0 && opener != 0;
+    Holder holder() {
+        return new Holder(token, beganNs, opener, 0);
+    }
+
+    void setHolder(int newGeneration, Holder holder) {
+        generation = newGeneration;
+        token = holder.token();
+        beganNs = holder.beganNs();
+        opener = holder.opener();
+        beganIsByOwnClock = false;
+        fenceIsOwn = false;
+        twin = 0;
+        onChanged();
     }
 
     void remember(long seq, long position) {

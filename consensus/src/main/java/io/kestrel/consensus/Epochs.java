@@ -1,12 +1,13 @@
 package io.kestrel.consensus;
 
+import io.kestrel.log.Section;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 
 /** Where each recent epoch starts in this log. Two logs that hold the same epoch at a position agree up to it. */
-public final class Epochs {
+public final class Epochs implements LogState {
     static final int ENTRY_BYTES = 12;
 
     private final int maxEntries;
@@ -60,7 +61,13 @@ public final class Epochs {
         }
     }
 
-    void truncate(long position) {
+    @Override
+    public Section section() {
+        return Section.EPOCHS;
+    }
+
+    @Override
+    public void truncate(long position) {
         while (!starts.isEmpty() && starts.getLong(starts.size() - 1) >= position) {
             starts.removeAt(starts.size() - 1);
             epochs.removeAt(epochs.size() - 1);
@@ -68,7 +75,8 @@ public final class Epochs {
         }
     }
 
-    void clear() {
+    @Override
+    public void clear() {
         epochs.clear();
         starts.clear();
         publish();
@@ -78,8 +86,14 @@ public final class Epochs {
         return Math.min(epochs.size(), maxEntries);
     }
 
+    @Override
+    public int sectionBytes() {
+        return checkpointEntries() * ENTRY_BYTES;
+    }
+
     /** The published table is a second copy, so a bit that has flipped in either is not passed on to other nodes. */
-    int write(MutableDirectBuffer buffer, int offset) {
+    @Override
+    public void writeSection(MutableDirectBuffer buffer, int offset) {
         if (!table.has(epochs.toIntArray(), starts.toLongArray())) {
             throw Ledger.changedInMemory("The table of epochs");
         }
@@ -88,16 +102,15 @@ public final class Epochs {
             buffer.putInt(at, epochs.getInt(index));
             buffer.putLong(at + Integer.BYTES, starts.getLong(index));
         }
-        return at;
     }
 
-    int read(DirectBuffer buffer, int offset, int count) {
-        for (int at = offset; at < offset + count * ENTRY_BYTES; at += ENTRY_BYTES) {
+    @Override
+    public void readSection(DirectBuffer buffer, int offset, int bytes) {
+        for (int at = offset; at < offset + bytes; at += ENTRY_BYTES) {
             epochs.addInt(buffer.getInt(at));
             starts.addLong(buffer.getLong(at + Integer.BYTES));
         }
         publish();
-        return offset + count * ENTRY_BYTES;
     }
 
     private void publish() {

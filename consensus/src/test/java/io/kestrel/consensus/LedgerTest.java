@@ -37,10 +37,11 @@ class LedgerTest {
         assertThat(describe(undone, history)).isEqualTo(describe(untouched, history));
         for (int id = 0; id < CLIENTS; id++) {
             for (long seq = 1;
-                    undone.client(id) != null && seq <= undone.client(id).lastSeq() + 1;
+                    undone.clients().get(id) != null
+                            && seq <= undone.clients().get(id).lastSeq() + 1;
                     seq++) {
-                assertThat(undone.client(id).positionOf(seq))
-                        .isEqualTo(untouched.client(id).positionOf(seq));
+                assertThat(undone.clients().get(id).positionOf(seq))
+                        .isEqualTo(untouched.clients().get(id).positionOf(seq));
             }
         }
     }
@@ -58,8 +59,8 @@ class LedgerTest {
     void bitThatFlipsInAClientsLineIsNeitherUsedNorWrittenDown(
             @ForAll @IntRange(max = 2) int field, @ForAll @IntRange(max = 63) int bit) {
         Ledger ledger = new Ledger(42, GEOMETRY);
-        Client client = ledger.setHolder(1, 1, -7, 0, 0);
-        ledger.onMessage(client, 1, 64);
+        Client client = ledger.clients().setHolder(1, 1, new Holder(-7, 0, 0, 0));
+        ledger.clients().onMessage(client, 1, 64);
 
         switch (field) {
             case 0 -> client.lastSeq ^= 1L << bit;
@@ -67,7 +68,7 @@ class LedgerTest {
             default -> client.generation ^= 1 << bit;
         }
 
-        assertThatThrownBy(() -> ledger.client(1)).hasMessageContaining("has changed in this node's memory");
+        assertThatThrownBy(() -> ledger.clients().get(1)).hasMessageContaining("has changed in this node's memory");
         assertThatThrownBy(() -> ledger.writeCheckpoint(new UnsafeBuffer(new byte[1024]), 0))
                 .hasMessageContaining("has changed in this node's memory");
     }
@@ -95,27 +96,27 @@ class LedgerTest {
         Chain chain = new Chain(GEOMETRY);
         Appender appender = new Appender(GEOMETRY, terms, chain, leader, () -> 0, 1);
         leader.appendMarker(appender, 1, (_, _) -> 0);
-        Client client = leader.appendFence(appender, 1, 1, 0, 0);
+        Client client = leader.clients().appendFence(appender, 1, 1, 0, 0);
         long position = 0;
         while (position < GEOMETRY.segmentBytes()) {
-            leader.appendTwin(appender, client, 1, 1, payloadBytes);
+            leader.clients().appendTwin(appender, client, 1, 1, payloadBytes);
             position = appender.claim(Frame.MESSAGE, 1, client.lastSeq() + 1, payloadBytes);
-            leader.onMessage(client, client.lastSeq() + 1, position);
+            leader.clients().onMessage(client, client.lastSeq() + 1, position);
         }
         appender.flush();
 
         Ledger restored = new Ledger(42, GEOMETRY);
         restored.apply(new Batch().wrap(terms.ring().buffer(), GEOMETRY.segmentBytes()));
 
-        assertThat(restored.client(1).twinOf(client.lastSeq())).isOne();
+        assertThat(restored.clients().get(1).twinOf(client.lastSeq())).isOne();
     }
 
     @Test
     void positionIsRightOrForgottenAndTheLatestAreRemembered() {
         Ledger ledger = new Ledger(42, GEOMETRY);
-        Client client = ledger.setHolder(1, 1, 9, 0, 0);
+        Client client = ledger.clients().setHolder(1, 1, new Holder(9, 0, 0, 0));
         for (long seq = 1; seq <= 20_000; seq++) {
-            ledger.onMessage(client, seq, 8 * seq);
+            ledger.clients().onMessage(client, seq, 8 * seq);
         }
 
         for (long seq = 1; seq <= 20_000; seq++) {
@@ -156,7 +157,7 @@ class LedgerTest {
         appender.claim(Frame.MESSAGE, 1, 1, 1);
         appender.flush();
         leader.apply(chain.batch());
-        leader.appendFence(appender, 2, -1, 0, 5);
+        leader.clients().appendFence(appender, 2, -1, 0, 5);
         crowd(leader, appender);
         while (appender.position() < GEOMETRY.segmentBytes()) {
             leader.appendMarker(appender, 1, (_, _) -> 0);
@@ -171,15 +172,17 @@ class LedgerTest {
             at = batch.end();
         }
         assertThat(List.of(leader, restored))
-                .allMatch(ledger -> ledger.client(1) != null && ledger.client(2) != null && ledger.client(3) == null);
+                .allMatch(ledger -> ledger.clients().get(1) != null
+                        && ledger.clients().get(2) != null
+                        && ledger.clients().get(3) == null);
     }
 
     @Test
     void defaultGeometryHoldsAllItsClientsOnceTheyHaveHadMessages() {
         Ledger ledger = new Ledger(42, Geometry.of(64 << 20));
         int count = 0;
-        while (ledger.hasRoomForClient(true)) {
-            ledger.onMessage(ledger.setHolder(++count, 1, -1, 0, 1), 1, count);
+        while (ledger.clients().hasRoom(true)) {
+            ledger.clients().onMessage(ledger.clients().setHolder(++count, 1, new Holder(-1, 0, 1, 0)), 1, count);
         }
 
         assertThat(count).isEqualTo(32_768);
@@ -193,11 +196,11 @@ class LedgerTest {
         Ledger ledger = new Ledger(42, geometry);
         long nowNs = 6_700_000_000L << 28;
         int clients = 0;
-        while (ledger.hasRoomForClient(true)) {
+        while (ledger.clients().hasRoom(true)) {
             int id = ++clients;
-            Client client = ledger.setHolder(id, id, -id, nowNs - ((long) id << 28), -id);
+            Client client = ledger.clients().setHolder(id, id, new Holder(-id, nowNs - ((long) id << 28), -id, 0));
             if (id % 100 < percentWithMessages) {
-                ledger.onMessage(client, 1, id);
+                ledger.clients().onMessage(client, 1, id);
             }
         }
         int keys = 0;
@@ -225,7 +228,7 @@ class LedgerTest {
         Ledger restored = new Ledger(42, geometry);
         restored.apply(first);
         for (int id = 1; id <= clients; id++) {
-            Client client = restored.client(id);
+            Client client = restored.clients().get(id);
             boolean hasMessage = id % 100 < percentWithMessages;
             assertThat(new long[] {client.generation, client.token, client.lastSeq, client.beganNs, client.opener})
                     .containsExactly(id, -id, hasMessage ? 1 : 0, nowNs - ((long) id << 28), hasMessage ? 0 : -id);
@@ -237,8 +240,8 @@ class LedgerTest {
 
     /** With IDs that no revocation frees. */
     private static void crowd(Ledger leader, Appender appender) {
-        for (int id = 100; !leader.isCrowded(); id++) {
-            leader.appendFence(appender, id, -1, 0, 0);
+        for (int id = 100; !leader.clients().isCrowded(); id++) {
+            leader.clients().appendFence(appender, id, -1, 0, 0);
         }
     }
 
@@ -246,7 +249,7 @@ class LedgerTest {
         List<Object> all = new ArrayList<>(List.of(ledger.checkpointBytes()));
         all.add(history.everRevoked.stream().filter(ledger::isRevoked).toList());
         for (int id = 0; id < CLIENTS; id++) {
-            Client client = ledger.client(id);
+            Client client = ledger.clients().get(id);
             all.add(client == null ? "none" : List.of(client.generation(), client.token(), client.lastSeq()));
             all.add(client == null || client.lastSeq() > 0 ? 0 : client.opener);
         }
@@ -304,16 +307,16 @@ class LedgerTest {
         }
 
         private void appendToFree(Appender appender, SplittableRandom random, int id) {
-            Client client = leader.client(id);
+            Client client = leader.clients().get(id);
             int dice = random.nextInt(100);
             if (dice < 3 && leader.hasRoomForRevocation(true)) {
                 leader.appendRevocation(appender, firstLiveKey);
                 everRevoked.add(firstLiveKey++);
             } else if (dice < 4 && client != null) {
                 long seq = client.lastSeq() + 1;
-                leader.onMessage(client, seq, appender.claim(Frame.MESSAGE, id, seq, 1));
-            } else if (dice < 10 && !leader.isBeingFreed(id)) {
-                leader.appendFence(appender, id, random.nextLong(), 0, firstLiveKey + random.nextInt(8) / 7);
+                leader.clients().onMessage(client, seq, appender.claim(Frame.MESSAGE, id, seq, 1));
+            } else if (dice < 10 && !leader.clients().isBeingFreed(id)) {
+                leader.clients().appendFence(appender, id, random.nextLong(), 0, firstLiveKey + random.nextInt(8) / 7);
             } else {
                 appender.claim(Frame.MARKER, 0, 0, 48);
             }
@@ -321,7 +324,7 @@ class LedgerTest {
 
         private void append(Appender appender, SplittableRandom random) {
             int id = random.nextInt(CLIENTS);
-            Client client = leader.client(id);
+            Client client = leader.clients().get(id);
             int dice = random.nextInt(100);
             long word = random.nextLong();
             if (dice < 20) {
@@ -336,10 +339,10 @@ class LedgerTest {
                 leader.appendRevocation(appender, word);
                 everRevoked.add(word);
             } else if (dice < 30) {
-                leader.appendFence(appender, id, word, 0, 1);
+                leader.clients().appendFence(appender, id, word, 0, 1);
             } else if (client != null) {
                 long seq = client.lastSeq() + 1;
-                leader.onMessage(client, seq, appender.claim(Frame.MESSAGE, id, seq, 1 + random.nextInt(40)));
+                leader.clients().onMessage(client, seq, appender.claim(Frame.MESSAGE, id, seq, 1 + random.nextInt(40)));
             }
         }
     }

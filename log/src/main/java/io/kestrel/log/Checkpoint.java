@@ -5,10 +5,14 @@ import org.agrona.MutableDirectBuffer;
 
 /**
  * The head of a checkpoint's payload: enough to tell whose segment this is and where recovery may start. The derived
- * state follows at {@link #HEAD_BYTES}.
+ * state follows at {@link #HEAD_BYTES}, in {@link Section}s.
  */
 public record Checkpoint(int version, int segmentBytes, long clusterId, long commit) {
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
+
+    /** Checkpoints of this version have the same head, but no sections. */
+    public static final int FIRST_VERSION = 1;
+
     public static final int HEAD_BYTES = 24;
 
     /** Reads the first frame of a segment's first batch; returns null if that is no checkpoint. */
@@ -33,6 +37,20 @@ public record Checkpoint(int version, int segmentBytes, long clusterId, long com
     /** How far the log was committed when the checkpoint with that payload was written. */
     public static long commit(DirectBuffer buffer, int at) {
         return buffer.getLong(at + 16);
+    }
+
+    /** Of the batch's current frame, which is a checkpoint. */
+    public static int version(Batch checkpoint) {
+        return checkpoint.buffer().getInt(checkpoint.payloadOffset());
+    }
+
+    static void requireReadable(Batch checkpoint) {
+        int version = version(checkpoint);
+        if (version == VERSION) {
+            Section.requireMandatoryOnesKnown(checkpoint);
+        } else if (version != FIRST_VERSION) {
+            throw new UnknownFormatException("a checkpoint of file format " + version, checkpoint.framePosition());
+        }
     }
 
     public static void writeHead(MutableDirectBuffer buffer, int at, int segmentBytes, long clusterId, long commit) {

@@ -7,6 +7,9 @@ import org.agrona.MutableDirectBuffer;
 /**
  * The layout of one message or record: type and payload length, client, sequence number, payload, and zeros up to a
  * multiple of 8 bytes.
+ *
+ * <p>A type from {@link #FIRST_OPTIONAL} on is optional: a reader that does not know it skips it. Any other unknown type stops
+ * the reader. A record's payload may grow at its end, by fields that a reader may ignore.
  */
 public final class Frame {
     public static final int HEADER_BYTES = 16;
@@ -25,11 +28,58 @@ public final class Frame {
     /** Its client's next messages are the copies of the twin whose token is in the sequence number's place. */
     public static final int TWIN = 6;
 
+    /** Allotted: a message whose payload starts with 8 bytes for its topic. A message without a topic pays nothing for it. */
+    public static final int TOPIC_MESSAGE = 16;
+
+    /** Allotted: a new list of the cluster's members. */
+    public static final int MEMBERS = 17;
+
+    /** Allotted: settles the last change of members. */
+    public static final int MEMBERS_SETTLED = 18;
+
+    /** Allotted: raises the cluster's version. */
+    public static final int CLUSTER_VERSION = 19;
+
+    public static final int FIRST_OPTIONAL = 128;
+
+    /** Allotted: tells the subscribers that ask that a gateway has opened, closed or fallen silent. */
+    public static final int GATEWAY_EVENT = FIRST_OPTIONAL;
+
+    /** Allotted: tells the subscribers that ask that time has passed. */
+    public static final int TIME_EVENT = FIRST_OPTIONAL + 1;
+
     private static final int CLIENT = 4;
     private static final int SEQ = 8;
     private static final int LENGTH_BITS = 24;
 
     private Frame() {}
+
+    /**
+     * Whoever acts on the log calls this for each frame that is not a message.
+     *
+     * @throws UnknownFormatException if the batch's current frame is mandatory and unknown, or a checkpoint with such a section
+     */
+    public static void requireReadable(Batch frame) {
+        switch (frame.type()) {
+            case MESSAGE, MARKER, FENCE, REVOCATION, TWIN -> {}
+            case CHECKPOINT -> Checkpoint.requireReadable(frame);
+            default -> {
+                if (frame.type() < FIRST_OPTIONAL) {
+                    throw new UnknownFormatException(describe(frame.type()), frame.framePosition());
+                }
+            }
+        }
+    }
+
+    private static String describe(int type) {
+        String name = switch (type) {
+            case TOPIC_MESSAGE -> " (a message with a topic)";
+            case MEMBERS, MEMBERS_SETTLED -> " (a change of members)";
+            case CLUSTER_VERSION -> " (the cluster's version)";
+            default -> "";
+        };
+        return "a record of type " + type + name;
+    }
 
     /** How much of the stream a frame with that payload takes. */
     public static int bytes(int payloadBytes) {

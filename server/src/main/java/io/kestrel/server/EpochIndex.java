@@ -101,7 +101,7 @@ final class EpochIndex implements LongToIntFunction {
             table = table.after(within);
             expectedCrc = batch.wrap(buffer, 0).previousCrc();
             if (stride == geometry.segmentStart(stride) && batch.nextFrame()) {
-                return table.after(Ledger.epochsAt(buffer, batch.payloadOffset()));
+                return table.after(Ledger.epochsAt(batch));
             }
         }
         return known;

@@ -230,7 +230,7 @@ final class Recall {
 
     private long lastSeqAt(DirectBuffer stride) {
         Batch batch = new Batch().wrap(stride, 0);
-        return batch.nextFrame() ? Ledger.lastSeqAt(stride, batch.payloadOffset(), client) : StreamReader.UNREADABLE;
+        return batch.nextFrame() ? Ledger.lastSeqAt(batch, client) : StreamReader.UNREADABLE;
     }
 
     /** Returns whether the run may go on in the next stride. */

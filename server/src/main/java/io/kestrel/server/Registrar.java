@@ -2,6 +2,7 @@ package io.kestrel.server;
 
 import io.kestrel.archive.Retention;
 import io.kestrel.consensus.Client;
+import io.kestrel.consensus.ClientTable;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Appender;
 import io.kestrel.log.Counter;
@@ -40,6 +41,7 @@ final class Registrar {
 
     private final Replica replica;
     private final Ledger ledger;
+    private final ClientTable clients;
     private final TermBuffers buffers;
     private final Recalls recalls;
     private final Retention retention;
@@ -83,6 +85,7 @@ final class Registrar {
         this.majority = majority;
         this.replica = parts.replica();
         this.ledger = replica.ledger;
+        this.clients = ledger.clients();
         this.buffers = replica.terms;
         this.recalls = parts.recalls();
         recalls.forget();
@@ -140,7 +143,7 @@ final class Registrar {
         if (type != Request.MESSAGE) {
             return type == Request.OPEN ? open(id, seq, keyId, in, at) : command(type, id, seq);
         }
-        Client client = ledger.client(id);
+        Client client = clients.get(id);
         long token = Request.token(in, at);
         if (client == null || !client.isHeldBy(token)) {
             value = client == null ? 0 : client.lastSeq();
@@ -157,11 +160,11 @@ final class Registrar {
             return Answer.FULL;
         }
         if (token > 0) {
-            ledger.appendTwin(appender, client, token, epoch, payloadBytes);
+            clients.appendTwin(appender, client, token, epoch, payloadBytes);
         }
         value = appender.claim(Frame.MESSAGE, id, seq, payloadBytes);
         in.get(at + Request.HEADER_BYTES, terms, appender.payloadOffset(value), payloadBytes);
-        ledger.onMessage(client, seq, value);
+        clients.onMessage(client, seq, value);
         sequenced++;
         return Answer.SEQUENCED;
     }
@@ -226,7 +229,7 @@ final class Registrar {
      * it is turned away as the older one only if that is certain, however long either's requests were delayed.
      */
     private Answer open(int id, long ticket, long keyId, Ring in, long at) {
-        Client client = ledger.client(id);
+        Client client = clients.get(id);
         int generation = client == null ? 0 : client.generation();
         long token = Request.token(in, at);
         if (Open.has(in, at, Open.ONLY_ASKS)) {
@@ -266,11 +269,11 @@ final class Registrar {
             value = Open.NOT_RESUMED;
             return Answer.FENCED;
         }
-        if (client == null && ledger.isBeingFreed(id)) {
+        if (client == null && clients.isBeingFreed(id)) {
             return Answer.AGAIN;
         }
         boolean isNarrow = Open.has(in, at, Open.USES_RESERVE);
-        if (generation == Integer.MAX_VALUE || (client == null && !ledger.hasRoomForClient(isNarrow))) {
+        if (generation == Integer.MAX_VALUE || (client == null && !clients.hasRoom(isNarrow))) {
             return Answer.TABLE_FULL;
         }
         if (appender.position() - fenceReserveBytes >= roomEnd) {
@@ -278,13 +281,12 @@ final class Registrar {
         }
         // Even a repeated request appends a fence, because only its commit shows that the last number is final.
         if (isResumed) {
-            ledger.appendResumption(appender, client, token, keyId);
+            clients.appendResumption(appender, client, token, keyId);
         } else {
             long beganNs = Math.max(issuedNs - waitedNs, holds ? holderBeganNs : 0);
-            boolean notesKey = client != null || !isNarrow || !ledger.isCrowded();
-            ledger.appendFence(appender, id, holds ? client.token() : token, beganNs, notesKey ? keyId : 0);
+            clients.appendFence(appender, id, holds ? client.token() : token, beganNs, keyId);
         }
-        ledger.client(id).onOwnFence(timeNs - beforeNs, isResumed);
+        clients.get(id).onOwnFence(timeNs - beforeNs, isResumed);
         if (client != null && !holds) {
             takenOver.addLong((long) id << Integer.SIZE | client.generation());
         }

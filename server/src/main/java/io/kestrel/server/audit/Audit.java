@@ -5,6 +5,7 @@ import io.kestrel.archive.Hasher;
 import io.kestrel.archive.Imprint;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.Chain;
+import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
@@ -252,6 +253,9 @@ public final class Audit {
             lastCrc = chain.batch().crc();
             lastEpoch = chain.batch().epoch();
             compareAtEnds(copy, chain.batch().position(), chain.position());
+            while (chain.batch().nextFrame()) {
+                Frame.requireReadable(chain.batch());
+            }
         }
         long reached = chain.position();
         if (reached > start) {

@@ -10,6 +10,7 @@ import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.log.UnknownFormatException;
 import io.kestrel.log.os.HostMemory;
 import java.nio.file.Path;
 import java.util.List;
@@ -49,6 +50,15 @@ class AuditTest {
         assertThat(result.copies()).containsExactly("node 0");
     }
 
+    @Test
+    void unknownRecordIsSkippedIfOptionalAndOtherwiseNamedAndNotCalledDamage() {
+        assertThat(audit(copy("node 0", 0, 500, 1, 200)).copies()).containsExactly("node 0");
+
+        assertThatThrownBy(() -> audit(copy("node 0", 0, 500, 1, 100)))
+                .isInstanceOf(UnknownFormatException.class)
+                .hasMessageContaining("a record of type 100");
+    }
+
     private Audit.Result audit(Copy... copies) {
         return audit(Long.MAX_VALUE, copies);
     }
@@ -59,13 +69,16 @@ class AuditTest {
     }
 
     /** Markers that bear that time, from the stream's start to about that end. */
-    private static Copy copy(String name, long start, long end, long timeNs) {
+    private static Copy copy(String name, long start, long end, long timeNs, int... firstRecords) {
         TermBuffers terms =
                 TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(SEGMENT, 4)]), SEGMENT);
         Ledger ledger = new Ledger(42, GEOMETRY);
         Chain chain = new Chain(GEOMETRY);
         chain.startAt(0);
         Appender appender = new Appender(GEOMETRY, terms, chain, ledger, () -> timeNs, 1);
+        for (int type : firstRecords) {
+            appender.claim(type, 0, 0, 0);
+        }
         while (chain.position() < end) {
             ledger.appendMarker(appender, 1, (_, _) -> 0);
         }

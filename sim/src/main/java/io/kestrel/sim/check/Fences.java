@@ -10,8 +10,12 @@ import java.util.Map;
 final class Fences {
     private static final int FENCE = 3;
     private static final int CHECKPOINT = 4;
-    private static final int CLIENT_COUNT = 24;
-    private static final int FIRST_CLIENT = 36;
+    private static final int HOLDER_BYTES = 32;
+
+    /** Where a checkpoint has the length of its first section, which is the clients'. */
+    private static final int CLIENTS_LENGTH = 28;
+
+    private static final int FIRST_CLIENT = 32;
     private static final int CLIENT_BYTES = 24;
     private static final Fence NONE = new Fence(0, 0);
 
@@ -28,7 +32,7 @@ final class Fences {
     void onRecord(StoredBatch.Frame frame) {
         ByteBuffer payload = ByteBuffer.wrap(frame.payload()).order(ByteOrder.LITTLE_ENDIAN);
         if (frame.type() == FENCE) {
-            Fence replaced = new Fence(frame.seq() - 1, payload.getLong(Long.BYTES));
+            Fence replaced = new Fence(frame.seq() - 1, payload.getLong(HOLDER_BYTES));
             if (!replaced.equals(latest.getOrDefault(frame.client(), NONE))) {
                 throw new Violation("the fence at %d does not follow its client's last one", frame.position());
             }
@@ -39,11 +43,13 @@ final class Fences {
     }
 
     private boolean agrees(ByteBuffer checkpoint) {
-        boolean agrees = checkpoint.getInt(CLIENT_COUNT) == latest.size();
+        boolean agrees = checkpoint.getInt(CLIENTS_LENGTH) == latest.size() * CLIENT_BYTES;
         for (int i = 0, at = FIRST_CLIENT; agrees && i < latest.size(); i++, at += CLIENT_BYTES) {
             int client = checkpoint.getInt(at);
-            agrees = new Fence(checkpoint.getInt(at + 4), checkpoint.getLong(at + 8)).equals(latest.get(client))
-                    && checkpoint.getLong(at + 16) == chronicle.entries(client).size();
+            int generation = checkpoint.getInt(at + 4) & Integer.MAX_VALUE;
+            long lastSeq = checkpoint.getInt(at + 4) < 0 ? 0 : checkpoint.getLong(at + 16);
+            agrees = new Fence(generation, checkpoint.getLong(at + 8)).equals(latest.get(client))
+                    && lastSeq == chronicle.entries(client).size();
         }
         return agrees;
     }
