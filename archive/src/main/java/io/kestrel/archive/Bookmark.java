@@ -1,44 +1,45 @@
 package io.kestrel.archive;
 
 import java.io.UncheckedIOException;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A few numbers that are worth keeping across a restart, but not worth stopping a running node for. They are zeros if there is no
- * record, or bad sectors have taken it. Any other error in reading it fails the start, as the next one may find the record.
+ * A record that is worth keeping across a restart, but not worth stopping a running node for. Its fields are zeros if there is no
+ * file, or bad sectors have taken it. Any other error in reading it fails the start, as the next one may find the record.
  */
-public final class Bookmark {
+public final class Bookmark<T> {
     private static final Logger LOG = LoggerFactory.getLogger(Bookmark.class);
 
-    private final Slots file;
+    private final Slots<T> file;
     private final String name;
 
-    private long[] values;
+    private T value;
     private boolean isFailing;
 
-    Bookmark(Slots file, String name, int count) {
+    Bookmark(Slots<T> file, RecordType<T> type) {
         this.file = file;
-        this.name = name;
+        this.name = type.name();
         try {
-            values = file.read();
+            value = file.read();
         } catch (Slots.Unreadable e) {
             complain(e);
         }
-        values = values == null ? new long[count] : values;
+        value = value == null ? type.reader().apply(new Fields(new UnsafeBuffer(new byte[0]))) : value;
     }
 
-    public long get(int index) {
-        return values[index];
+    public T get() {
+        return value;
     }
 
-    /** Returns whether they are on disk. */
-    public boolean save(long... newValues) {
+    /** Returns whether the record is on disk. */
+    public boolean save(T newValue) {
         try {
-            if (!file.writeIfRoom(newValues)) {
+            if (!file.writeIfRoom(newValue)) {
                 return false;
             }
-            values = newValues;
+            value = newValue;
             isFailing = false;
         } catch (UncheckedIOException e) {
             complain(e);

@@ -1,7 +1,6 @@
 package io.kestrel.archive;
 
-import io.kestrel.log.Memory;
-import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * A committed position up to which this disk has had the log, in a file of its own. No truncation goes below it, so a log
@@ -13,59 +12,75 @@ import java.util.Arrays;
 public final class CommitRecord implements AutoCloseable {
     public static final String FILE = "committed";
 
-    private static final int HISTORY = 0;
-    private static final int EPOCH = 1;
-    private static final int POSITION = 2;
-    private static final int VALUES = 3;
+    private static final RecordType<Commit> TYPE = new RecordType<>(FILE, Commit::read, Commit::write);
+
+    /** Within a history, epoch and position only rise. It is mutable, as a hundred are written each second. */
+    private static final class Commit {
+        long history;
+        int epoch;
+        long position;
+
+        static Commit read(Fields in) {
+            return new Commit().set(in.nextLong(), (int) in.nextLong(), in.nextLong());
+        }
+
+        void write(Fields out) {
+            out.putLong(history).putLong(epoch).putLong(position);
+        }
+
+        Commit set(long newHistory, int newEpoch, long newPosition) {
+            history = newHistory;
+            epoch = newEpoch;
+            position = newPosition;
+            return this;
+        }
+    }
 
     private final Disk disk;
-    private final Slots file;
-    private final long[] values;
+    private final Slots<Commit> file;
+    private final Commit commit;
 
     /** The last write failed, and is to be made again. */
     private boolean isUnsaved;
 
-    public CommitRecord(Disk disk, Memory memory) {
-        this.disk = disk;
-        this.file = new Slots(disk, memory, FILE, VALUES);
-        long[] found = file.read();
-        this.values = found != null ? found : new long[VALUES];
+    public CommitRecord(SmallFiles files) {
+        this.disk = files.disk();
+        this.file = files.open(TYPE);
+        this.commit = Objects.requireNonNullElseGet(file.read(), Commit::new);
     }
 
     /** 0 if nothing is recorded of that history. */
     public synchronized long position(long history) {
-        return values[HISTORY] == history ? values[POSITION] : 0;
+        return commit.history == history ? commit.position : 0;
     }
 
     /** That of the batch which ends at {@link #position}. */
     public synchronized int epoch(long history) {
-        return values[HISTORY] == history ? (int) values[EPOCH] : 0;
+        return commit.history == history ? commit.epoch : 0;
     }
 
     /** Returns false if as much is recorded already, and otherwise true once the new record is durable. */
     public synchronized boolean advance(long history, int epoch, long position) {
         boolean isNews = epoch != epoch(history) ? epoch > epoch(history) : position > position(history);
         if (isNews) {
-            values[HISTORY] = history;
-            values[EPOCH] = epoch;
-            values[POSITION] = position;
+            commit.set(history, epoch, position);
         }
         if (!isNews && !isUnsaved) {
             return false;
         }
         isUnsaved = true;
-        file.writeAndKeepOpen(values);
+        file.writeAndKeepOpen(commit);
         isUnsaved = false;
         return true;
     }
 
     /** Before the log is set aside. That may be for want of room, and deleting takes none. */
     synchronized void clear() {
-        if (values[POSITION] != 0) {
+        if (commit.position != 0) {
             close();
             disk.delete(FILE);
             disk.syncFolder();
-            Arrays.fill(values, 0);
+            commit.set(0, 0, 0);
             isUnsaved = false;
         }
     }

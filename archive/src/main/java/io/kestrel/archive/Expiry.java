@@ -1,6 +1,5 @@
 package io.kestrel.archive;
 
-import io.kestrel.log.Memory;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -10,22 +9,19 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class Expiry {
     public static final String FILE = "expired";
+    public static final RecordType<Long> TYPE = RecordType.ofLong(FILE);
 
-    private final Slots file;
+    private final Slots<Long> file;
     private final AtomicLong end = new AtomicLong();
     private volatile long recordedEnd;
     private boolean hasFile;
 
-    Expiry(Disk disk, Memory memory) {
-        this.file = slots(disk, memory);
-        long[] found = file.readAndRepair();
-        this.recordedEnd = found == null ? 0 : found[0];
+    Expiry(SmallFiles files) {
+        this.file = files.open(TYPE);
+        Long found = file.readAndRepair();
+        this.recordedEnd = found == null ? 0 : found;
         this.hasFile = found != null;
         end.set(recordedEnd);
-    }
-
-    public static Slots slots(Disk disk, Memory memory) {
-        return new Slots(disk, memory, FILE, 1);
     }
 
     public long end() {

@@ -1,6 +1,5 @@
 package io.kestrel.archive;
 
-import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -24,7 +23,7 @@ public record Imprint(long segment, long end, Hash previous, Hash digest) {
 
     /** Null unless an intact record is there. */
     public static Imprint read(DirectBuffer buffer, int at) {
-        if (buffer.getLong(at) != MAGIC_AND_VERSION || buffer.getInt(at + CRC) != checksum(buffer, at)) {
+        if (buffer.getLong(at) != MAGIC_AND_VERSION || !new Checksum().matches(buffer, at, CRC)) {
             return null;
         }
         return new Imprint(
@@ -46,14 +45,6 @@ public record Imprint(long segment, long end, Hash previous, Hash digest) {
         buffer.putLong(at + END, end);
         buffer.putBytes(at + PREVIOUS, previous.bytes());
         buffer.putBytes(at + DIGEST, digest.bytes());
-        buffer.putInt(at + CRC, checksum(buffer, at));
-    }
-
-    private static int checksum(DirectBuffer buffer, int at) {
-        byte[] bytes = new byte[CRC];
-        buffer.getBytes(at, bytes);
-        CRC32C crc = new CRC32C();
-        crc.update(bytes);
-        return (int) crc.getValue();
+        new Checksum().append(buffer, at, CRC);
     }
 }

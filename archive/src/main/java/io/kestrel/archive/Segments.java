@@ -23,23 +23,27 @@ import org.slf4j.LoggerFactory;
  * that. Whatever else takes files out of the log puts them in {@link SetAside}.
  */
 public final class Segments implements Shelf {
+    /** The oldest position that is kept. Files before it are recycled, so it moves on only with proof that they may go. */
+    public static final RecordType<Long> START = RecordType.ofLong("start");
+
     private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
     private static final String SUFFIX = ".segment";
     /** While a file of this name exists, the files before the log's start have not expired, but are being set aside. */
     private static final String SETTING_ASIDE = "setting-aside";
 
-    private static final String GIVEN_UP = "given-up";
+    private static final RecordType<Long> GIVEN_UP = RecordType.ofLong("given-up");
     private static final String EARLIER = "earlier.partial";
     private static final int NAME_DIGITS = 16;
 
     private final Disk disk;
     private final Geometry geometry;
     private final Counters counters;
-    private final Slots startFile;
+    private final SmallFiles smallFiles;
+    private final Slots<Long> startFile;
     private final Expiry expiry;
     private final CommitRecord commitRecord;
     private final SetAside aside;
-    private final Bookmark givenUp;
+    private final Bookmark<Long> givenUp;
     /** Only for the names of its files. */
     private final Catalog seals;
 
@@ -65,20 +69,21 @@ public final class Segments implements Shelf {
     private volatile long forgedInMemoryEnd;
     private LongToIntFunction epochs = _ -> ANY_EPOCH;
 
-    public Segments(Disk disk, Memory memory, Geometry geometry, Counters counters) {
-        this.disk = disk;
+    public Segments(SmallFiles smallFiles, Geometry geometry, Counters counters) {
+        this.smallFiles = smallFiles;
+        this.disk = smallFiles.disk();
         this.geometry = geometry;
         this.counters = counters;
         this.damagedEverywhere = new StrideSet(geometry.strideBytes());
         this.damaged = new StrideSet(geometry.strideBytes());
         this.strideHashes = new StrideHashes(geometry);
-        this.startFile = startFile(disk, memory);
+        this.startFile = smallFiles.open(START);
         disk.syncFolder();
-        this.expiry = new Expiry(disk, memory);
-        this.commitRecord = new CommitRecord(disk, memory);
+        this.expiry = new Expiry(smallFiles);
+        this.commitRecord = new CommitRecord(smallFiles);
         this.aside = new SetAside(disk, geometry);
-        this.givenUp = bookmark(GIVEN_UP, 1, memory);
-        this.seals = catalog(memory);
+        this.givenUp = bookmark(GIVEN_UP);
+        this.seals = catalog(smallFiles.memory());
         List<String> names = disk.list();
         for (String name : names) {
             aside.onListed(name);
@@ -87,20 +92,15 @@ public final class Segments implements Shelf {
                 files.add(position);
             }
         }
-        long[] start = startFile.readAndRepair();
+        Long start = startFile.readAndRepair();
         this.startWasRecorded = start != null;
-        this.oldest = start != null ? start[0] : files.isEmpty() ? 0 : files.first();
+        this.oldest = start != null ? start : files.isEmpty() ? 0 : files.first();
         if (names.contains(EARLIER)) {
             dropEarlier();
         }
         if (names.contains(SETTING_ASIDE)) {
             finishSettingAside();
         }
-    }
-
-    /** Holds the oldest position that is kept. */
-    public static Slots startFile(Disk disk, Memory memory) {
-        return new Slots(disk, memory, "start", 1);
     }
 
     public static String name(long segment) {
@@ -142,8 +142,12 @@ public final class Segments implements Shelf {
         return new Catalog(disk, memory, geometry);
     }
 
-    public Bookmark bookmark(String name, int count, Memory memory) {
-        return new Bookmark(new Slots(disk, memory, name, count), name, count);
+    public <T> Bookmark<T> bookmark(RecordType<T> type) {
+        return smallFiles.bookmark(type);
+    }
+
+    public SmallFiles smallFiles() {
+        return smallFiles;
     }
 
     public TailCopy tailCopy(Memory memory, Runnable wake, Runnable onDone) {
@@ -436,7 +440,7 @@ public final class Segments implements Shelf {
      * the log, so a log that breaks off before this segment is not shown by them to be damaged.
      */
     synchronized long givenUpBefore() {
-        return givenUp.get(0);
+        return givenUp.get();
     }
 
     /** For a new history, in which the seals from that segment on have been erased. */
@@ -610,7 +614,7 @@ public final class Segments implements Shelf {
     /** The oldest file may have been lost with the record, so all is claimed until the peers show what has expired. */
     synchronized void recordStart() {
         noteGivenUp(0, startWasRecorded ? oldest : 0);
-        startFile.write(0);
+        startFile.write(0L);
         startWasRecorded = true;
         oldest = 0;
     }

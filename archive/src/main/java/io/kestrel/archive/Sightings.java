@@ -2,6 +2,7 @@ package io.kestrel.archive;
 
 import io.kestrel.log.Memory;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 
 /**
@@ -21,7 +22,7 @@ final class Sightings {
     /** The log was committed up to there at that time. */
     private record Sighting(long end, long atNs) {}
 
-    private final Bookmark record;
+    private final Bookmark<long[]> record;
     private final long retentionNs;
     private final Deque<Sighting> recent = new ArrayDeque<>();
 
@@ -31,7 +32,8 @@ final class Sightings {
 
     Sightings(Segments segments, Memory memory, long retentionNs) {
         this.retentionNs = retentionNs;
-        this.record = segments.bookmark("sightings", HISTORY + 1, memory);
+        this.record = segments.bookmark(new RecordType<long[]>(
+                "sightings", in -> Arrays.copyOf(in.nextLongs(), HISTORY + 1), (words, out) -> out.putLongs(words)));
     }
 
     /** Returns how far the log has been known to be committed for longer than the retention. */
@@ -58,9 +60,9 @@ final class Sightings {
         outlasted = new Sighting(0, nowNs);
         recordDueNs = nowNs + Retention.recordIntervalNs(retentionNs);
         recent.clear();
-        for (int i = 0; i < RECORDED && record.get(HISTORY) == history; i++) {
-            if (record.get(2 * i) > 0) {
-                recent.add(new Sighting(record.get(2 * i), nowNs - record.get(2 * i + 1)));
+        for (int i = 0; i < RECORDED && record.get()[HISTORY] == history; i++) {
+            if (record.get()[2 * i] > 0) {
+                recent.add(new Sighting(record.get()[2 * i], nowNs - record.get()[2 * i + 1]));
             }
         }
     }

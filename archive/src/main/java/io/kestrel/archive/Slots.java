@@ -1,17 +1,25 @@
 package io.kestrel.archive;
 
-import io.kestrel.log.Memory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** A file of a few numbers. It has two slots that are written in turn, so that a torn write leaves the last version. */
-public final class Slots {
+/**
+ * A small file, which holds one record. For one thread at a time.
+ *
+ * <ul>
+ *   <li>Its two {@link Slot}s are written in turn, and never the one with the latest record, so a torn write leaves that record.
+ *   <li>A slot counts only if it names this file, this cluster and this node. Any other is treated as damage.
+ *   <li>What has been read or written is durable.
+ * </ul>
+ */
+public final class Slots<T> {
     /** The disk answers, but bad sectors have left the file no intact slot. */
-    static final class Unreadable extends UncheckedIOException {
+    public static final class Unreadable extends UncheckedIOException {
         private static final long serialVersionUID = 1;
 
         Unreadable(String name) {
@@ -22,59 +30,36 @@ public final class Slots {
         }
     }
 
-    private static final long MAGIC_AND_VERSION = 0x4B45_5354_534C_0001L;
-    private static final int SERIAL = 8;
-    private static final int VALUES = 16;
+    private static final int COUNT = 2;
 
+    private final SmallFiles folder;
     private final Disk disk;
-    private final String name;
-    private final int count;
+    private final RecordType<T> type;
     private final UnsafeBuffer block;
-
-    private final CRC32C crc = new CRC32C();
-    private final byte[] checked;
+    private final Fields body;
+    private final Checksum checksum = new Checksum();
 
     private long serial;
     private Disk.File kept;
 
-    public Slots(Disk disk, Memory memory, String name, int count) {
-        this.disk = disk;
-        this.name = name;
-        this.count = count;
-        this.checked = new byte[VALUES + count * Long.BYTES];
-        this.block = memory.allocate(disk.blockBytes());
+    Slots(SmallFiles folder, RecordType<T> type) {
+        this.folder = folder;
+        this.disk = folder.disk();
+        this.type = type;
+        this.block = folder.memory().allocate(disk.blockBytes());
+        this.body = new Fields(new UnsafeBuffer(block, Slot.BODY, block.capacity() - Slot.BODY - Checksum.BYTES));
     }
 
-    /** The latest intact version, which is durable when this returns; null if there is none. A file that cannot be read is not taken for that. */
-    public long[] read() {
-        long[] latest = null;
-        boolean hasBadSlot = false;
-        try (Disk.File file = disk.open(name)) {
-            for (int slot = 0; file != null && slot < 2; slot++) {
-                int bytes = readSlot(file, slot);
-                hasBadSlot |= bytes < 0;
-                if (bytes == block.capacity() && isIntact()) {
-                    if (latest == null || block.getLong(SERIAL) > serial) {
-                        serial = block.getLong(SERIAL);
-                        latest = new long[count];
-                        Arrays.setAll(latest, i -> block.getLong(VALUES + i * Long.BYTES));
-                    }
-                }
-            }
-            if (hasBadSlot && latest == null) {
-                throw new Unreadable(name);
-            }
-            if (file != null) {
-                file.sync();
-            }
-        }
-        return latest;
+    /** The latest intact record; null if there is none. A file that cannot be read, or that a newer build wrote, is an error. */
+    public T read() {
+        Slot latest = readLatest();
+        return latest == null ? null : type.reader().apply(new Fields(latest.body()));
     }
 
     /** As {@link #read}, for the file's owner at a start: a slot that is damaged is written again. */
-    public long[] readAndRepair() {
-        long[] latest = read();
-        for (int slot = 0; slot < 2 && latest != null && !isUndamaged(); slot++) {
+    public T readAndRepair() {
+        T latest = read();
+        for (int slot = 0; slot < COUNT && latest != null && !isUndamaged(); slot++) {
             write(latest);
         }
         return latest;
@@ -82,31 +67,40 @@ public final class Slots {
 
     /** Whether the file is there with every bit as it was written, in the older slot too. */
     public boolean isUndamaged() {
-        int bytes = block.capacity();
-        int used = VALUES + count * Long.BYTES + Integer.BYTES;
-        try (Disk.File file = disk.open(name)) {
-            return file != null
-                    && IntStream.range(0, 2)
-                            .allMatch(slot -> readSlot(file, slot) == bytes
-                                    && isIntact()
-                                    && IntStream.range(used, bytes).allMatch(at -> block.getByte(at) == 0));
+        try (Disk.File file = disk.open(type.name())) {
+            return readSlots(file).stream()
+                            .filter(slot -> isOwn(slot) && slot.isPristine())
+                            .count()
+                    == COUNT;
         }
     }
 
-    /** For a file that the other has read in an earlier layout: the next write spares the slot that it found. */
-    public void continueAfter(Slots earlierLayout) {
-        serial = earlierLayout.serial;
+    /** Who wrote the file, be that another node or cluster; empty if no slot is intact. */
+    public Optional<SmallFiles.Owner> writer() {
+        try (Disk.File file = disk.open(type.name())) {
+            return readSlots(file).stream().map(Slot::owner).findFirst();
+        }
+    }
+
+    /** Writes the latest intact record into both slots, whatever its fields are, and in the present format. Needs no new space. */
+    public void rewrite() {
+        Slot latest = readLatest();
+        for (int slot = 0; slot < COUNT && latest != null; slot++) {
+            block.setMemory(0, block.capacity(), (byte) 0);
+            block.putBytes(Slot.BODY, latest.body(), 0, latest.body().capacity());
+            writeBody(latest.body().capacity());
+        }
     }
 
     /**
-     * As {@link #write}, but returns false if there is no file yet and the disk has no space for one. A folder from an earlier
-     * release may lack any file but the ballot and the start, and only a running node frees room. So those are written by this.
+     * As {@link #write}, but returns false if there is no file yet and the disk has no space for one. Only a running node frees
+     * room, so a file that may be missing must not keep a node from running.
      */
-    public boolean writeIfRoom(long... values) {
+    public boolean writeIfRoom(T value) {
         try {
-            boolean fits = serial > 0 || disk.canCreate(2L * block.capacity());
+            boolean fits = serial > 0 || disk.canCreate((long) COUNT * block.capacity());
             if (fits) {
-                write(values);
+                write(value);
             }
             return fits;
         } catch (Disk.NoRoom e) {
@@ -117,42 +111,20 @@ public final class Slots {
         }
     }
 
-    /** Returns when the values are durable. Must follow {@link #read}. If it fails, the next write takes the same slot. */
-    public void write(long... values) {
-        writeAlsoIntactAs(count, values);
-    }
-
-    /**
-     * As {@link #write}, but a reader that knows only that many values finds the slot intact too. Its checksum takes the lower
-     * half of the next value.
-     */
-    public void writeAlsoIntactAs(int fewer, long... values) {
-        Disk.File existing = serial == 0 ? null : disk.open(name);
-        serial = existing == null ? 0 : serial;
-        fillNext(fewer, values);
-        try (Disk.File file = existing != null ? existing : disk.create(name, 2L * block.capacity())) {
-            file.write((serial + 1) % 2 * block.capacity(), block, 0, block.capacity());
-            if (existing == null) {
-                file.write(0, block, 0, block.capacity());
-            }
-            file.sync();
-        }
-        if (existing == null) {
-            disk.syncFolder();
-        }
-        serial++;
+    /** Returns when the record is durable. Must follow {@link #read}. If it fails, the next write takes the same slot. */
+    public void write(T value) {
+        writeBody(encode(value));
     }
 
     /** As {@link #write}, for a file that is written so often that opening it would make too much garbage. {@link #close} must follow. */
-    void writeAndKeepOpen(long[] values) {
+    void writeAndKeepOpen(T value) {
         if (kept == null || !kept.hasItsName()) {
             close();
-            write(values);
-            kept = disk.open(name);
+            write(value);
+            kept = disk.open(type.name());
             return;
         }
-        fillNext(count, values);
-        kept.write((serial + 1) % 2 * block.capacity(), block, 0, block.capacity());
+        writeNextSlot(kept, encode(value));
         kept.sync();
         serial++;
     }
@@ -164,33 +136,79 @@ public final class Slots {
         }
     }
 
-    private void fillNext(int fewer, long[] values) {
+    /** Puts the record in the block as its body, and returns the body's length. */
+    private int encode(T value) {
         block.setMemory(0, block.capacity(), (byte) 0);
-        block.putLong(0, MAGIC_AND_VERSION);
-        block.putLong(SERIAL, serial + 1);
-        for (int i = 0; i < count; i++) {
-            block.putLong(VALUES + i * Long.BYTES, values[i]);
+        type.writer().accept(value, body);
+        return body.rewind();
+    }
+
+    private void writeBody(int length) {
+        Disk.File existing = serial == 0 ? null : disk.open(type.name());
+        serial = existing == null ? 0 : serial;
+        try (Disk.File file = existing != null ? existing : disk.create(type.name(), (long) COUNT * block.capacity())) {
+            writeNextSlot(file, length);
+            if (existing == null) {
+                file.write(0, block, 0, block.capacity());
+            }
+            file.sync();
         }
-        block.putInt(VALUES + fewer * Long.BYTES, checksum(fewer));
-        block.putInt(VALUES + count * Long.BYTES, checksum(count));
+        if (existing == null) {
+            disk.syncFolder();
+        }
+        serial++;
     }
 
-    /** A read may be garbled on its way, so a slot that is not intact is read once more. */
-    private int readSlot(Disk.File file, int slot) {
-        long offset = (long) slot * block.capacity();
-        int bytes = BadSectors.readBlock(disk, file, offset, block, 0);
-        return bytes == block.capacity() && !isIntact() ? BadSectors.readBlock(disk, file, offset, block, 0) : bytes;
+    private void writeNextSlot(Disk.File file, int length) {
+        Slot.enclose(block, length, serial + 1, folder.owner(), type, checksum);
+        file.write((serial + 1) % COUNT * block.capacity(), block, 0, block.capacity());
     }
 
-    private boolean isIntact() {
-        return block.getLong(0) == MAGIC_AND_VERSION && block.getInt(VALUES + count * Long.BYTES) == checksum(count);
+    private Slot readLatest() {
+        try (Disk.File file = disk.open(type.name())) {
+            Slot latest = readSlots(file).stream()
+                    .filter(this::isOwn)
+                    .max(Comparator.comparingLong(Slot::serial))
+                    .orElse(null);
+            if (latest == null) {
+                return null;
+            }
+            if (latest.version() > type.version()) {
+                String message = "the file " + type.name() + " in the data folder has version " + latest.version()
+                        + ", and this build reads up to " + type.version()
+                        + "; run the release that wrote it, or a later one";
+                throw new UncheckedIOException(message, new IOException(message));
+            }
+            file.sync();
+            serial = latest.serial();
+            return latest;
+        }
     }
 
-    private int checksum(int valueCount) {
-        int bytes = VALUES + valueCount * Long.BYTES;
-        block.getBytes(0, checked, 0, bytes);
-        crc.reset();
-        crc.update(checked, 0, bytes);
-        return (int) crc.getValue();
+    /** The intact slots that bear the file's name, whoever wrote them. The file may be null. */
+    private List<Slot> readSlots(Disk.File file) {
+        List<Slot> intact = new ArrayList<>();
+        boolean hasBadSector = false;
+        for (int index = 0; file != null && index < COUNT; index++) {
+            Slot slot = null;
+            int bytes = block.capacity();
+            // A read may be garbled on its way, so a slot that is not intact is read once more.
+            for (int reads = 0; reads < 2 && slot == null && bytes == block.capacity(); reads++) {
+                bytes = BadSectors.readBlock(disk, file, (long) index * block.capacity(), block, 0);
+                slot = bytes == block.capacity() ? folder.parser().apply(type.name(), block) : null;
+            }
+            hasBadSector |= bytes < 0;
+            if (slot != null && slot.name().equals(type.name())) {
+                intact.add(slot);
+            }
+        }
+        if (hasBadSector && intact.isEmpty()) {
+            throw new Unreadable(type.name());
+        }
+        return intact;
+    }
+
+    private boolean isOwn(Slot slot) {
+        return slot.owner().equals(folder.owner());
     }
 }

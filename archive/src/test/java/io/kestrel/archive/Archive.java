@@ -70,7 +70,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
                 memory.allocate(TermBuffers.regionBytes(geometry.segmentBytes(), 4)), geometry.segmentBytes());
         this.chain = new Chain(geometry);
         this.disk = new FolderDisk(folder);
-        this.segments = new Segments(disk, memory, geometry, counters);
+        this.segments = new Segments(new SmallFiles(disk, memory, clusterId, 0), geometry, counters);
         try {
             Recovery recovery = new Recovery(segments, memory, clusterId, MAC);
             recovery.run(terms, chain, this);

@@ -428,8 +428,7 @@ class AcceptLossKeepsTest extends LossScenario {
         cluster.sites.forEach(Site::wipe);
         Program program = site(0).host.start("import");
         Memory memory = program.host().memory();
-        Segments segments =
-                new Segments(site(0).drive.mount(program), memory, Geometry.of(segmentBytes), new Counters());
+        Segments segments = new Segments(site(0).smallFiles(program), Geometry.of(segmentBytes), new Counters());
         return new ColdImport(cluster.bucket.connect(program), segments, memory, 0);
     }
 

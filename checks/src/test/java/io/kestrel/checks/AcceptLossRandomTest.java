@@ -308,10 +308,8 @@ class AcceptLossRandomTest extends LossScenario {
     private History history() {
         Site leader = leader();
         Program reader = leader.host.start("reader");
-        History history = Identity.inspect(
-                        leader.drive.mount(reader), reader.host().memory())
-                .orElseThrow()
-                .history();
+        History history =
+                leader.smallFiles(reader).open(Identity.TYPE).read().state().history();
         reader.kill();
         return history;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.RecordType;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Slots;
 import io.kestrel.checks.Disaster.Site;
@@ -122,20 +123,20 @@ class CopyOnWriteTest {
         Site site = cluster.sites.getFirst();
         site.kill();
         Program tool = site.host.start("tool");
-        Slots slots = new Slots(site.drive.mount(tool), tool.host().memory(), "slots", 1);
-        slots.write(1);
-        slots.write(2);
+        Slots<Long> slots = site.smallFiles(tool).open(RecordType.ofLong("slots"));
+        slots.write(1L);
+        slots.write(2L);
         fill(site);
-        assertThatThrownBy(() -> slots.write(3)).isInstanceOf(Disk.NoRoom.class);
+        assertThatThrownBy(() -> slots.write(3L)).isInstanceOf(Disk.NoRoom.class);
         site.drive.makeRoom();
 
         site.drive.watchFirst(write -> {
             site.drive.folder().flipBit("slots", write.offset(), 0);
             return false;
         });
-        slots.write(3);
+        slots.write(3L);
 
-        assertThat(slots.read()).containsExactly(2);
+        assertThat(slots.read()).isEqualTo(2);
     }
 
     /** Each disk in turn has a little room or none, while the leader changes. */

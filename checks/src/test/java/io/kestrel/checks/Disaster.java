@@ -2,6 +2,7 @@ package io.kestrel.checks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.SmallFiles;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
@@ -185,6 +186,11 @@ final class Disaster {
 
         void wipe() {
             comeBackWith(new Folder(world));
+        }
+
+        /** As that process on this host sees them. */
+        SmallFiles smallFiles(Program tool) {
+            return new SmallFiles(drive.mount(tool), tool.host().memory(), cluster.id(), id);
         }
 
         Folder backUp() {

@@ -199,9 +199,7 @@ class DiskEvidenceTest extends LossScenario {
 
         for (int id = 0; id < 2; id++) {
             Program reader = site(id).host.start("reader");
-            assertThat(new CommitRecord(
-                                    site(id).drive.mount(reader), reader.host().memory())
-                            .position(0))
+            assertThat(new CommitRecord(site(id).smallFiles(reader)).position(0))
                     .isGreaterThan(due);
         }
     }

@@ -4,12 +4,12 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.archive.RecordType;
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.SmallFiles;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
-import io.kestrel.log.Counters;
 import io.kestrel.log.From;
-import io.kestrel.log.Memory;
 import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Program;
 import java.io.UncheckedIOException;
@@ -90,14 +90,13 @@ class PassingReadErrorTest {
         Site site = cluster.sites.getFirst();
         site.kill();
         Program tool = site.host.start("tool");
-        Memory memory = tool.host().memory();
-        Segments segments = new Segments(
-                site.drive.mount(tool), memory, cluster.cluster.settings().geometry(), new Counters());
-        segments.bookmark("clock", 1, memory).save(77);
+        SmallFiles files = site.smallFiles(tool);
+        RecordType<Long> type = RecordType.ofLong("clock");
+        files.bookmark(type).save(77L);
 
         site.drive.interruptReads("clock", 0, 1000);
 
-        assertThatThrownBy(() -> segments.bookmark("clock", 1, memory)).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(() -> files.bookmark(type)).isInstanceOf(UncheckedIOException.class);
     }
 
     @ParameterizedTest

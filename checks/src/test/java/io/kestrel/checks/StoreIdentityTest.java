@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Expiry;
-import io.kestrel.archive.Slots;
+import io.kestrel.archive.RecordType;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.StoreIdentity;
@@ -120,8 +120,9 @@ class StoreIdentityTest {
         for (Site site : cluster.sites) {
             site.kill();
             Program drive = site.host.start("misdirected write");
-            new Slots(site.drive.mount(drive), drive.host().memory(), "store", 1).write(1 << 20);
+            site.smallFiles(drive).open(RecordType.ofLong("scrubbed")).write(1L << 20);
             drive.kill();
+            site.drive.folder().overwrite("store", 0, site.drive.folder().syncedBytes("scrubbed"));
         }
         restartAll(cluster.cluster);
 

@@ -17,6 +17,7 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
 import io.kestrel.log.os.HostMemory;
+import io.kestrel.server.Identity;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -144,7 +145,9 @@ class ArchiveIT {
 
             cluster.kill(List.of(0));
             try (FolderDisk disk = new FolderDisk(cluster.data(0))) {
-                Expiry.slots(disk, new HostMemory(cluster.data(0))).write(4L * SEGMENT);
+                Identity.inspect(disk, new HostMemory(cluster.data(0)))
+                        .open(Expiry.TYPE)
+                        .write(4L * SEGMENT);
             }
             cluster.start(0);
             cluster.awaitHealthy();

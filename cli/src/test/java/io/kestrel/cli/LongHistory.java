@@ -30,8 +30,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Writes a sealed history of very many segments in little space: each stride is one message and then a hole. */
 final class LongHistory {
-    /** Its place in the ballot file, by docs/files.md. */
-    private static final int DISK_STATE = 3;
 
     static final long GAP_NS = 1_000_000;
 
@@ -69,10 +67,10 @@ final class LongHistory {
     /** A log in a folder that is otherwise as {@code format} left it would be taken for a restored copy. */
     static void markAsUsed(Path folder) {
         try (FolderDisk disk = new FolderDisk(folder)) {
-            Slots ballot = Identity.slots(disk, new HostMemory(folder));
-            long[] values = ballot.read();
-            values[DISK_STATE] = DiskState.INTACT.ordinal();
-            ballot.write(values);
+            Slots<Identity.Contents> ballot =
+                    Identity.inspect(disk, new HostMemory(folder)).open(Identity.TYPE);
+            Identity.Contents contents = ballot.read();
+            ballot.write(contents.with(contents.state().with(DiskState.INTACT)));
         }
     }
 

@@ -6,10 +6,6 @@ import static io.kestrel.cli.Tampering.SEGMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.kestrel.archive.Slots;
-import io.kestrel.archive.os.FolderDisk;
-import io.kestrel.log.os.HostMemory;
-import io.kestrel.server.Identity;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -80,22 +76,6 @@ class VerifyIT {
             verify(cluster, "--from", SEGMENT);
             cluster.kill(cluster.ids());
             assertThat(Archives.firstBad(cluster, "--data", cluster.data(0))).isZero();
-        }
-    }
-
-    @Test
-    void ballotOfTheFirstReleaseIsSound() throws IOException {
-        try (ProcessCluster cluster = ProcessCluster.started(3)) {
-            awaitOnEveryDisk(cluster, cluster.publish(1, "one\n"));
-            cluster.kill(cluster.ids());
-            Path data = cluster.data(0);
-            try (FolderDisk disk = new FolderDisk(data)) {
-                HostMemory memory = new HostMemory(data);
-                long[] firstSeven = Arrays.copyOf(Identity.slots(disk, memory).read(), 7);
-                new Slots(disk, memory, Identity.FILE, firstSeven.length).write(firstSeven);
-            }
-
-            assertThat(verify(cluster, "--data", data).get("end").asLong()).isPositive();
         }
     }
 

@@ -1,12 +1,15 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.Cut;
+import io.kestrel.archive.Fields;
+import io.kestrel.archive.RecordType;
 import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What a node tells its peers of itself, whether or not there is a leader.
@@ -41,20 +44,28 @@ record Announcement(
     record Founding(List<Long> founders, boolean fromStore) {
         static final Founding UNSEEN = new Founding(List.of(), false);
 
-        /** The history's ID, the flag and the founders. */
-        static final int WORDS = 2 + Admissions.MAX_NODES;
+        /** The file {@code founders}. It counts only while the node is in the history that it names. */
+        record Saved(long history, Founding founding) {
+            static final RecordType<Saved> TYPE = new RecordType<>("founders", Saved::read, Saved::write);
 
-        /** The words may be null, or of another history. */
-        static Founding fromWords(long[] words, History history) {
-            return words == null || words[0] != history.id()
-                    ? UNSEEN
-                    : new Founding(Arrays.stream(words, 2, WORDS).boxed().toList(), words[1] != 0);
+            private static Saved read(Fields in) {
+                long history = in.nextLong();
+                boolean fromStore = in.nextLong() != 0;
+                List<Long> founders = Stream.generate(in::nextLong)
+                        .limit(Admissions.MAX_NODES)
+                        .toList();
+                return new Saved(history, new Founding(founders, fromStore));
+            }
+
+            private void write(Fields out) {
+                out.putLong(history).putLong(founding.fromStore ? 1 : 0);
+                IntStream.range(0, Admissions.MAX_NODES).forEach(node -> out.putLong(founding.founder(node)));
+            }
         }
 
-        long[] toWords(History history) {
-            long[] words = new long[WORDS];
-            Arrays.setAll(words, i -> i == 0 ? history.id() : i == 1 ? (fromStore ? 1 : 0) : founder(i - 2));
-            return words;
+        /** What was saved may be null, or of another history. */
+        static Founding of(Saved saved, History history) {
+            return saved == null || saved.history != history.id() ? UNSEEN : saved.founding;
         }
 
         long founder(int node) {

@@ -1,7 +1,10 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.Fields;
+import io.kestrel.archive.RecordType;
 import io.kestrel.archive.Slots;
+import io.kestrel.archive.SmallFiles;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Admissions;
@@ -12,159 +15,117 @@ import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** The {@code ballot} file: whose folder this is, and the node's {@link HardState}. */
 public final class Identity {
     public static final String FILE = "ballot";
+    public static final RecordType<Contents> TYPE = new RecordType<>(FILE, Contents::read, Contents::write);
 
-    private static final int CLUSTER = 0;
-    private static final int NODE = 1;
-    private static final int SEGMENT_BYTES = 2;
-    private static final int DISK = 3;
-    private static final int EPOCH = 4;
-    private static final int VOTED_FOR = 5;
-    private static final int VOTED_INCARNATION = 6;
-    /** The first release's file ends before this. */
-    private static final int NODES = 7;
-
-    private static final int ADMISSIONS = 8;
-    private static final int HISTORY = ADMISSIONS + Admissions.MAX_NODES;
-    private static final int VALUES = HISTORY + History.MAX_WORDS;
-
-    private final Slots slots;
-    private final Cluster cluster;
-    private final int id;
-    private final HardState found;
-
-    private boolean hasFirstFormat;
-
-    Identity(Cluster cluster, int id, Disk disk, Memory memory) {
-        this.slots = slots(disk, memory);
-        this.cluster = cluster;
-        this.id = id;
-        long[] values = unguarded(slots.readAndRepair());
-        values = values != null ? values : readFirstFormat(disk, memory);
-        if (values != null) {
-            requireOwn(values);
+    /**
+     * What the file holds. The segment size and the number of members never change, and the state is durable before any peer hears
+     * of it.
+     *
+     * @param isMigrating the folder's other files may still be of an older format: see {@link Migration}
+     */
+    public record Contents(int segmentBytes, int members, boolean isMigrating, HardState state) {
+        public Contents with(HardState other) {
+            return new Contents(segmentBytes, members, isMigrating, other);
         }
-        this.found = values == null ? null : decode(values);
+
+        Contents migrated() {
+            return new Contents(segmentBytes, members, false, state);
+        }
+
+        private static Contents read(Fields in) {
+            int segmentBytes = in.nextInt();
+            int members = in.nextInt();
+            boolean isMigrating = in.nextBoolean();
+            DiskState disk = DiskState.of(in.nextInt());
+            Ballot ballot = new Ballot(in.nextInt(), in.nextInt(), in.nextLong());
+            long[] admissions = Arrays.copyOf(in.nextLongs(), Admissions.MAX_NODES);
+            History history = Objects.requireNonNullElse(History.fromWords(in.nextLongs()), History.ORIGINAL);
+            HardState state = new HardState(ballot, Admissions.from(node -> admissions[node]), disk, history);
+            return new Contents(segmentBytes, members, isMigrating, state);
+        }
+
+        private void write(Fields out) {
+            out.putInt(segmentBytes)
+                    .putInt(members)
+                    .putBoolean(isMigrating)
+                    .putInt(state.disk().ordinal())
+                    .putInt(state.ballot().epoch())
+                    .putInt(state.ballot().votedFor())
+                    .putLong(state.ballot().votedIncarnation())
+                    .putLongs(IntStream.range(0, Admissions.MAX_NODES)
+                            .mapToLong(state.admissions()::of)
+                            .toArray())
+                    .putLongs(state.history().toWords());
+        }
     }
 
-    /** What it takes to read a folder whose cluster file is not at hand. */
-    public record Layout(int segmentBytes, History history) {}
+    private final Slots<Contents> slots;
+    private final Cluster cluster;
+    private final Contents found;
 
-    /** Empty unless every bit of the file is as some release wrote it. Nothing is changed. */
-    public static Optional<Layout> inspect(Disk disk, Memory memory) {
-        return Stream.of(slots(disk, memory), new Slots(disk, memory, FILE, NODES))
-                .filter(Slots::isUndamaged)
-                .findFirst()
-                .map(file -> unguarded(Arrays.copyOf(file.read(), VALUES)))
-                .map(values ->
-                        new Layout((int) values[SEGMENT_BYTES], decode(values).history()));
+    /** Throws, before it writes anything, if the folder is not that node's in that cluster. */
+    Identity(Cluster cluster, SmallFiles files) {
+        this.slots = files.open(TYPE);
+        this.cluster = cluster;
+        this.found = readOwn(cluster, files) == null ? null : slots.readAndRepair();
     }
 
-    public static Slots slots(Disk disk, Memory memory) {
-        return new Slots(disk, memory, FILE, VALUES);
+    /** For a tool that has no cluster file and changes nothing: the small files, in either format, of whichever node the ballot names. */
+    public static SmallFiles inspect(Disk disk, Memory memory) {
+        SmallFiles anonymous = FormatOne.orPresent(new SmallFiles(disk, memory, 0, Ballot.NOBODY), 0);
+        return anonymous
+                .open(TYPE)
+                .writer()
+                .map(owner -> FormatOne.orPresent(new SmallFiles(disk, memory, owner.clusterId(), owner.node()), 0))
+                .orElse(anonymous);
+    }
+
+    /** Null if the file is missing or damaged. Throws if the folder is not that node's in that cluster, and changes nothing. */
+    static Contents readOwn(Cluster cluster, SmallFiles files) {
+        Slots<Contents> file = files.open(TYPE);
+        Contents contents = file.read();
+        if (contents == null) {
+            file.writer().ifPresent(writer -> requireSame(files.owner(), writer));
+        } else {
+            requireFit(cluster, contents);
+        }
+        return contents;
     }
 
     /** What the file held at the start; null if it was missing or damaged. */
     HardState found() {
-        return found;
+        return found == null ? null : found.state();
     }
 
     void save(HardState state) {
-        long[] values = new long[VALUES];
-        values[CLUSTER] = cluster.id();
-        values[NODE] = id;
-        values[SEGMENT_BYTES] = cluster.settings().segmentBytes();
-        values[DISK] = state.disk().ordinal();
-        values[EPOCH] = state.ballot().epoch();
-        values[VOTED_FOR] = state.ballot().votedFor();
-        values[VOTED_INCARNATION] = state.ballot().votedIncarnation();
-        values[NODES] = cluster.size();
-        for (int node = 0; node < Admissions.MAX_NODES; node++) {
-            values[ADMISSIONS + node] = state.admissions().of(node);
-        }
-        System.arraycopy(state.history().toWords(), 0, values, HISTORY, History.MAX_WORDS);
-        write(values, state.history().id() != 0);
-        if (hasFirstFormat) {
-            // The first release would read its own slot, which is now out of date.
-            hasFirstFormat = false;
-            write(values, state.history().id() != 0);
-        }
+        slots.write(new Contents(cluster.settings().segmentBytes(), cluster.size(), false, state));
     }
 
-    /**
-     * The first release knows nothing of histories, and takes a slot of today's for damage. After a loss it would use lost
-     * positions again, so the slot is then one that it can read, with a segment size that it refuses.
-     */
-    private void write(long[] values, boolean isAfterALoss) {
-        if (isAfterALoss) {
-            long[] guarded = values.clone();
-            guarded[SEGMENT_BYTES] = -values[SEGMENT_BYTES];
-            guarded[NODES] = values[NODES] << Integer.SIZE;
-            slots.writeAlsoIntactAs(NODES, guarded);
-        } else {
-            slots.write(values);
-        }
-    }
-
-    private static long[] unguarded(long[] values) {
-        if (values != null && values[SEGMENT_BYTES] < 0) {
-            values[SEGMENT_BYTES] = -values[SEGMENT_BYTES];
-            values[NODES] >>>= Integer.SIZE;
-        }
-        return values;
-    }
-
-    private long[] readFirstFormat(Disk disk, Memory memory) {
-        Slots first = new Slots(disk, memory, FILE, NODES);
-        long[] old = first.read();
-        // What has no possible size is a damaged slot of today's, or a misdirected one of another file with as many
-        // values.
-        if (old == null || old[SEGMENT_BYTES] < disk.blockBytes() || Long.bitCount(old[SEGMENT_BYTES]) != 1) {
-            return null;
-        }
-        slots.continueAfter(first);
-        hasFirstFormat = true;
-        long[] values = Arrays.copyOf(old, VALUES);
-        values[DISK] = old[EPOCH] > 0 ? DiskState.INTACT.ordinal() : old[DISK];
-        values[NODES] = cluster.size();
-        return values;
-    }
-
-    private void requireOwn(long[] values) {
-        if (values[CLUSTER] != cluster.id()) {
-            throw new KestrelException(
-                    "The data folder belongs to another cluster; leave it as it is, and pass this node's own, or a new one.");
-        }
-        if (values[NODE] != id) {
-            throw new KestrelException("The data folder belongs to node " + values[NODE]
+    private static void requireSame(SmallFiles.Owner own, SmallFiles.Owner writer) {
+        if (!writer.equals(own)) {
+            throw new KestrelException("The data folder belongs to "
+                    + (writer.clusterId() != own.clusterId() ? "another cluster" : "node " + writer.node())
                     + "; leave it as it is, and pass this node's own, or a new one.");
         }
-        if (values[SEGMENT_BYTES] != cluster.settings().segmentBytes()) {
-            throw new KestrelException("The data folder has segments of " + values[SEGMENT_BYTES]
+    }
+
+    private static void requireFit(Cluster cluster, Contents contents) {
+        if (contents.segmentBytes() != cluster.settings().segmentBytes()) {
+            throw new KestrelException("The data folder has segments of " + contents.segmentBytes()
                     + " bytes; put that size back in the cluster file, as it cannot change."
-                    + (values[EPOCH] == 0
+                    + (contents.state().ballot().epoch() == 0
                             ? " If the other nodes have refused this one for that size, keep the folder aside and use a new one."
                             : ""));
         }
-        if (values[NODES] != cluster.size()) {
-            throw new KestrelException("The data folder belongs to a cluster of " + values[NODES] + " members, but the"
-                    + " cluster file lists " + cluster.size()
-                    + "; put the old list back, as two lists could each elect a"
-                    + " leader and lose messages.");
+        if (contents.members() != cluster.size()) {
+            throw new KestrelException("The data folder belongs to a cluster of " + contents.members()
+                    + " members, but the cluster file lists " + cluster.size()
+                    + "; put the old list back, as two lists could each elect a leader and lose messages.");
         }
-    }
-
-    private static HardState decode(long[] values) {
-        return new HardState(
-                new Ballot((int) values[EPOCH], (int) values[VOTED_FOR], values[VOTED_INCARNATION]),
-                Admissions.from(node -> values[ADMISSIONS + node]),
-                DiskState.of(values[DISK]),
-                Objects.requireNonNullElse(
-                        History.fromWords(Arrays.copyOfRange(values, HISTORY, VALUES)), History.ORIGINAL));
     }
 }

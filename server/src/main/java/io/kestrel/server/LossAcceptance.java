@@ -106,7 +106,7 @@ final class LossAcceptance {
         this.knownEnd = storage.knownEnd();
         this.stored = storage.stored();
         this.waitAfterImportNs = Math.min(WAIT_FOR_ABSENT_NS / 2, announcer.absentAfterNs());
-        this.founding = Founding.fromWords(storage.founders.read(), storage.history());
+        this.founding = Founding.of(storage.founders.read(), storage.history());
         if (mode.acceptsLoss()) {
             LOG.warn(
                     "Node {} will start a new history if the cluster cannot go on otherwise; looking for its peers",

@@ -7,6 +7,7 @@ import io.kestrel.archive.Inspector;
 import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.SmallFiles;
 import io.kestrel.archive.Spares;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.TailCopy;
@@ -37,6 +38,7 @@ import io.kestrel.server.tiering.ClockGrace;
 import io.kestrel.server.tiering.GuardedStore;
 import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.server.tiering.RetentionGrace;
+import io.kestrel.server.tiering.SizeLimits;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -88,7 +90,8 @@ public final class Node implements AutoCloseable {
     /** Makes an empty folder a founding member's. */
     public static void format(Cluster cluster, int id, Disk disk, Memory memory) {
         requireEmpty(disk);
-        new Identity(cluster, id, disk, memory).save(HardState.blank(DiskState.FORMATTED));
+        new Identity(cluster, new SmallFiles(disk, memory, cluster.id(), id))
+                .save(HardState.blank(DiskState.FORMATTED));
     }
 
     /** As the other {@link #format}, and leaves a probe in the cold tier, unless that is null or has an identity. */
@@ -99,7 +102,7 @@ public final class Node implements AutoCloseable {
         }
         format(cluster, id, disk, host.memory());
         if (store != null) {
-            GuardedStore.expectProbe(disk, host.memory());
+            GuardedStore.expectProbe(new SmallFiles(disk, host.memory(), cluster.id(), id));
         }
     }
 
@@ -285,10 +288,9 @@ public final class Node implements AutoCloseable {
         StreamReader reader = storage.ownReader(ReadGate.OPEN);
         Retention retention = new Retention(
                 storage.segments, policy, keeping, reader, host.memory(), archives::majorityTimeNs, counters);
-        Bookmark sizeLimits =
-                storage.segments.bookmark("size-limits", node.cluster().size(), host.memory());
+        Bookmark<SizeLimits> sizeLimits = storage.segments.bookmark(SizeLimits.TYPE);
         // The builds that had no limit without a budget recorded none.
-        if (sizeLimits.get(node.id()) == 0 && retention.isOverImpliedLimit(writer.durable(), node.nowNs())) {
+        if (sizeLimits.get().of(node.id()) == 0 && retention.isOverImpliedLimit(writer.durable(), node.nowNs())) {
             throw new KestrelException("With expire_by_size and no disk_budget, this build would at once delete the"
                     + " oldest messages beyond two thirds of the disk, which earlier builds kept; set a disk_budget, or"
                     + " turn expire_by_size off.");

@@ -195,7 +195,7 @@ final class Replica {
 
     /** Before the state that enters that history is saved. */
     void saveFounding(History history, Announcement.Founding founding) {
-        writer.order(() -> storage.founders.writeIfRoom(founding.toWords(history)));
+        writer.order(() -> storage.founders.writeIfRoom(new Announcement.Founding.Saved(history.id(), founding)));
         unsettle();
     }
 

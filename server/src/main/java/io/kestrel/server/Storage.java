@@ -7,6 +7,7 @@ import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Recovery;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Slots;
+import io.kestrel.archive.SmallFiles;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdImport;
 import io.kestrel.archive.cold.ColdReader;
@@ -47,7 +48,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
 
     final Identity identity;
     /** Who was there when the history began, so that a founder that is restarted can still take the others in. */
-    final Slots founders;
+    final Slots<Announcement.Founding.Saved> founders;
 
     final Segments segments;
     final Witness witness;
@@ -86,9 +87,11 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         Memory memory = node.host().memory();
         this.node = node;
         this.mode = mode;
-        this.identity = new Identity(node.cluster(), node.id(), disk, memory);
-        this.segments = new Segments(disk, memory, node.geometry(), node.counters());
-        this.founders = new Slots(disk, memory, "founders", Announcement.Founding.WORDS);
+        SmallFiles files = new SmallFiles(disk, memory, node.cluster().id(), node.id());
+        Migration.run(node.cluster(), files);
+        this.identity = new Identity(node.cluster(), files);
+        this.segments = new Segments(files, node.geometry(), node.counters());
+        this.founders = files.open(Announcement.Founding.Saved.TYPE);
         this.witness = new Witness(memory, node.cluster().id(), node.id());
         this.chain = new Chain(node.geometry());
         this.ledger = new Ledger(node.cluster().id(), node.geometry());

@@ -6,6 +6,7 @@ import io.kestrel.archive.Hash;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Sealer;
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.SmallFiles;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
@@ -32,7 +33,8 @@ class AgreementTest {
     @BeforeEach
     void joinLate() {
         disk = new FolderDisk(folder);
-        segments = new Segments(disk, new HostMemory(folder), Geometry.of(SEGMENT), new Counters());
+        segments =
+                new Segments(new SmallFiles(disk, new HostMemory(folder), 1, 0), Geometry.of(SEGMENT), new Counters());
         segments.expireBefore(5L * SEGMENT, segments.resets());
         sealer = newSealer();
         sealer.advance(5L * SEGMENT);

@@ -5,17 +5,20 @@ import io.kestrel.archive.CommitRecord;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Expiry;
 import io.kestrel.archive.Imprint;
+import io.kestrel.archive.RecordType;
 import io.kestrel.archive.Segments;
-import io.kestrel.archive.Slots;
+import io.kestrel.archive.SmallFiles;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.server.Identity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -47,23 +50,19 @@ public final class FolderCopy implements Copy {
         if (!exists(disk, Identity.FILE)) {
             throw new KestrelException("That folder holds no node's data; pass the one that the node runs with.");
         }
-        Slots startFile = Segments.startFile(disk, memory);
-        long[] recorded = startFile.read();
-        long start = recorded == null ? 0 : recorded[0];
-        Identity.Layout layout = Identity.inspect(disk, memory)
-                .orElseThrow(() -> new Finding(start, "the file named ballot is damaged"));
-        if (exists(disk, "start") && !startFile.isUndamaged()) {
-            throw new Finding(start, "the file named start is damaged");
+        SmallFiles files = Identity.inspect(disk, memory);
+        long start = Objects.requireNonNullElse(files.open(Segments.START).read(), 0L);
+        for (RecordType<?> type : List.of(Identity.TYPE, Segments.START, Expiry.TYPE)) {
+            if (exists(disk, type.name()) && !files.open(type).isUndamaged()) {
+                throw new Finding(start, "the file named " + type.name() + " is damaged");
+            }
         }
-        if (exists(disk, Expiry.FILE) && !Expiry.slots(disk, memory).isUndamaged()) {
-            throw new Finding(start, "the file named expired is damaged");
-        }
-        Geometry geometry = Geometry.of(layout.segmentBytes());
-        long recordedCommit =
-                new CommitRecord(disk, memory).position(layout.history().id());
+        Identity.Contents ballot = files.open(Identity.TYPE).read();
+        History history = ballot.state().history();
+        Geometry geometry = Geometry.of(ballot.segmentBytes());
+        long recordedCommit = new CommitRecord(files).position(history.id());
         FolderCopy copy = new FolderCopy(disk, memory, geometry, start, recordedCommit);
-        Audit.Result result =
-                new Audit(geometry, memory, List.of(copy), kept).run(from, layout.history(), start, progress);
+        Audit.Result result = new Audit(geometry, memory, List.of(copy), kept).run(from, history, start, progress);
         copy.catalog.firstDamaged().ifPresent(segment -> {
             throw new Finding(segment, "the record of the segment's seal is damaged");
         });

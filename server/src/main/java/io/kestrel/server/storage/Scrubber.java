@@ -3,6 +3,7 @@ package io.kestrel.server.storage;
 import io.kestrel.archive.Bookmark;
 import io.kestrel.archive.Inspector;
 import io.kestrel.archive.ReadGate;
+import io.kestrel.archive.RecordType;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.StrideSet;
@@ -52,7 +53,7 @@ public final class Scrubber {
     private final UnsafeBuffer scrubbed;
     private final long scrubGapNs;
     private final long hurriedGapNs;
-    private final Bookmark bookmark;
+    private final Bookmark<Long> bookmark;
     private final RandomGenerator random;
 
     private int pieceBytes;
@@ -102,9 +103,9 @@ public final class Scrubber {
         this.scrubGapNs = bytesPerSecond == 0 ? 0 : (long) (1e9 * geometry.strideBytes() / bytesPerSecond);
         this.hurriedGapNs = Math.min(scrubGapNs, (long) (1e9 * geometry.strideBytes() / HURRIED_BYTES_PER_SECOND));
         this.hurriedBytes = geometry.strideStart(durable) - segments.oldest();
-        this.bookmark = segments.bookmark("scrubbed", 1, host.memory());
+        this.bookmark = segments.bookmark(RecordType.ofLong("scrubbed"));
         // Files that are missing from the log's start are known at once, and need not wait for their turn.
-        this.scrubAt = segments.firstFile() > segments.oldest() ? 0 : geometry.segmentStart(bookmark.get(0));
+        this.scrubAt = segments.firstFile() > segments.oldest() ? 0 : geometry.segmentStart(bookmark.get());
         this.roundStartedNs = host.clock().nanoTime();
         this.saveDueNs = roundStartedNs + SAVE_GAP_NS;
         this.scrubDueNs = bytesPerSecond == 0 ? Long.MAX_VALUE : roundStartedNs;

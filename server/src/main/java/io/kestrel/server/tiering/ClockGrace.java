@@ -2,10 +2,12 @@ package io.kestrel.server.tiering;
 
 import io.kestrel.archive.Bookmark;
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.RecordType;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Segments;
 import io.kestrel.server.Context;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -49,7 +51,7 @@ public final class ClockGrace {
     private final Context node;
     private final PeerArchives peers;
     private final Disk disk;
-    private final Bookmark record;
+    private final Bookmark<long[]> record;
     private final LongSupplier lastStampNs;
     private final long bootId;
     private final long recordIntervalNs;
@@ -102,17 +104,19 @@ public final class ClockGrace {
         this.isRestored = isRestored;
         this.recordIntervalNs = Retention.recordIntervalNs(node.settings().retentionNs());
         this.bootId = node.host().memory().bootId();
-        this.record = segments.bookmark("time", WORDS, node.host().memory());
+        this.record = segments.bookmark(new RecordType<long[]>(
+                "time", in -> Arrays.copyOf(in.nextLongs(), WORDS), (words, out) -> out.putLongs(words)));
         long nowNs = node.nowNs();
-        long believedNs = record.get(BELIEVED);
+        long believedNs = record.get()[BELIEVED];
         boolean hasRecord = believedNs != 0;
-        boolean wasBlank = record.get(WAITED) == BLANK;
+        boolean wasBlank = record.get()[WAITED] == BLANK;
         if (!hasRecord) {
             // An earlier release recorded only a step, and the time that it believed then.
-            Bookmark earlier = segments.bookmark("clock", 2, node.host().memory());
-            believedNs = earlier.get(0) > 0 ? earlier.get(1) : lastStampNs.getAsLong();
-        } else if (bootId != 0 && bootId == record.get(BOOT)) {
-            believedNs += Math.max(0, nowNs - record.get(MONOTONIC));
+            Bookmark<long[]> earlier = segments.bookmark(new RecordType<long[]>(
+                    "clock", in -> Arrays.copyOf(in.nextLongs(), 2), (words, out) -> out.putLongs(words)));
+            believedNs = earlier.get()[0] > 0 ? earlier.get()[1] : lastStampNs.getAsLong();
+        } else if (bootId != 0 && bootId == record.get()[BOOT]) {
+            believedNs += Math.max(0, nowNs - record.get()[MONOTONIC]);
         }
         if (wasBlank && lastStampNs.getAsLong() > 0) {
             // The node may have heard from no peer.
@@ -124,10 +128,10 @@ public final class ClockGrace {
             believedNs = NO_TIME_NS;
         }
         this.isBlank = (wasBlank || believedNs <= 0) && !isFounding;
-        this.doubtNs = record.get(DOUBT);
-        this.awaitedNs = record.get(AWAITED);
-        this.awaitedSinceNs = nowNs - record.get(WAITED);
-        this.slowNs = record.get(SLOW);
+        this.doubtNs = record.get()[DOUBT];
+        this.awaitedNs = record.get()[AWAITED];
+        this.awaitedSinceNs = nowNs - record.get()[WAITED];
+        this.slowNs = record.get()[SLOW];
         this.offsetNs = (believedNs <= 0 ? wallNs() : believedNs + doubtNs) - nowNs;
         this.inheritedNs = Long.MAX_VALUE;
         this.blankUntilNs = nowNs + recordIntervalNs;
@@ -258,7 +262,7 @@ public final class ClockGrace {
     private void save(long nowNs) {
         nextRecordNs = nowNs + recordIntervalNs;
         long waitedNs = isBlank ? BLANK : nowNs - awaitedSinceNs;
-        record.save(believedNs(nowNs), nowNs, bootId, doubtNs, awaitedNs, waitedNs, slowNs);
+        record.save(new long[] {believedNs(nowNs), nowNs, bootId, doubtNs, awaitedNs, waitedNs, slowNs});
     }
 
     private boolean takeConfirmation() {

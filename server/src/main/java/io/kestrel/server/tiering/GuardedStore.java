@@ -1,8 +1,10 @@
 package io.kestrel.server.tiering;
 
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.RecordType;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Slots;
+import io.kestrel.archive.SmallFiles;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Store;
@@ -44,6 +46,7 @@ import org.slf4j.LoggerFactory;
 public final class GuardedStore implements Store {
     private static final Logger LOG = LoggerFactory.getLogger(GuardedStore.class);
 
+    private static final RecordType<Long> RECORD = RecordType.ofLong("store");
     private static final int TIMEOUTS_FOR_PEERS = 20;
     private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
 
@@ -59,7 +62,7 @@ public final class GuardedStore implements Store {
     private final Store store;
     private final Segments segments;
     private final Supplier<History> history;
-    private final Slots file;
+    private final Slots<Long> file;
     private final RollCall rollCall;
     private final AtomicLong latestClaimNs = new AtomicLong();
     private final long startedNs;
@@ -95,10 +98,9 @@ public final class GuardedStore implements Store {
         this.history = history;
         this.startedNs = node.nowNs();
         this.rollCall = new RollCall(node, this);
-        this.file = file(disk, node.host().memory());
-        long[] slot = file.read();
-        long[] recorded = slot != null && slot[1] == ~slot[0] ? slot : null;
-        this.recordedClaimNs = recorded == null ? NO_RECORD : recorded[0];
+        this.file = segments.smallFiles().open(RECORD);
+        Long recorded = file.read();
+        this.recordedClaimNs = recorded == null ? NO_RECORD : recorded;
         this.expectsIdentity = recordedClaimNs >= 0;
         // Only this build records that nothing has expired, and it does so at its first start.
         boolean isOfThisBuild = segments.expiry().hasFile() && segments.expiry().end() == 0;
@@ -114,8 +116,8 @@ public final class GuardedStore implements Store {
     }
 
     /** Makes a new data folder remember that the cluster's store has a probe. */
-    public static void expectProbe(Disk disk, Memory memory) {
-        file(disk, memory).write(withComplement(FORMATTED));
+    public static void expectProbe(SmallFiles files) {
+        files.open(RECORD).write(FORMATTED);
     }
 
     /** Whether this node or a peer has ever seen the store with an identity. From then on, only an operator can give a store one. */
@@ -194,7 +196,7 @@ public final class GuardedStore implements Store {
     public void record() {
         long known = expectsIdentity ? latestClaimNs.get() : mayHaveUploaded ? MAY_HAVE_UPLOADED : NO_RECORD;
         try {
-            if (known > recordedClaimNs && file.writeIfRoom(withComplement(known))) {
+            if (known > recordedClaimNs && file.writeIfRoom(known)) {
                 recordedClaimNs = known;
             }
         } catch (UncheckedIOException e) {
@@ -464,14 +466,5 @@ public final class GuardedStore implements Store {
         passedLastCheck = false;
         String message = "the cold store " + node.settings().cold().store() + " " + why;
         return new UncheckedIOException(message, new IOException(message));
-    }
-
-    /** With its complement, so that another small file's slot, misdirected here, does not pass for a claim. */
-    private static long[] withComplement(long value) {
-        return new long[] {value, ~value};
-    }
-
-    private static Slots file(Disk disk, Memory memory) {
-        return new Slots(disk, memory, "store", 2);
     }
 }

@@ -59,19 +59,19 @@ public final class PeerArchives {
     }
 
     /** For a thread that may wait for the disk: takes this node's size limit, and makes the peers' outlast a restart. */
-    public void reviewSizeLimits(long ownBytes, Bookmark record) {
+    public void reviewSizeLimits(long ownBytes, Bookmark<SizeLimits> record) {
         long[] changed;
         synchronized (this) {
             sizeLimits[node.id()] = ownBytes;
             boolean isChanged = false;
             for (int id = 0; id < sizeLimits.length; id++) {
-                sizeLimits[id] = sizeLimits[id] == 0 ? record.get(id) : sizeLimits[id];
-                isChanged |= sizeLimits[id] != record.get(id);
+                sizeLimits[id] = sizeLimits[id] == 0 ? record.get().of(id) : sizeLimits[id];
+                isChanged |= sizeLimits[id] != record.get().of(id);
             }
             changed = isChanged ? sizeLimits.clone() : null;
         }
         if (changed != null) {
-            record.save(changed);
+            record.save(new SizeLimits(changed));
         }
     }
 

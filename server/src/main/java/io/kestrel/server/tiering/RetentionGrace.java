@@ -2,6 +2,7 @@ package io.kestrel.server.tiering;
 
 import io.kestrel.archive.Bookmark;
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.RecordType;
 import io.kestrel.archive.Segments;
 import io.kestrel.server.Context;
 import java.util.concurrent.TimeUnit;
@@ -20,12 +21,12 @@ public final class RetentionGrace {
     private static final Logger LOG = LoggerFactory.getLogger(RetentionGrace.class);
     private static final long GRACE_NS = TimeUnit.HOURS.toNanos(1);
 
-    /** Only the first is used. An earlier release had two more. */
-    private static final int RECORD_WORDS = 3;
+    /** The retention that is in force, in nanoseconds. */
+    private static final RecordType<Long> RETENTION = RecordType.ofLong("retention");
 
     private final Context node;
     private final PeerArchives peers;
-    private final Bookmark record;
+    private final Bookmark<Long> record;
     private final long wantedNs;
     private final long endNs;
 
@@ -35,14 +36,14 @@ public final class RetentionGrace {
     public RetentionGrace(Context node, PeerArchives peers, Segments segments, Disk disk, boolean isFounding) {
         this.node = node;
         this.peers = peers;
-        this.record = segments.bookmark("retention", RECORD_WORDS, node.host().memory());
+        this.record = segments.bookmark(RETENTION);
         this.wantedNs = node.settings().retentionNs();
         boolean isConfirmed = disk.list().contains(CONFIRMATION);
         if (isConfirmed) {
             disk.delete(CONFIRMATION);
             disk.syncFolder();
         }
-        long earlierNs = record.get(0) > 0 ? record.get(0) : Long.MAX_VALUE;
+        long earlierNs = record.get() > 0 ? record.get() : Long.MAX_VALUE;
         this.retentionNs = isFounding || isConfirmed ? wantedNs : Math.max(wantedNs, earlierNs);
         long graceNs = Math.min(GRACE_NS, retentionNs - wantedNs);
         this.endNs = node.nowNs() + graceNs;
@@ -51,7 +52,7 @@ public final class RetentionGrace {
                     "retention is {} s, and {}; in case that is a mistake, this node does not act on it for {} s,"
                             + " unless a majority does",
                     TimeUnit.NANOSECONDS.toSeconds(wantedNs),
-                    record.get(0) > 0
+                    record.get() > 0
                             ? "has been shortened from " + TimeUnit.NANOSECONDS.toSeconds(earlierNs) + " s"
                             : "this folder has no record of what it was",
                     TimeUnit.NANOSECONDS.toSeconds(graceNs));
@@ -64,8 +65,8 @@ public final class RetentionGrace {
             retentionNs = wantedNs;
         }
         peers.setRetentionInForce(retentionNs);
-        if (retentionNs == wantedNs && wantedNs != record.get(0)) {
-            record.save(wantedNs, 0, 0);
+        if (retentionNs == wantedNs && wantedNs != record.get()) {
+            record.save(wantedNs);
         }
     }
 }
