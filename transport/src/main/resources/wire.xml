@@ -1,16 +1,23 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Every datagram is the header, one of these blocks, any trailing bytes, and a 16-byte tag. See docs/wire.md. -->
+<!--
+  Every datagram is the header, one of these blocks, any trailing bytes, and a 16-byte tag.
+  Once a version is released its fields never move: a later field goes at the end of its block, with sinceVersion.
+  docs/wire.md has the rules for growth, and the numbers that are reserved.
+-->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.kestrel.transport.wire"
-                   id="19283" version="6" byteOrder="littleEndian">
+                   id="19283" version="7" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
       <type name="templateId" primitiveType="uint16"/>
       <type name="schemaId" primitiveType="uint16"/>
-      <type name="version" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16" description="The newest that the sender speaks, in which the block is laid out"/>
+      <type name="minVersion" primitiveType="uint16" description="The oldest that may read this datagram, skipping what it does not know"/>
+      <type name="keyId" primitiveType="uint16" description="Reserved for encryption: which of the link's keys protects this datagram. Always 0"/>
+      <type name="packetNumber" primitiveType="uint32" description="Reserved for encryption: the low bits of the nonce. Always 0"/>
     </composite>
-    <type name="perNode" primitiveType="int64" length="5"/>
-    <type name="bitsPerNode" primitiveType="int32" length="5"/>
+    <type name="imprint" primitiveType="uint8" length="128"/>
+    <type name="perNode" primitiveType="int64" length="8" description="A slot for each member, by its ID; 0 where there is none"/>
   </types>
 
   <!-- The handshake, with a lane or a feed. No answer is longer than the Hello that caused it. -->
@@ -34,13 +41,14 @@
     <field name="port" id="4" type="int32"/>
     <field name="windowBytes" id="5" type="int32" description="The size of a shared pipe's ring of requests; 0 from a feed"/>
   </sbe:message>
-  <sbe:message name="Welcome" id="3" description="From a feed, followed by its size of segment, as an int32">
+  <sbe:message name="Welcome" id="3">
     <field name="session" id="1" type="int64"/>
     <field name="nonce" id="2" type="int64"/>
     <field name="attempt" id="3" type="int32"/>
     <field name="shared" id="4" type="int8"/>
     <field name="datagramBytes" id="5" type="int32" description="The lesser of the two ends'"/>
     <field name="pass" id="6" type="int64" description="From a node's feed; otherwise 0"/>
+    <field name="segmentBytes" id="7" type="int32" description="From a feed; otherwise 0"/>
   </sbe:message>
   <sbe:message name="Reject" id="4" description="A hint for an error message; only a revocation is sealed and believed">
     <field name="session" id="1" type="int64"/>
@@ -58,7 +66,7 @@
     <field name="relayLastClient" id="4" type="int32"/>
     <field name="isRelay" id="5" type="int8"/>
   </sbe:message>
-  <sbe:message name="TicketRequest" id="7" blockLength="80" description="As long as its answer">
+  <sbe:message name="TicketRequest" id="7" blockLength="112" description="Padded, so that its answer can grow and still be no longer">
     <field name="session" id="1" type="int64"/>
     <field name="timeNs" id="2" type="int64"/>
     <field name="relayKeyId" id="3" type="int64"/>
@@ -78,7 +86,7 @@
     <field name="relayLastClient" id="5" type="int32"/>
     <field name="pass" id="6" type="int64"/>
   </sbe:message>
-  <sbe:message name="Receipt" id="9" blockLength="80" description="From a relay to a node, and back with the proof; as long as a TicketRequest">
+  <sbe:message name="Receipt" id="9" blockLength="112" description="From a relay to a node, and back with the proof; as long as a TicketRequest">
     <field name="session" id="1" type="int64"/>
     <field name="revokedKeyId" id="2" type="int64"/>
     <field name="proof" id="3" type="int64"/>
@@ -160,12 +168,16 @@
   </sbe:message>
 
   <!-- Between nodes. Each starts with the sender, most with its epoch next, and each has a trailer before its tag. -->
-  <sbe:message name="Greeting" id="29" description="Under a key that all nodes share, whatever their cluster files. Followed by a digest of each setting">
+  <sbe:message name="Greeting" id="29" description="Under a key that all nodes share, whatever their cluster files. Followed by a SettingDigest for each setting">
     <field name="sender" id="1" type="int32"/>
     <field name="segmentBytes" id="2" type="int32"/>
     <field name="members" id="3" type="int64"/>
     <field name="challenge" id="4" type="int64"/>
     <field name="step" id="5" type="int8"/>
+  </sbe:message>
+  <sbe:message name="SettingDigest" id="28" description="Never a datagram: an entry of the list that follows a Greeting, without a header">
+    <field name="tag" id="1" type="uint8"/>
+    <field name="digest" id="2" type="int32"/>
   </sbe:message>
   <sbe:message name="Replicate" id="30" description="Followed by bytes of the stream">
     <field name="sender" id="1" type="int32"/>
@@ -191,9 +203,9 @@
     <field name="confirmedNs" id="41" type="int64" description="The time in the latest heartbeat that a majority has answered"/>
     <field name="end" id="30" type="int64" description="Of the sender's log"/>
     <field name="keysInTouch" id="31" type="int16" description="About how many publishers' keys get through to the sender, and hear it"/>
-    <field name="isProvisional" id="32" type="int16" description="The admission leaves the receiver unconfirmed. Earlier builds send 0, as the upper half of keysInTouch"/>
+    <field name="isProvisional" id="32" type="int8" description="The admission leaves the receiver unconfirmed"/>
   </sbe:message>
-  <sbe:message name="Report" id="32" description="To the core: what is synced. It may be followed by a byte with a bit for each peer in good standing that the sender hears, and by a 1 if it knows of provisional admissions">
+  <sbe:message name="Report" id="32" description="To the core: what is synced">
     <field name="sender" id="1" type="int32"/>
     <field name="epoch" id="2" type="int32"/>
     <field name="incarnation" id="3" type="int64"/>
@@ -204,12 +216,13 @@
     <field name="admission" id="8" type="int64"/>
     <field name="admissionsSaved" id="9" type="int64"/>
     <field name="wallTimeNs" id="10" type="int64"/>
-        <field name="timeNs" id="11" type="int64"/>
-        <field name="heartbeatQueueNs" id="12" type="int64" description="The queueing delay of the last heartbeat; negative if it has been told"/>
+    <field name="timeNs" id="11" type="int64"/>
+    <field name="heartbeatQueueNs" id="12" type="int64" description="The queueing delay of the last heartbeat; negative if it has been told"/>
     <field name="vouching" id="13" type="int8" description="Of a node that was vouched for: 1 if it wants a new admission number, 2 until every other node has saved that, as also after a provisional admission"/>
     <field name="waivesComparison" id="14" type="int8" description="The sender has compared the log with the cold tier, or was started with --skip-cold-check"/>
-    </sbe:message>
-    <sbe:message name="Want" id="38" description="To a replicator: what has arrived. Followed by the gaps">
+    <field name="peersHeard" id="15" type="uint16" description="A bit for each peer in good standing that the sender hears"/>
+  </sbe:message>
+  <sbe:message name="Want" id="38" description="To a replicator: what has arrived. Followed by the gaps">
     <field name="sender" id="1" type="int32"/>
     <field name="epoch" id="2" type="int32"/>
     <field name="incarnation" id="3" type="int64"/>
@@ -275,7 +288,7 @@
     <field name="hasLeader" id="10" type="int8"/>
     <field name="acceptsLoss" id="11" type="int8"/>
     <field name="fromStore" id="12" type="int8"/>
-    <field name="heard" id="13" type="perNode"/>
+    <field name="heard" id="13" type="int64" description="The nonce in the receiver's last announcement, or 0"/>
     <field name="founders" id="14" type="perNode"/>
     <field name="wallTimeNs" id="15" type="int64"/>
     <field name="commit" id="16" type="int64"/>
@@ -292,7 +305,7 @@
   </sbe:message>
 
   <!-- With a node's first port, without a session. The Inquiry is padded to the size of its answer. -->
-  <sbe:message name="Inquiry" id="40" blockLength="524">
+  <sbe:message name="Inquiry" id="40" blockLength="516">
     <field name="clusterId" id="1" type="int64"/>
     <field name="nonce" id="2" type="int64"/>
     <field name="keyId" id="3" type="int64"/>
@@ -316,12 +329,12 @@
     <field name="disk" id="12" type="int8"/>
     <field name="members" id="13" type="int64"/>
     <field name="history" id="14" type="int64"/>
-    <field name="differences" id="15" type="bitsPerNode" description="By peer, the settings in which it differs from this node"/>
+    <field name="differences" id="15" type="perNode" description="By peer, a bit for the tag of each setting in which it differs from this node"/>
     <field name="stampedEnd" id="30" type="int64"/>
   </sbe:message>
 
   <!-- With a node's notary, without a session. The Query is padded to the size of its answer. -->
-  <sbe:message name="Query" id="50" blockLength="232">
+  <sbe:message name="Query" id="50" blockLength="400">
     <field name="clusterId" id="1" type="int64"/>
     <field name="nonce" id="2" type="int64"/>
     <field name="keyId" id="3" type="int64"/>
@@ -330,7 +343,7 @@
     <field name="firstClient" id="6" type="int32"/>
     <field name="lastClient" id="7" type="int32"/>
   </sbe:message>
-  <sbe:message name="Account" id="51" description="Followed by an imprint, if the node has any, and then by the words that wire.md lists">
+  <sbe:message name="Account" id="51">
     <field name="nonce" id="1" type="int64"/>
     <field name="asked" id="2" type="int64"/>
     <field name="oldest" id="3" type="int64"/>
@@ -350,5 +363,10 @@
     <field name="graceNs" id="21" type="int64"/>
     <field name="storeProbe" id="22" type="int64"/>
     <field name="sizeLimits" id="23" type="perNode"/>
+    <field name="imprint" id="24" type="imprint" description="Zeros if the node has none"/>
+    <field name="storeClaimNs" id="25" type="int64"/>
+    <field name="latelyReadFrom" id="26" type="int64"/>
+    <field name="latelyReadEnd" id="27" type="int64"/>
+    <field name="retentionNs" id="28" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -139,7 +139,7 @@ class RelayKeyTest {
             if (datagram.to() == relay) {
                 lastDemandNs[0] = rig.world.nowNs();
                 forger.wire
-                        .beginPadded(new OfferEncoder())
+                        .begin(new OfferEncoder())
                         .session(session.id())
                         .serial(rig.world.nowNs())
                         .echoNs(demand.timeNs());
@@ -201,7 +201,7 @@ class RelayKeyTest {
         for (int ms = 0; ms < 20_000; ms++) {
             for (int i = 0; i < 8; i++) {
                 forger.wire
-                        .beginPadded(new TicketRequestEncoder())
+                        .begin(new TicketRequestEncoder())
                         .session(rig.world.random().nextLong())
                         .role(-1);
                 forger.send(rig.outside.address(9), relay, rubbish);
@@ -220,7 +220,7 @@ class RelayKeyTest {
         Seal greedy = new Seal(readerKey.read());
         for (int i = 0; oneKeyNamesManyRelays && i < 17_000; i++) {
             forger.wire
-                    .beginPadded(new TicketRequestEncoder())
+                    .begin(new TicketRequestEncoder())
                     .relayKeyId(i)
                     .clusterId(rig.cluster.id())
                     .keyId(readerKey.grant().keyId())
@@ -233,7 +233,7 @@ class RelayKeyTest {
         for (int i = 0; i < 5000; i++) {
             Key key = rig.key(Grant.Role.SUBSCRIBE, 0);
             forger.wire
-                    .beginPadded(new TicketRequestEncoder())
+                    .begin(new TicketRequestEncoder())
                     .relayKeyId(relayKey.grant().keyId())
                     .clusterId(rig.cluster.id())
                     .keyId(key.grant().keyId())
@@ -264,7 +264,7 @@ class RelayKeyTest {
     private void askEveryNode() {
         for (int node = 0; node < Rig.NODES; node++) {
             forger.wire
-                    .beginPadded(new TicketRequestEncoder())
+                    .begin(new TicketRequestEncoder())
                     .relayKeyId(relayKey.grant().keyId())
                     .clusterId(rig.cluster.id())
                     .keyId(readerKey.grant().keyId())

@@ -82,7 +82,7 @@ class RevocationAfterLossTest {
         Key honest = cluster.key(Grant.Role.SUBSCRIBE, 0);
         Wire wire = new Wire(1472);
         for (long proof : new long[] {0, 1, -1}) {
-            wire.beginPadded(new ReceiptEncoder())
+            wire.begin(new ReceiptEncoder())
                     .revokedKeyId(honest.grant().keyId())
                     .proof(proof)
                     .relayKeyId(relay.grant().keyId());
@@ -112,7 +112,7 @@ class RevocationAfterLossTest {
                 answers.add(datagram);
             }
         });
-        wire.beginPadded(new ReceiptEncoder()).revokedKeyId(leaked.grant().keyId());
+        wire.begin(new ReceiptEncoder()).revokedKeyId(leaked.grant().keyId());
         byte[] request = new byte[wire.finish(new Seal(ofNodes.read()))];
         wire.out().getBytes(0, request);
 

@@ -9,6 +9,7 @@ import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Socket;
+import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -216,8 +217,13 @@ public final class Connection implements AutoCloseable {
         return history;
     }
 
-    /** Null unless this client insists on shared memory, and has none with the last node that said it leads. */
+    /** Null unless this client cannot understand a node, or insists on shared memory and has none with the last node that said it leads. */
     String whyLeaderIsOutOfReach() {
+        for (Line line : lines) {
+            if (line.refusedAnswer != null && (leader == null || line == leader)) {
+                return line.refusedAnswer;
+            }
+        }
         String why = leaderWithoutPipe == null ? null : leaderWithoutPipe.whyNoPipe(nowNs);
         return why == null
                 ? null
@@ -286,9 +292,15 @@ public final class Connection implements AutoCloseable {
         int count = pipe == null ? 0 : pipe.readable() / Answer.BYTES;
         for (int i = 0; i < count && !closed; i++) {
             Answer kind = Answer.kind(pipe.in(), pipe.consumed());
+            if (kind == Answer.UNKNOWN_MANDATORY) {
+                refuseAnswer(line, Answer.code(pipe.in(), pipe.consumed()));
+            }
             int answered = Answer.count(pipe.in(), pipe.consumed());
             long value = Answer.value(pipe.in(), pipe.consumed());
             pipe.consume(Answer.BYTES);
+            if (kind == Answer.UNKNOWN_OPTIONAL || line.refusedAnswer != null) {
+                continue;
+            }
             if (kind == Answer.HISTORY) {
                 line.history = value;
             } else if (kind == Answer.LEADING) {
@@ -298,6 +310,15 @@ public final class Connection implements AutoCloseable {
             }
         }
         return count;
+    }
+
+    /** An unknown answer may have settled any number of requests, so nothing more of its session is believed. */
+    private void refuseAnswer(Line line, int code) {
+        line.refusedAnswer = "node " + Arrays.asList(lines).indexOf(line) + " sent an answer of kind " + code
+                + ", which this client (" + VersionRange.CURRENT + ") does not know; upgrade the client, then retry";
+        if (line == leader) {
+            leaderPipe = null;
+        }
     }
 
     /** Never back to an earlier history or epoch: that leader may not know of this connection's fences. */

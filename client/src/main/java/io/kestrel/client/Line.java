@@ -38,6 +38,8 @@ final class Line {
 
     /** The ID of the history in which the node leads, if it has said so in this session. */
     long history;
+    /** Null unless the node has sent, in this session, a mandatory answer that this client does not know. Then it says which. */
+    String refusedAnswer;
 
     private final Host host;
     private final Memory memory;
@@ -187,6 +189,7 @@ final class Line {
         dropRegion();
         session = opened;
         history = 0;
+        refusedAnswer = null;
         udp = new UdpPipe(opened, wire, socket, out, in, true);
         pipe = via == Via.SHM ? null : udp;
         if (handshake.sharesMemory() && offered != null && offeredAttempt == opened.attempt()) {

@@ -4,7 +4,7 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -37,8 +37,11 @@ public record NodeState(
         List<List<Setting>> differences,
         Map<Counter, Long> counters) {
     /** From a bit for each setting, by node. */
-    public static List<List<Setting>> differences(int nodes, IntUnaryOperator bits) {
-        return IntStream.range(0, nodes).map(bits).mapToObj(Setting::fromBits).toList();
+    public static List<List<Setting>> differences(int nodes, IntToLongFunction bits) {
+        return IntStream.range(0, nodes)
+                .mapToLong(bits)
+                .mapToObj(Setting::fromBits)
+                .toList();
     }
 
     /** The order is part of the wire format. */

@@ -113,7 +113,7 @@ final class RelayTicket {
 
     private void ask(long relayKeyId, int relayFirstClient, int relayLastClient, long nowNs) {
         Grant grant = key.grant();
-        wire.beginPadded(request)
+        wire.begin(request)
                 .session(handshake.id())
                 .timeNs(nowNs)
                 .relayKeyId(relayKeyId)

@@ -7,35 +7,45 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** The {@link Settings} that nodes compare with each other. The order is part of the wire format, and there are at most 32. */
+/**
+ * The {@link Settings} that nodes compare with each other. Each has a tag below 64 that names it on the wire and is never
+ * used again. Two nodes compare only the settings that both know, so a release may add or drop one.
+ */
 public enum Setting {
-    SEGMENT(Settings::segmentBytes),
-    TERMS(Settings::terms),
-    MTU(Settings::mtu),
-    ELECTION_TIMEOUT(Settings::electionTimeoutNs),
-    LANES(Settings::lanes),
-    SPIN(Settings::spinNs),
-    SESSION_WINDOW(Settings::sessionWindowBytes),
-    MAX_SESSIONS(Settings::maxSessions),
-    KEY_RATES(settings -> new TreeMap<>(settings.keyBytesPerSecond())),
-    BEHIND_AFTER(Settings::behindAfterNs),
-    RETENTION(Settings::retentionNs),
-    DISK_BUDGET(Settings::diskBudgetBytes),
-    EXPIRE_BY_SIZE(Settings::expireBySize),
-    SPARE_SEGMENTS(Settings::spareSegments),
-    REPLAY_PER_SECOND(Settings::replayBytesPerSecond),
-    CATCH_UP_PRIORITY(Settings::catchUpPriority),
-    SCRUB_PER_SECOND(Settings::scrubBytesPerSecond),
-    COLD_STORE(settings -> settings.cold().store()),
-    COLD_ENDPOINT(settings -> settings.cold().endpoint()),
-    COLD_STREAMS(settings -> settings.cold().streams()),
-    SHARED_MEMORY(Settings::sharedMemory);
+    SEGMENT(0, Settings::segmentBytes),
+    TERMS(1, Settings::terms),
+    MTU(2, Settings::mtu),
+    ELECTION_TIMEOUT(3, Settings::electionTimeoutNs),
+    LANES(4, Settings::lanes),
+    SPIN(5, Settings::spinNs),
+    SESSION_WINDOW(6, Settings::sessionWindowBytes),
+    MAX_SESSIONS(7, Settings::maxSessions),
+    KEY_RATES(8, settings -> new TreeMap<>(settings.keyBytesPerSecond())),
+    BEHIND_AFTER(9, Settings::behindAfterNs),
+    RETENTION(10, Settings::retentionNs),
+    DISK_BUDGET(11, Settings::diskBudgetBytes),
+    EXPIRE_BY_SIZE(12, Settings::expireBySize),
+    SPARE_SEGMENTS(13, Settings::spareSegments),
+    REPLAY_PER_SECOND(14, Settings::replayBytesPerSecond),
+    CATCH_UP_PRIORITY(15, Settings::catchUpPriority),
+    SCRUB_PER_SECOND(16, Settings::scrubBytesPerSecond),
+    COLD_STORE(17, settings -> settings.cold().store()),
+    COLD_ENDPOINT(18, settings -> settings.cold().endpoint()),
+    COLD_STREAMS(19, settings -> settings.cold().streams()),
+    SHARED_MEMORY(20, Settings::sharedMemory);
+
+    private final int tag;
 
     @SuppressWarnings("ImmutableEnumChecker")
     private final Function<Settings, Object> value;
 
-    Setting(Function<Settings, Object> value) {
+    Setting(int tag, Function<Settings, Object> value) {
+        this.tag = tag;
         this.value = value;
+    }
+
+    public int tag() {
+        return tag;
     }
 
     /** Equal for equal values, on any host. */
@@ -52,10 +62,10 @@ public enum Setting {
         return settings.stream().map(Setting::key).collect(Collectors.joining(", "));
     }
 
-    /** From one bit for each, the lowest for the first. */
-    public static List<Setting> fromBits(int bits) {
+    /** From one bit for each tag. Unknown tags are skipped. */
+    public static List<Setting> fromBits(long bits) {
         return Arrays.stream(values())
-                .filter(setting -> (bits & 1 << setting.ordinal()) != 0)
+                .filter(setting -> (bits & 1L << setting.tag) != 0)
                 .toList();
     }
 }

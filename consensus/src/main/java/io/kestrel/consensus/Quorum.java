@@ -52,8 +52,6 @@ public final class Quorum {
         boolean isVouchedFor;
         /** It has not yet heard that its number is saved. */
         boolean isUnconfirmed;
-        /** The life that has said that it knows what a provisional admission is. An earlier build would take one for final. */
-        long knowingIncarnation;
         /** It has saved this leader's admission numbers up to this one. */
         long saved;
         /** The same, as reported by the life that voted in a unanimous election. */
@@ -116,10 +114,6 @@ public final class Quorum {
             peer.saved = Math.max(peer.saved, number);
             peer.savedAsVoter = votedUnanimously(node) ? peer.saved : peer.savedAsVoter;
         }
-    }
-
-    public void onKnowsProvisional(int node, long incarnation) {
-        peers[node].knowingIncarnation = incarnation;
     }
 
     /** Whether the node is recovering, and its admission has yet to be numbered. */
@@ -208,7 +202,6 @@ public final class Quorum {
     /** Whether {@link #admitAt} leaves that follower unconfirmed. With three nodes it never does. */
     public boolean isProvisional(int node) {
         return node != id
-                && peers[node].knowingIncarnation == peers[node].incarnation
                 && !peers[node].isVouchedFor
                 && savers(node, true) > peers.length / 2
                 && !isSavedForGood(node)

@@ -108,20 +108,16 @@ class QuorumTest {
     }
 
     @Test
-    void onlyALifeThatKnowsOfProvisionalAdmissionsIsGivenOne() {
+    void admissionThatNeedsAnUnconfirmedSaverIsProvisional() {
         quorum = new Quorum(0, 5, null, 0);
         quorum.onMarker(100);
         quorum.onOwnProgress(true, 500);
-        quorum.onKnowsProvisional(3, 3);
         report(3, 33, false, 100);
         quorum.onMarker(500);
         report(1, 1, true, 500);
         report(2, 2, true, 500);
         quorum.onVouching(2, 2, Vouching.UNCONFIRMED);
         assertThat(quorum.commit()).isEqualTo(500);
-        assertThat(quorum.admitAt(3)).isEqualTo(Quorum.UNSET);
-
-        quorum.onKnowsProvisional(3, 33);
 
         assertThat(quorum.admitAt(3)).isEqualTo(500);
         assertThat(quorum.isProvisional(3)).isTrue();

@@ -22,7 +22,7 @@ import java.util.List;
  * @param imprint that of the segment asked about, or else its newest; null if it has none
  * @param storeClaimNs the time of the latest claim that it has seen in the store, or 0
  * @param latelyRead segments whose objects it has just read in full, or known to have just been read
- * @param retentionNs its setting; 0 if it has no imprint, or is of an earlier build
+ * @param retentionNs its setting; 0 if it has no imprint
  */
 public record Account(
         int node,

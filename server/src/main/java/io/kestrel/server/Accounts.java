@@ -122,15 +122,9 @@ public final class Accounts {
                 account.damageCount(),
                 account.lastDamaged(),
                 account.asked(),
-                wire.restBytes() >= Imprint.BYTES ? Imprint.read(wire.in(), wire.restOffset()) : null,
-                wordAfterImprint(0),
-                new Account.Span(wordAfterImprint(1), wordAfterImprint(2)),
-                wordAfterImprint(3)));
-    }
-
-    /** Earlier builds neither write these nor look for them, and one that is absent is 0. */
-    private long wordAfterImprint(int index) {
-        int at = Imprint.BYTES + index * Long.BYTES;
-        return wire.restBytes() >= at + Long.BYTES ? wire.in().getLong(wire.restOffset() + at) : 0;
+                Imprint.read(account.buffer(), account.offset() + AccountDecoder.imprintEncodingOffset()),
+                account.storeClaimNs(),
+                new Account.Span(account.latelyReadFrom(), account.latelyReadEnd()),
+                account.retentionNs()));
     }
 }

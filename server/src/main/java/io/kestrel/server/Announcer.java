@@ -79,18 +79,18 @@ final class Announcer {
                 .acceptsLoss(Wire.flag(own.acceptsLoss()))
                 .fromStore(Wire.flag(own.founding().fromStore()));
         for (int peer = 0; peer < Admissions.MAX_NODES; peer++) {
-            out.heard(peer, peer < heard.length && heard[peer] != null ? heard[peer].announcement.nonce() : 0);
             out.founders(peer, own.founding().founder(peer));
         }
         own.history().write(wire.out(), wire.extend(own.history().bytes()));
-        sendToPeers();
+        for (int peer = 0; peer < heard.length; peer++) {
+            out.heard(heard[peer] == null ? 0 : heard[peer].announcement.nonce());
+            sendTo(peer);
+        }
     }
 
-    private void sendToPeers() {
-        for (int peer = 0; peer < heard.length; peer++) {
-            if (peer != node.id()) {
-                peers.send(node.cluster().peerAddress(peer), peers.announcementSeal, peers.challenges.of(peer));
-            }
+    private void sendTo(int peer) {
+        if (peer != node.id()) {
+            peers.send(node.cluster().peerAddress(peer), peers.announcementSeal, peers.challenges.of(peer));
         }
     }
 
@@ -107,7 +107,9 @@ final class Announcer {
             for (; next < end; next++) {
                 wire.out().putLong(wire.extend(Long.BYTES), keyIds[next]);
             }
-            sendToPeers();
+            for (int peer = 0; peer < heard.length; peer++) {
+                sendTo(peer);
+            }
         }
     }
 
@@ -129,7 +131,7 @@ final class Announcer {
         int sender = in.sender();
         Heard last = heard[sender];
         if (last == null || last.announcement.nonce() != in.nonce() || in.timeNs() > last.sentNs) {
-            heard[sender] = new Heard(decode(history), in.timeNs(), in.heard(node.id()), nowNs);
+            heard[sender] = new Heard(decode(history), in.timeNs(), in.heard(), nowNs);
         }
         return true;
     }

@@ -392,8 +392,11 @@ final class Core implements Worker, Election.Member {
         if (type == HeartbeatDecoder.TEMPLATE_ID) {
             throw new IllegalStateException("epoch " + election.epoch() + " has two leaders");
         }
+        if (type != ProbeDecoder.TEMPLATE_ID) {
+            return wire.isFromLaterVersion();
+        }
         ProbeDecoder probe = new ProbeDecoder();
-        boolean understood = type == ProbeDecoder.TEMPLATE_ID && wire.read(probe);
+        boolean understood = wire.read(probe);
         if (understood) {
             leader.onProbe(probe);
         }

@@ -260,7 +260,7 @@ final class Feed implements Worker {
             outlets.close(outlet);
             return true;
         }
-        return type == SeekDecoder.TEMPLATE_ID && searches.onSeek(outlet, clock.nanoTime());
+        return type == SeekDecoder.TEMPLATE_ID ? searches.onSeek(outlet, clock.nanoTime()) : wire.isFromLaterVersion();
     }
 
     /** Whether what is sent to that reader is scheduled on the node's link. */

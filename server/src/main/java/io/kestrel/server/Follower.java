@@ -452,10 +452,8 @@ final class Follower {
                 .timeNs(node.nowNs())
                 .heartbeatQueueNs(heartbeatQueueNs)
                 .vouching((byte) replica.vouching().ordinal())
-                .waivesComparison(Wire.flag(coldTierCheck.clearsForLeader(replica.end())));
-        peers.wire.out().putByte(peers.wire.extend(Byte.BYTES), (byte) peersHeard.getAsInt());
-        // This build knows what a provisional admission is.
-        peers.wire.out().putByte(peers.wire.extend(Byte.BYTES), Wire.flag(true));
+                .waivesComparison(Wire.flag(coldTierCheck.clearsForLeader(replica.end())))
+                .peersHeard(peersHeard.getAsInt());
         heartbeatQueueNs = -1;
         peers.send(leader);
     }

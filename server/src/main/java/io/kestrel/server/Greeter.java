@@ -35,7 +35,7 @@ final class Greeter {
     private final Vitals vitals;
     private final Seal seal;
     private final long members;
-    private final int[] digests;
+    private final SettingDigests digests;
     private final long retryNs;
     private final long renewalNs;
     private final long lifeNs;
@@ -58,9 +58,7 @@ final class Greeter {
         this.seal =
                 new Seal(node.key().root().derive("greetings", node.cluster().id()));
         this.members = node.cluster().membersChecksum();
-        this.digests = Arrays.stream(Setting.values())
-                .mapToInt(setting -> setting.digest(node.settings()))
-                .toArray();
+        this.digests = new SettingDigests(node.settings());
         this.retryNs = timeoutNs / TRIES_PER_TIMEOUT;
         this.renewalNs = Math.max(MIN_RENEWAL_NS, timeoutNs);
         this.lifeNs = Challenges.lifeNs(timeoutNs);
@@ -92,7 +90,7 @@ final class Greeter {
         }
         int sender = in.sender();
         boolean isMember = in.members() == members;
-        if (isMember && (!peers.isPeer(sender) || wire.restBytes() < digests.length * Integer.BYTES)) {
+        if (isMember && !peers.isPeer(sender)) {
             return false;
         }
         boolean isCurrent = challenges.isCurrent(wire.echo(), nowNs);
@@ -125,12 +123,9 @@ final class Greeter {
         heardNs[sender] = nowNs;
         askDueNs[sender] = nowNs + renewalNs;
         challenges.hold(sender, in.challenge());
+        peers.agreeOnVersion(sender);
 
-        int differences = 0;
-        for (int i = 0; i < digests.length; i++) {
-            int theirs = peers.wire.in().getInt(peers.wire.restOffset() + i * Integer.BYTES);
-            differences |= theirs == digests[i] ? 0 : 1 << i;
-        }
+        long differences = digests.readDifferences(peers.wire);
         boolean isNews = vitals.setDifferences(sender, differences);
         int segmentBytes = node.settings().segmentBytes();
         if (in.segmentBytes() != segmentBytes) {
@@ -176,9 +171,7 @@ final class Greeter {
                 .members(members)
                 .challenge(challenges.issue(nowNs))
                 .step(step);
-        for (int digest : digests) {
-            wire.out().putInt(wire.extend(Integer.BYTES), digest);
-        }
+        digests.appendTo(wire);
         peers.send(address, seal, echo);
     }
 }

@@ -63,13 +63,7 @@ final class Inquiries {
             return false;
         }
         if (waiting.size() < MAX_WAITING) {
-            waiting.add(new Waiting(
-                    from,
-                    inquiry.nonce(),
-                    seal,
-                    nowNs,
-                    InquiryDecoder.BLOCK_LENGTH + peers.wire.restBytes(),
-                    inquiry.stampNs()));
+            waiting.add(new Waiting(from, inquiry.nonce(), seal, nowNs, peers.wire.bodyBytes(), inquiry.stampNs()));
         }
         return true;
     }

@@ -168,7 +168,10 @@ final class Lane implements Worker, AutoCloseable {
             intakes.close(intake);
             return true;
         }
-        if (type != PieceDecoder.TEMPLATE_ID || !intake.udp.onPiece(nowNs)) {
+        if (type != PieceDecoder.TEMPLATE_ID) {
+            return wire.isFromLaterVersion();
+        }
+        if (!intake.udp.onPiece(nowNs)) {
             return false;
         }
         intake.heardNs = nowNs;

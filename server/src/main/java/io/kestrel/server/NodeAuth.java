@@ -112,7 +112,7 @@ final class NodeAuth implements ReaderAuth {
             revoked.remember(keyId);
         }
         if (revoked.containsForGood(keyId)) {
-            wire.beginPadded(new ReceiptEncoder())
+            wire.begin(new ReceiptEncoder())
                     .session(in.session())
                     .revokedKeyId(keyId)
                     .proof(proof)

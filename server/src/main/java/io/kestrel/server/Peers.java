@@ -38,6 +38,7 @@ final class Peers {
     private final ReplayWindow[] fromCores;
 
     private final ReplayWindow[] fromReplicators;
+    private final int[] versions;
     private long number;
 
     Peers(Context node, Network network) {
@@ -53,6 +54,7 @@ final class Peers {
         this.fromReplicators = new ReplayWindow[addresses.length];
         Arrays.setAll(fromCores, _ -> new ReplayWindow());
         Arrays.setAll(fromReplicators, _ -> new ReplayWindow());
+        this.versions = new int[addresses.length];
         this.number = node.host().random().nextLong();
     }
 
@@ -79,6 +81,16 @@ final class Peers {
 
     void send(long address, Seal under, long echo) {
         wire.send(socket, address, under, number++, echo);
+    }
+
+    /** For the open datagram, which is a fresh greeting from that peer. */
+    void agreeOnVersion(int peer) {
+        versions[peer] = wire.commonVersion();
+    }
+
+    /** The newest wire version that this node and that peer both speak; 0 until they have greeted each other. */
+    int versionWith(int peer) {
+        return versions[peer];
     }
 
     boolean isPeer(int sender) {

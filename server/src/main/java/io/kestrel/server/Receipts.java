@@ -80,7 +80,7 @@ final class Receipts {
     }
 
     private void send(long keyId, long to) {
-        wire.beginPadded(out)
+        wire.begin(out)
                 .session(nonce ^ keyId)
                 .revokedKeyId(keyId)
                 .proof(proofs.get(keyId))

@@ -172,10 +172,11 @@ final class Replicator implements Worker, Outflow.Source {
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
-        if (wire.open(buffer, offset, length) != WantDecoder.TEMPLATE_ID
-                || !wire.bears(seal)
-                || !wire.readTrailer()
-                || !wire.read(want)) {
+        int type = wire.open(buffer, offset, length);
+        if (type != Wire.MALFORMED && type != WantDecoder.TEMPLATE_ID && wire.isFromLaterVersion()) {
+            return;
+        }
+        if (type != WantDecoder.TEMPLATE_ID || !wire.bears(seal) || !wire.readTrailer() || !wire.read(want)) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
         } else if (want.sender() == follower
                 && challenges.isFresh(wire, fromFollower, nowNs)

@@ -11,7 +11,7 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /** What the core tells the other threads, and the operator, of the node's state. */
 final class Vitals {
@@ -19,7 +19,7 @@ final class Vitals {
     private final Shelf shelf;
     private final long members;
     /** By peer, a bit for each {@link Setting} in which it differs from this node. */
-    private final AtomicIntegerArray differences;
+    private final AtomicLongArray differences;
 
     private volatile NodeState.Role role = NodeState.Role.RECOVERING;
     private volatile DiskState disk;
@@ -37,7 +37,7 @@ final class Vitals {
         this.node = node;
         this.shelf = shelf;
         this.members = node.cluster().membersChecksum();
-        this.differences = new AtomicIntegerArray(node.cluster().size());
+        this.differences = new AtomicLongArray(node.cluster().size());
     }
 
     void update(Election election, Replica replica, long newBehindBytes, long newCatchUpNs) {
@@ -61,11 +61,11 @@ final class Vitals {
     }
 
     /** Returns whether that is a change. */
-    boolean setDifferences(int peer, int bits) {
+    boolean setDifferences(int peer, long bits) {
         return differences.getAndSet(peer, bits) != bits;
     }
 
-    int differences(int peer) {
+    long differences(int peer) {
         return peer < differences.length() ? differences.get(peer) : 0;
     }
 

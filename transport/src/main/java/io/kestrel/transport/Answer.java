@@ -1,53 +1,73 @@
 package io.kestrel.transport;
 
 import io.kestrel.log.Ring;
+import java.util.Arrays;
 
 /**
  * What a lane writes into a pipe: a kind, how many consecutive requests it answers, and a value. All but the first two
- * kinds are sent only once everything that they rest on is committed. The order is part of the wire format.
+ * kinds are sent only once everything that they rest on is committed.
+ * Each kind has its code on the wire; docs/wire.md lists those that are reserved.
  */
 public enum Answer {
     /** Unasked: this node leads the epoch in the value. */
-    LEADING,
+    LEADING(0),
     /** Answers from here on belong to the attempt in the value. */
-    BEGUN,
+    BEGUN(1),
     /** The messages are adjacent frames from the position in the value. */
-    SEQUENCED,
+    SEQUENCED(2),
     /** The same, but they were in the stream already. */
-    DUPLICATE,
+    DUPLICATE(3),
     /** The number is in the stream, but its message is no longer kept. */
-    EXPIRED,
+    EXPIRED(4),
     /** The number is in the stream with other bytes. */
-    CONFLICT,
+    CONFLICT(5),
     /** The number before it is not in the stream. The value is the client's last number. */
-    GAP,
+    GAP(6),
     /** The archive, or the table of revoked keys, has no room. */
-    FULL,
+    FULL(7),
     /** Another publisher has the client ID. The value is the client's last number, or {@link Open#NOT_RESUMED}. */
-    FENCED,
+    FENCED(8),
     /** The leader must look at its archive first: begin again soon. For a message, the value is its client's last number. */
-    AGAIN,
+    AGAIN(9),
     /** The client ID is this token's, and its last number is in the value. */
-    OPENED,
+    OPENED(10),
     /** The ticket is missing or out of date: open again, with the one in the value. */
-    RACED,
-    DONE,
+    RACED(11),
+    DONE(12),
     /** Unasked, and at once: the ID of the history in which the next {@link #LEADING} is, unless that is the original. */
-    HISTORY,
+    HISTORY(13),
     /** Unasked, and at once: how much the connection should have unanswered, as {@link Request#costBytes} counts. */
-    CREDIT,
+    CREDIT(14),
     /** The number is in the stream, and its message is not known to have expired, but this node does not have it. */
-    MISSING,
+    MISSING(15),
     /** The client table has no room for that ID, or for another fence of it. */
-    TABLE_FULL,
+    TABLE_FULL(16),
     /** As {@link #DUPLICATE}, to the twin whose copies they are. */
-    OWN_COPY,
+    OWN_COPY(17),
     /** Unasked, and not always sent: a fence of the generation in the value has taken over the client ID in the count. */
-    TAKEN_OVER;
+    TAKEN_OVER(18),
+    /** Never sent: stands for a later version's kind that answers no request, and is skipped. */
+    UNKNOWN_OPTIONAL(-1),
+    /** Never sent: stands for a later version's kind without which no further answer can be matched with its request. */
+    UNKNOWN_MANDATORY(-1);
 
     public static final int BYTES = 16;
 
-    private static final Answer[] ALL = values();
+    /** Codes from this one to 255 are for optional kinds. */
+    public static final int FIRST_OPTIONAL_CODE = 128;
+
+    private static final Answer[] BY_CODE = new Answer[2 * FIRST_OPTIONAL_CODE];
+
+    static {
+        Arrays.setAll(BY_CODE, code -> code < FIRST_OPTIONAL_CODE ? UNKNOWN_MANDATORY : UNKNOWN_OPTIONAL);
+        Arrays.stream(values()).filter(kind -> kind.code >= 0).forEach(kind -> BY_CODE[kind.code] = kind);
+    }
+
+    private final int code;
+
+    Answer(int code) {
+        this.code = code;
+    }
 
     /** The size of the ring for answers that goes with a ring for requests. */
     public static int ringBytes(int requestRingBytes) {
@@ -55,7 +75,12 @@ public enum Answer {
     }
 
     public static Answer kind(Ring ring, long at) {
-        return ALL[Math.floorMod(ring.getInt(at), ALL.length)];
+        int code = code(ring, at);
+        return code >= 0 && code < BY_CODE.length ? BY_CODE[code] : UNKNOWN_MANDATORY;
+    }
+
+    public static int code(Ring ring, long at) {
+        return ring.getInt(at);
     }
 
     public static int count(Ring ring, long at) {
@@ -77,7 +102,7 @@ public enum Answer {
     }
 
     public void put(Ring ring, long at, int count, long value) {
-        ring.putInt(at, ordinal());
+        ring.putInt(at, code);
         ring.putInt(at + 4, count);
         ring.putLong(at + 8, value);
     }

@@ -134,6 +134,7 @@ public final class Gate {
                     grant,
                     from,
                     wire.agreeOn(hello.datagramBytes()),
+                    wire.commonVersion(),
                     proof);
             if (!sessions.admit(session, hello.shared() != 0, nowNs)) {
                 reject(from, Rejection.FULL);
@@ -146,10 +147,8 @@ public final class Gate {
                 .attempt(session.attempt())
                 .shared(Wire.flag(sessions.sharesMemory(session.id())))
                 .datagramBytes(session.datagramBytes())
-                .pass(sessions.passFor(grant));
-        if (sessions.segmentBytes() > 0) {
-            wire.out().putInt(wire.extend(Integer.BYTES), sessions.segmentBytes());
-        }
+                .pass(sessions.passFor(grant))
+                .segmentBytes(sessions.segmentBytes());
         wire.send(socket, from, seal);
     }
 

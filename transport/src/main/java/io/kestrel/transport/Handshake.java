@@ -14,7 +14,6 @@ public final class Handshake {
     private static final int TRIES_PER_COOKIE = 6;
 
     private static final long MAX_COOKIE_NS = TimeUnit.SECONDS.toNanos(8);
-    private static final Rejection[] REJECTIONS = Rejection.values();
 
     private final long id;
     private final Key key;
@@ -146,9 +145,9 @@ public final class Handshake {
             return null;
         }
         if (type == RejectDecoder.TEMPLATE_ID && wire.read(reject)) {
-            Rejection claimed = REJECTIONS[Math.floorMod(reject.reason(), REJECTIONS.length)];
+            Rejection claimed = Rejection.of(reject.reason());
             boolean counts = claimed == Rejection.REVOKED ? wire.bears(seal) : rejection != Rejection.REVOKED;
-            rejection = counts ? claimed : rejection;
+            rejection = counts && claimed != null ? claimed : rejection;
         } else if (type == ChallengeDecoder.TEMPLATE_ID && wire.read(challenge)) {
             if (challenge.attempt() == attempt && wire.bears(seal)) {
                 onChallenge(nowNs);
@@ -164,6 +163,7 @@ public final class Handshake {
                         key.grant(),
                         target,
                         wire.agreeOn(welcome.datagramBytes()),
+                        wire.commonVersion(),
                         proof);
             }
         }
@@ -177,8 +177,7 @@ public final class Handshake {
 
     /** Just after {@link #onDatagram} has returned a session: the server's size of segment, or that one if it did not say. */
     public int segmentBytesOr(int own) {
-        int told = wire.restBytes() < Integer.BYTES ? 0 : wire.in().getInt(wire.restOffset());
-        return told > 0 ? told : own;
+        return welcome.segmentBytes() > 0 ? welcome.segmentBytes() : own;
     }
 
     /** Just after {@link #onDatagram} has returned a session: the pass that a node gave, or 0. */

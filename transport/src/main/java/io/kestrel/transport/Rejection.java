@@ -17,6 +17,11 @@ public enum Rejection {
         this.advice = advice;
     }
 
+    /** Null for a code that this version does not know. */
+    static Rejection of(int code) {
+        return code >= 0 && code < values().length ? values()[code] : null;
+    }
+
     /** {@link #REVOKED} ends a subscription, so it is not said of a revocation that may yet be cut from the log. */
     public static Rejection ofRevokedKey(boolean isCommitted) {
         return isCommitted ? REVOKED : REVOKING;

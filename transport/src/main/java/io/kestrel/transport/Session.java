@@ -10,9 +10,12 @@ import java.util.HexFormat;
  * @param nonce chosen by the server, so that no earlier session's datagrams bear this one's seal
  * @param address the other end
  * @param datagramBytes the longest that either end sends: the lesser of their settings
+ * @param version the newest wire version that both ends speak; neither sends anything mandatory of a later one
  */
-public record Session(long id, int attempt, long nonce, Grant grant, long address, int datagramBytes, Seal seal) {
-    static Session of(long id, int attempt, long nonce, Grant grant, long address, int datagramBytes, Secret proof) {
+public record Session(
+        long id, int attempt, long nonce, Grant grant, long address, int datagramBytes, int version, Seal seal) {
+    static Session of(
+            long id, int attempt, long nonce, Grant grant, long address, int datagramBytes, int version, Secret proof) {
         return new Session(
                 id,
                 attempt,
@@ -20,6 +23,7 @@ public record Session(long id, int attempt, long nonce, Grant grant, long addres
                 grant,
                 address,
                 datagramBytes,
+                version,
                 new Seal(proof.derive("session", id, attempt, nonce)));
     }
 

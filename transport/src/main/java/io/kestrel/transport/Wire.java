@@ -7,7 +7,13 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
-/** One thread's means of writing and reading datagrams: header, block, trailing bytes, tag. */
+/**
+ * One thread's means of writing and reading datagrams: header, block, trailing bytes, tag.
+ *
+ * <p>Messages can grow. The header has the length of the sender's block, the sender's version, and the oldest version
+ * that may read the datagram. A reader of at least that version skips the fields and messages that it does not know; an
+ * older reader refuses the whole datagram.
+ */
 public final class Wire {
     public static final int HEADER_BYTES = MessageHeaderEncoder.ENCODED_LENGTH;
     public static final int MALFORMED = -1;
@@ -19,6 +25,7 @@ public final class Wire {
     /** At Ethernet's MTU. So much is taken whatever the setting, as an inquiry has no handshake in which to agree on less. */
     public static final int USUAL_DATAGRAM_BYTES = 1472;
 
+    private final VersionRange versions;
     private final int datagramBytes;
     private final int maxReceivedBytes;
     private final UnsafeBuffer out;
@@ -31,8 +38,16 @@ public final class Wire {
     private int inOffset;
     private int inBytes;
     private int restOffset;
+    /** Holds the block of an older sender, filled up with zeros. Null until one has come. */
+    private UnsafeBuffer widenedBlock;
 
     public Wire(int datagramBytes) {
+        this(datagramBytes, VersionRange.CURRENT);
+    }
+
+    /** With another range than {@link VersionRange#CURRENT}, this stands in for another build. */
+    public Wire(int datagramBytes, VersionRange versions) {
+        this.versions = versions;
         this.datagramBytes = datagramBytes;
         this.out = new UnsafeBuffer(new byte[datagramBytes]);
         this.maxReceivedBytes = Math.max(datagramBytes, USUAL_DATAGRAM_BYTES);
@@ -52,23 +67,27 @@ public final class Wire {
         return Math.min(datagramBytes, Math.max(MIN_DATAGRAM_BYTES, theirBytes));
     }
 
-    /** Starts a datagram. The caller fills in the block, may {@link #extend} it, and then sends it. */
+    /** Starts a datagram whose block is all zeros. The caller fills in the block, may {@link #extend} it, and then sends it. */
     public <E extends MessageEncoderFlyweight> E begin(E encoder) {
         headerOut
                 .wrap(out, 0)
                 .blockLength(encoder.sbeBlockLength())
                 .templateId(encoder.sbeTemplateId())
                 .schemaId(MessageHeaderEncoder.SCHEMA_ID)
-                .version(MessageHeaderEncoder.SCHEMA_VERSION);
+                .version(versions.newest())
+                .minVersion(versions.oldest());
+        out.setMemory(HEADER_BYTES, encoder.sbeBlockLength(), (byte) 0);
         encoder.wrap(out, HEADER_BYTES);
         outBytes = HEADER_BYTES + encoder.sbeBlockLength();
         return encoder;
     }
 
-    /** As {@link #begin}, for a block that its fields do not fill, and that would otherwise carry bytes of the last datagram. */
-    public <E extends MessageEncoderFlyweight> E beginPadded(E encoder) {
-        out.setMemory(HEADER_BYTES, encoder.sbeBlockLength(), (byte) 0);
-        return begin(encoder);
+    /**
+     * Marks the datagram that has been begun as having a mandatory message, field or value of that version, so that an older
+     * reader refuses it instead of skipping that part. A sender first makes sure that it has agreed on the version with the reader.
+     */
+    public void requireVersion(int version) {
+        headerOut.minVersion(Math.max(version, versions.oldest()));
     }
 
     /** How many trailing bytes still fit. */
@@ -118,13 +137,27 @@ public final class Wire {
         }
         headerIn.wrap(buffer, offset);
         if (headerIn.schemaId() != MessageHeaderDecoder.SCHEMA_ID
-                || headerIn.version() != MessageHeaderDecoder.SCHEMA_VERSION) {
+                || headerIn.version() < versions.oldest()
+                || headerIn.minVersion() > versions.newest()) {
             return MALFORMED;
         }
         in = buffer;
         inOffset = offset;
         inBytes = length - Seal.TAG_BYTES;
         return headerIn.templateId();
+    }
+
+    /** The newest version that both this end and the open datagram's sender speak. */
+    public int commonVersion() {
+        return Math.min(versions.newest(), headerIn.version());
+    }
+
+    /**
+     * Whether the open datagram's sender has a later version than this end. A message of an unknown type from such a
+     * sender is optional, or {@link #open} would have refused it, so it is skipped and does not count as malformed.
+     */
+    public boolean isFromLaterVersion() {
+        return headerIn.version() > versions.newest();
     }
 
     /** The first word of the block, which in a session's datagrams says whose seal it should bear. */
@@ -142,12 +175,35 @@ public final class Wire {
         socket.send(to, in, inOffset, inBytes + Seal.TAG_BYTES);
     }
 
-    /** Points the decoder at the block; false if the datagram is too short for it. */
+    /**
+     * Points the decoder at the block, as the sender laid it out. A field that is newer than the sender's version reads as
+     * its null value. Returns false if the datagram is too short for its block, or the block for its version.
+     */
     public boolean read(MessageDecoderFlyweight decoder) {
-        int blockBytes = decoder.sbeBlockLength();
-        restOffset = inOffset + HEADER_BYTES + blockBytes;
-        decoder.wrap(in, inOffset + HEADER_BYTES, blockBytes, MessageHeaderDecoder.SCHEMA_VERSION);
-        return restBytes() >= 0;
+        int block = inOffset + HEADER_BYTES;
+        int blockBytes = headerIn.blockLength();
+        int version = headerIn.version();
+        boolean isShort = blockBytes < decoder.sbeBlockLength();
+        restOffset = block + blockBytes;
+        if (restBytes() < 0 || (isShort && version >= versions.newest())) {
+            return false;
+        }
+        decoder.wrap(
+                isShort ? widen(block, blockBytes, decoder.sbeBlockLength()) : in,
+                isShort ? 0 : block,
+                blockBytes,
+                version);
+        return true;
+    }
+
+    /** Generated decoders trust the version alone, so without this copy a false header could make one read past the datagram. */
+    private DirectBuffer widen(int block, int blockBytes, int fullBytes) {
+        if (widenedBlock == null) {
+            widenedBlock = new UnsafeBuffer(new byte[MIN_DATAGRAM_BYTES]);
+        }
+        widenedBlock.putBytes(0, in, block, blockBytes);
+        widenedBlock.setMemory(blockBytes, fullBytes - blockBytes, (byte) 0);
+        return widenedBlock;
     }
 
     public boolean bears(Seal seal) {

@@ -102,8 +102,15 @@ class UdpPipeTest {
 
         Pair(long seed, int ringBytes) {
             Grant grant = new Grant(1, Grant.Role.PUBLISH, 1, 1);
-            Session session =
-                    Session.of(1, 1, 1, grant, 0, wire.datagramBytes(), Secret.random(new SplittableRandom(seed)));
+            Session session = Session.of(
+                    1,
+                    1,
+                    1,
+                    grant,
+                    0,
+                    wire.datagramBytes(),
+                    VersionRange.CURRENT.newest(),
+                    Secret.random(new SplittableRandom(seed)));
             there = new Link(seed);
             back = new Link(seed + 1);
             asker = new UdpPipe(session, wire, there, ring(ringBytes), ring(ringBytes), true);
