@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.archive.cold.MirroredStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.os.FolderStore;
 import io.kestrel.client.Cluster;
@@ -9,7 +10,7 @@ import io.kestrel.s3.S3Store;
 import java.nio.file.Path;
 import java.util.HexFormat;
 
-/** Opens the store that the cluster file names. Each cluster keeps to a folder or prefix named by its id. */
+/** Opens the stores that the cluster file names. Each cluster keeps to a folder or prefix named by its id. */
 final class ColdStores {
     private ColdStores() {}
 
@@ -25,10 +26,17 @@ final class ColdStores {
             Checkup.compression().require();
         }
         String prefix = HexFormat.of().toHexDigits(cluster.id());
-        if (cold.store().startsWith("s3://")) {
-            String location = cold.store() + "/" + prefix;
-            return node < 0 ? new S3Store(location, cold.endpoint()) : new AgentStore(location, cold.endpoint());
+        return MirroredStore.of(
+                cold.stores().stream().map(store -> open(store, prefix, node)).toList());
+    }
+
+    private static Store open(Settings.ColdStore store, String prefix, int node) {
+        if (!store.location().startsWith("s3://")) {
+            return new FolderStore(Path.of(store.location()), prefix, node);
         }
-        return cold.exists() ? new FolderStore(Path.of(cold.store()), prefix, node) : null;
+        String location = store.location() + "/" + prefix;
+        return node < 0
+                ? new S3Store(location, store.endpoint(), store.profile())
+                : new AgentStore(location, store.endpoint(), store.profile());
     }
 }

@@ -32,7 +32,13 @@ public enum Setting {
     COLD_STORE(17, settings -> settings.cold().store()),
     COLD_ENDPOINT(18, settings -> settings.cold().endpoint()),
     COLD_STREAMS(19, settings -> settings.cold().streams()),
-    SHARED_MEMORY(20, Settings::sharedMemory);
+    SHARED_MEMORY(20, Settings::sharedMemory),
+    COLD_PROFILE(
+            21,
+            settings -> settings.cold().stores().stream()
+                    .map(Settings.ColdStore::profile)
+                    .toList()),
+    COLD_SCRUB_PER_SECOND(22, settings -> settings.cold().scrubBytesPerSecond());
 
     private final int tag;
 

@@ -2,8 +2,10 @@ package io.kestrel.client;
 
 import io.kestrel.log.Geometry;
 import io.kestrel.transport.Impairment;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * The {@code [settings]} table of the cluster file. Only {@code segmentBytes} is fixed for the life of a cluster.
@@ -56,17 +58,44 @@ public record Settings(
     /**
      * The cold tier. With one, nothing expires by size.
      *
-     * @param store a folder that every node sees, or {@code s3://BUCKET/PREFIX}; empty for none
-     * @param endpoint the URL of an S3-compatible service; empty for Amazon's
+     * @param stores each of them keeps every segment; empty for no cold tier
      * @param streams how many segments a node uploads at once, and how many strides it fetches
+     * @param scrubBytesPerSecond how fast the nodes together read each store to find damage; 0 for not at all
      */
-    public record Cold(String store, String endpoint, int streams) {
+    public record Cold(List<ColdStore> stores, int streams, long scrubBytesPerSecond) {
+        public static final int MAX_STORES = 4;
+        public static final long DEFAULT_SCRUB_BYTES_PER_SECOND = 16 << 20;
         public static final Cold NONE = new Cold("", "", 4);
 
+        /** With one store, or with none if its location is empty. */
+        public Cold(String store, String endpoint, int streams) {
+            this(
+                    store.isEmpty() ? List.of() : List.of(new ColdStore(store, endpoint, "")),
+                    streams,
+                    DEFAULT_SCRUB_BYTES_PER_SECOND);
+        }
+
         public boolean exists() {
-            return !store.isEmpty();
+            return !stores.isEmpty();
+        }
+
+        /** The locations of the stores, with commas between them. */
+        public String store() {
+            return stores.stream().map(ColdStore::location).collect(Collectors.joining(", "));
+        }
+
+        /** The endpoints of the stores, with commas between them. */
+        public String endpoint() {
+            return stores.stream().map(ColdStore::endpoint).collect(Collectors.joining(", "));
         }
     }
+
+    /**
+     * @param location a folder that every node sees, or {@code s3://BUCKET/PREFIX}
+     * @param endpoint the URL of an S3-compatible service; empty for Amazon's
+     * @param profile the AWS profile that has the bucket's credentials and region; empty for where the AWS SDK usually looks
+     */
+    public record ColdStore(String location, String endpoint, String profile) {}
 
     /** Safe values for a host with that many cores. */
     public static Settings defaults(int cores) {

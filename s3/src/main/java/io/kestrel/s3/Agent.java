@@ -30,7 +30,7 @@ final class Agent {
         this.call = new Call(channel);
     }
 
-    /** Takes the store's location and endpoint, reads system properties, and prints where it listens: in a folder that only its user can enter. */
+    /** Takes the store's location, endpoint and profile, reads system properties, and prints where it listens: in a folder that only its user can enter. */
     public static void main(String[] args) throws IOException {
         DataInputStream properties = new DataInputStream(System.in);
         for (String name = properties.readUTF(); !name.isEmpty(); name = properties.readUTF()) {
@@ -42,7 +42,7 @@ final class Agent {
         socket.toFile().deleteOnExit();
         ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
         server.bind(UnixDomainSocketAddress.of(socket));
-        Store store = new S3Store(args[0], args[1], () -> PACER.orElse(IntUnaryOperator.identity()));
+        Store store = new S3Store(args[0], args[1], args[2], () -> PACER.orElse(IntUnaryOperator.identity()));
         Thread.ofPlatform()
                 .daemon()
                 .start(() -> accept(server, store, Thread.ofPlatform().daemon().factory()));

@@ -31,7 +31,7 @@ public final class AgentStore implements Store {
     private final List<String> command;
     private final boolean isOnThisHost;
 
-    @SuppressWarnings("ThreadLocalUsage") // a node has one store, for as long as its threads live
+    @SuppressWarnings("ThreadLocalUsage") // a node keeps its few stores for as long as its threads live
     private final ThreadLocal<Call> calls = new ThreadLocal<>();
 
     private volatile IntUnaryOperator pacer = IntUnaryOperator.identity();
@@ -41,7 +41,11 @@ public final class AgentStore implements Store {
 
     /** As for {@link S3Store}. */
     public AgentStore(String location, String endpoint) {
-        this.location = location;
+        this(location, endpoint, "");
+    }
+
+    public AgentStore(String location, String endpoint, String profile) {
+        this.location = S3Store.describe(location, endpoint);
         this.isOnThisHost = endpoint.matches("https?://(localhost|127\\.[\\d.]+)([:/].*)?");
         this.command = List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -57,7 +61,8 @@ public final class AgentStore implements Store {
                 "--class-path=" + System.getProperty("java.class.path"),
                 Agent.class.getName(),
                 location,
-                endpoint);
+                endpoint,
+                profile);
     }
 
     @Override

@@ -18,12 +18,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.io.DirectBufferInputStream;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
@@ -53,6 +55,7 @@ public final class S3Store implements Store {
     private final String bucket;
     private final String prefix;
     private final String endpoint;
+    private final String profile;
 
     private final Supplier<IntUnaryOperator> pacers;
     private S3Client client;
@@ -67,11 +70,17 @@ public final class S3Store implements Store {
      * @param endpoint empty for Amazon's
      */
     public S3Store(String location, String endpoint) {
-        this(location, endpoint, IntUnaryOperator::identity);
+        this(location, endpoint, "");
+    }
+
+    /** @param profile the AWS profile from which alone the credentials and the region come; or empty */
+    public S3Store(String location, String endpoint, String profile) {
+        this(location, endpoint, profile, IntUnaryOperator::identity);
     }
 
     /** @param pacers as for {@link PacedHttpClient} */
-    S3Store(String location, String endpoint, Supplier<IntUnaryOperator> pacers) {
+    S3Store(String location, String endpoint, String profile, Supplier<IntUnaryOperator> pacers) {
+        this.profile = profile;
         this.pacers = pacers;
         String[] parts = (location.substring("s3://".length()) + "/")
                 .replaceAll("/+", "/")
@@ -137,7 +146,7 @@ public final class S3Store implements Store {
 
     @Override
     public String location() {
-        return location;
+        return describe(location, endpoint);
     }
 
     @Override
@@ -157,6 +166,11 @@ public final class S3Store implements Store {
         if (client != null) {
             client.close();
         }
+    }
+
+    /** Two services may have buckets of the same name. */
+    static String describe(String location, String endpoint) {
+        return endpoint.isEmpty() ? location : location + " at " + endpoint;
     }
 
     /** A connection that breaks in the headers, or a proxy's own page, looks like a success with nothing in it. */
@@ -251,6 +265,13 @@ public final class S3Store implements Store {
                 builder.endpointOverride(URI.create(endpoint))
                         .forcePathStyle(true)
                         .region(regions.getRegion());
+            }
+            if (!profile.isEmpty()) {
+                builder.credentialsProvider(ProfileCredentialsProvider.create(profile))
+                        .region(new AwsRegionProviderChain(
+                                        new AwsProfileRegionProvider(ProfileFile::defaultProfileFile, profile),
+                                        () -> Region.US_EAST_1)
+                                .getRegion());
             }
             client = builder.build();
         }

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Reads and writes {@code cluster.toml}. Whatever is wrong with one is a {@link KestrelException}. */
@@ -73,10 +72,10 @@ public final class ClusterFile {
                 # The comments show the defaults where this was written; election_timeout, lanes and spin depend on the
                 # number of cores. Only segment is fixed for the life of the cluster.
                 [settings]
-                """.formatted(Toml.quote(id), Cluster.PORTS, array(nodeEndpoints), array(relayEndpoints)));
+                """.formatted(Toml.quote(id), Cluster.PORTS, Toml.array(nodeEndpoints), Toml.array(relayEndpoints)));
         SettingsTable.describe(defaults()).forEach((name, fallback) -> {
             String value = settings.getOrDefault(name, fallback);
-            boolean bare = value.matches("true|false|(0|[1-9]\\d*)(\\.\\d+)?");
+            boolean bare = Toml.texts(value).isPresent() || value.matches("true|false|(0|[1-9]\\d*)(\\.\\d+)?");
             text.append(settings.containsKey(name) ? "" : "# ").append(name).append(" = ");
             text.append(bare ? value : Toml.quote(value)).append('\n');
         });
@@ -85,10 +84,6 @@ public final class ClusterFile {
 
     private static Settings defaults() {
         return Settings.defaults(Runtime.getRuntime().availableProcessors());
-    }
-
-    private static String array(List<String> texts) {
-        return texts.stream().map(Toml::quote).collect(Collectors.joining(", ", "[", "]"));
     }
 
     private static List<Endpoint> endpoints(JsonNode table, String name) {

@@ -55,9 +55,9 @@ final class SettingsTable {
         all.put("replay_per_second", Quantities.formatBytes(settings.replayBytesPerSecond()));
         all.put("catch_up_priority", String.valueOf(settings.catchUpPriority()));
         all.put("scrub_per_second", Quantities.formatBytes(settings.scrubBytesPerSecond()));
-        all.put("cold_store", settings.cold().store());
-        all.put("cold_endpoint", settings.cold().endpoint());
+        ColdStoreList.describe(settings.cold().stores(), all);
         all.put("cold_streams", String.valueOf(settings.cold().streams()));
+        all.put("cold_scrub_per_second", Quantities.formatBytes(settings.cold().scrubBytesPerSecond()));
         all.put("shared_memory", settings.sharedMemory());
         all.put("loss", String.valueOf(impairment.loss()));
         all.put("duplication", String.valueOf(impairment.duplication()));
@@ -88,12 +88,6 @@ final class SettingsTable {
                 settings.diskBudgetBytes() / settings.segmentBytes() >= leastSegments,
                 "disk_budget must hold " + leastSegments + " segments; raise it, or lower segment or spare_segments.");
         require(settings.sharedMemory().startsWith("/"), "shared_memory must be an absolute path, such as /dev/shm.");
-        require(
-                settings.cold().store().matches("|/.*|s3://[^/]+(/.*)?"),
-                "cold_store must be an absolute path, or s3://BUCKET/PREFIX.");
-        require(
-                settings.cold().endpoint().matches("|https?://[\\w.:/\\[\\]-]+"),
-                "cold_endpoint must be a URL, such as https://s3.example.com.");
         return settings;
     }
 
@@ -113,7 +107,10 @@ final class SettingsTable {
                 count("spare_segments", 1, 1 << 16),
                 size("replay_per_second", MIB, 1024 * GIB),
                 size("scrub_per_second", 0, 1024 * GIB),
-                new Settings.Cold(values.get("cold_store"), values.get("cold_endpoint"), count("cold_streams", 1, 16)),
+                new Settings.Cold(
+                        ColdStoreList.parse(values),
+                        count("cold_streams", 1, 16),
+                        size("cold_scrub_per_second", 0, 1024 * GIB)),
                 values.get("shared_memory"),
                 new Impairment(
                         read("loss", Quantities::share),
@@ -188,7 +185,7 @@ final class SettingsTable {
         return name + " cannot be " + values.get(name) + "; set it to " + remedy + ".";
     }
 
-    private static void require(boolean condition, String complaint) {
+    static void require(boolean condition, String complaint) {
         if (!condition) {
             throw new KestrelException(complaint);
         }

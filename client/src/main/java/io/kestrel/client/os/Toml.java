@@ -21,7 +21,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** The reading and writing that the cluster file and key files have in common. */
 final class Toml {
@@ -92,6 +94,24 @@ final class Toml {
 
     static String quote(String text) {
         return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
+    }
+
+    static String array(List<String> texts) {
+        return texts.stream().map(Toml::quote).collect(Collectors.joining(", ", "[", "]"));
+    }
+
+    /** The items, if that is an array of strings and nothing more. */
+    static Optional<List<String>> texts(String array) {
+        try (JsonParser parser = FORMAT.createParser("items = " + array)) {
+            JsonNode table = tree(parser.nextToken(), parser);
+            return Optional.of(table.path("items"))
+                    .filter(items -> table.size() == 1
+                            && items.isArray()
+                            && items.valueStream().allMatch(JsonNode::isTextual))
+                    .map(items -> items.valueStream().map(JsonNode::asText).toList());
+        } catch (IOException _) {
+            return Optional.empty();
+        }
     }
 
     /** A mapper would do this too, but making one adds a third of a second to every start. */
