@@ -103,7 +103,7 @@ final class Rig {
     void start(int id, Memory memory, Cluster file) {
         programs[id] = hosts.get(id).start("node " + id);
         Host own = programs[id].host();
-        Host host = memory == null ? own : new Host(own.clock(), own.wallClock(), own.random(), memory, own.networks());
+        Host host = memory == null ? own : own.with(memory);
         nodes[id] = new Node(host, file, nodeKey, id, drives.get(id).mount(programs[id]), null, StartMode.NORMAL);
         nodes[id].workers().forEach(programs[id]::run);
     }

@@ -10,25 +10,28 @@ import org.agrona.concurrent.NanoClock;
 /**
  * Everything that protocol code may know of the world. The simulator hands in its own.
  *
+ * @param clock monotonic; it stands still while the host sleeps
+ * @param bootClock monotonic, and it counts sleep too. It is dearer to read, so it is not for each message.
  * @param random safe for any thread, and fit for nonces on a real host
  * @param networks makes a new {@link Network} for each thread
  * @param resolver where an {@link Address} that was written as a host name points now; it never waits
  */
 public record Host(
         NanoClock clock,
+        NanoClock bootClock,
         EpochNanoClock wallClock,
         RandomGenerator random,
         Memory memory,
         Supplier<Network> networks,
         LongUnaryOperator resolver) {
-    /** For a world without host names. */
+    /** For a world without host names or sleep. */
     public Host(
             NanoClock clock,
             EpochNanoClock wallClock,
             RandomGenerator random,
             Memory memory,
             Supplier<Network> networks) {
-        this(clock, wallClock, random, memory, networks, LongUnaryOperator.identity());
+        this(clock, clock, wallClock, random, memory, networks, LongUnaryOperator.identity());
     }
 
     /** The address at which that node or relay listens now, and after which it names its shared memory. */
@@ -37,6 +40,6 @@ public record Host(
     }
 
     public Host with(Memory other) {
-        return new Host(clock, wallClock, random, other, networks, resolver);
+        return new Host(clock, bootClock, wallClock, random, other, networks, resolver);
     }
 }

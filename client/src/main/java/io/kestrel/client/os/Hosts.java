@@ -1,6 +1,7 @@
 package io.kestrel.client.os;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.log.os.BootClock;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Host;
@@ -45,6 +46,7 @@ public final class Hosts {
                 : links;
         return new Host(
                 clock,
+                new BootClock(),
                 new WallClock(clock, InstantSource.system()),
                 random,
                 new HostMemory(sharedMemoryFolder(cluster)),

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** A host: an address, two clocks, and shared memory that outlives processes but not the power. */
+/** A host: an address, three clocks, and shared memory that outlives processes but not the power. */
 public final class Machine {
     private static final int FIRST_IP = 10 << 24 | 1;
     private static final long WALL_START_NS = 1_800_000_000L * World.SECOND;
@@ -18,14 +18,21 @@ public final class Machine {
     final List<Program> programs = new ArrayList<>();
 
     private final RandomStream random;
+    private long bootId;
     private long clockOffsetNs;
+    private long bootOffsetNs;
     private long wallOffsetNs;
     private long furthestWallOffsetNs;
     private long pausedNs;
     private int nextPort = 20_000;
 
-    /** What lasts until a host is rebooted: its shared memory, and the origin of its monotonic clock. */
-    public record Uptime(Map<String, byte[]> regions, long clockOffsetNs) {}
+    /** What lasts until a host is rebooted: its shared memory, its boot ID, and the origins of its monotonic clocks. */
+    public record Uptime(Map<String, byte[]> regions, long bootId, long clockOffsetNs, long bootOffsetNs) {
+        /** Of a host that has never slept. */
+        public Uptime(Map<String, byte[]> regions, long clockOffsetNs) {
+            this(regions, clockOffsetNs | 1, clockOffsetNs, clockOffsetNs);
+        }
+    }
 
     Machine(World world, Fabric fabric, int index) {
         this.world = world;
@@ -57,7 +64,7 @@ public final class Machine {
         boot();
     }
 
-    /** Stops all its processes, until {@link #wake}. */
+    /** Stops all its processes, until {@link #wake} or {@link #wakeFromSleep}. */
     public void pause() {
         pausedNs = world.nowNs();
         programs.forEach(Program::pause);
@@ -67,8 +74,26 @@ public final class Machine {
     public void wake(boolean clocksRan) {
         long hiddenNs = clocksRan ? 0 : world.nowNs() - pausedNs;
         clockOffsetNs -= hiddenNs;
+        jumpBootClock(-hiddenNs);
         jumpWallClock(-hiddenNs);
         programs.forEach(Program::resume);
+    }
+
+    /** Ends a pause that was a sleep: the monotonic clock stood still, and the other two ran. */
+    public void wakeFromSleep() {
+        clockOffsetNs -= world.nowNs() - pausedNs;
+        programs.forEach(Program::resume);
+    }
+
+    /** Sleeps that long within an instant of the world's time. If every host does, days can pass. */
+    public void sleep(long durationNs) {
+        jumpBootClock(durationNs);
+        jumpWallClock(durationNs);
+    }
+
+    /** A fault of the hardware or the hypervisor, as nobody can set that clock. */
+    public void jumpBootClock(long byNs) {
+        bootOffsetNs += byNs;
     }
 
     public void jumpWallClock(long byNs) {
@@ -88,22 +113,28 @@ public final class Machine {
 
     /** A later loss of power leaves the result alone. */
     public Uptime uptime() {
-        return new Uptime(new TreeMap<>(regions), clockOffsetNs);
+        return new Uptime(new TreeMap<>(regions), bootId, clockOffsetNs, bootOffsetNs);
     }
 
     /** Becomes a host that was set aside without a reboot. Nothing may be running. */
     public void resume(Uptime uptime) {
         regions.clear();
         regions.putAll(uptime.regions);
+        bootId = uptime.bootId;
         clockOffsetNs = uptime.clockOffsetNs;
+        bootOffsetNs = uptime.bootOffsetNs;
     }
 
     long nanoTime() {
         return world.nowNs() + clockOffsetNs;
     }
 
+    long bootTimeNs() {
+        return world.nowNs() + bootOffsetNs;
+    }
+
     long bootId() {
-        return clockOffsetNs | 1;
+        return bootId;
     }
 
     long wallTimeNs() {
@@ -116,6 +147,8 @@ public final class Machine {
 
     private void boot() {
         clockOffsetNs = random.spread(World.SECOND, 1_000_000 * World.SECOND) - world.nowNs();
+        bootOffsetNs = clockOffsetNs;
+        bootId = clockOffsetNs | 1;
     }
 
     @Override

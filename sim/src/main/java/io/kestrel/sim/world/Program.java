@@ -32,7 +32,14 @@ public final class Program {
         this.name = name;
         this.memory = new SimMemory(machine);
         this.entropy = stream("entropy");
-        this.host = new Host(machine::nanoTime, machine::wallTimeNs, this::nextRandom, memory, this::newNetwork);
+        this.host = new Host(
+                machine::nanoTime,
+                machine::bootTimeNs,
+                machine::wallTimeNs,
+                this::nextRandom,
+                memory,
+                this::newNetwork,
+                address -> address);
     }
 
     public Machine machine() {
