@@ -34,11 +34,11 @@ public enum Setting {
     COLD_STREAMS(19, settings -> settings.cold().streams()),
     SHARED_MEMORY(20, Settings::sharedMemory),
     COLD_PROFILE(
-            21,
+            23,
             settings -> settings.cold().stores().stream()
                     .map(Settings.ColdStore::profile)
                     .toList()),
-    COLD_SCRUB_PER_SECOND(22, settings -> settings.cold().scrubBytesPerSecond());
+    COLD_SCRUB_PER_SECOND(24, settings -> settings.cold().scrubBytesPerSecond());
 
     private final int tag;
 
