@@ -32,10 +32,14 @@
     <maven.compiler.release>25</maven.compiler.release>
     <argLine>
       --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --add-opens=java.base/java.util.zip=ALL-UNNAMED
-      --enable-native-access=ALL-UNNAMED -Xmx2g -XX:MaxDirectMemorySize=8g
+      --enable-native-access=ALL-UNNAMED ${tests.memory}
     </argLine>
+    <tests.memory>-Xmx2g -XX:MaxDirectMemorySize=8g</tests.memory>
+    <!-- Modules whose tests run in the simulator set this, as such tests share no clock, port or file. -->
+    <tests.parallel>false</tests.parallel>
     <!-- Checks of taste that fight flyweights, ordinals on the wire and one-line Javadoc. -->
     <errorprone.off>-Xep:EnumOrdinal:OFF -Xep:OperatorPrecedence:OFF -Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF -Xep:ReferenceEquality:OFF -Xep:StringSplitter:OFF -Xep:InlineMeSuggester:OFF -Xep:AddressSelection:OFF -Xep:ThreadPriorityCheck:OFF</errorprone.off>
+    <tests.excluded>no-such-tag</tests.excluded>
     <format.goal>check</format.goal>
     <format.phase>verify</format.phase>
   </properties>
@@ -139,10 +143,14 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
           <configuration>
+            <excludedGroups>${tests.excluded}</excludedGroups>
             <properties>
               <configurationParameters>
                 jqwik.reporting.onlyfailures = true
                 jqwik.database = target/jqwik-database
+                junit.jupiter.execution.parallel.enabled = ${tests.parallel}
+                junit.jupiter.execution.parallel.mode.default = concurrent
+                junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
               </configurationParameters>
             </properties>
           </configuration>
@@ -293,8 +301,36 @@
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration combine.self="override">
+              <fork>true</fork>
               <proc>none</proc>
-              <compilerArgs><arg>-Xpkginfo:always</arg></compilerArgs>
+              <compilerArgs>
+                <arg>-Xpkginfo:always</arg>
+                <arg>-J-XX:TieredStopAtLevel=1</arg>
+              </compilerArgs>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
+    <profile>
+      <!-- The quick tier: unit tests and scripted runs of the simulator, with no lint or packaging. -->
+      <id>quick-tests</id>
+      <properties>
+        <tests.excluded>slow</tests.excluded>
+      </properties>
+      <build>
+        <defaultGoal>test</defaultGoal>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration combine.self="override">
+              <fork>true</fork>
+              <proc>none</proc>
+              <compilerArgs>
+                <arg>-Xpkginfo:always</arg>
+                <arg>-J-XX:TieredStopAtLevel=1</arg>
+              </compilerArgs>
             </configuration>
           </plugin>
         </plugins>

@@ -12,6 +12,11 @@
   <artifactId>kestrel-checks</artifactId>
   <description>Tests across the modules: hostile input, fuzzing, memory ordering and the architecture.</description>
 
+  <properties>
+    <tests.parallel>true</tests.parallel>
+    <tests.memory>-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:InitialRAMPercentage=5 -XX:MaxRAMPercentage=25</tests.memory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
@@ -73,6 +78,23 @@
             <jdk.net.hosts.file>/dev/null</jdk.net.hosts.file>
           </systemPropertyVariables>
         </configuration>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <groups>!jazzer</groups>
+            </configuration>
+          </execution>
+          <execution>
+            <!-- The fuzzer instruments the code under test, which would slow every other test in its JVM. -->
+            <id>fuzz</id>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <groups>jazzer</groups>
+              <properties combine.self="override"/>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

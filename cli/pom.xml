@@ -72,6 +72,14 @@
       <version>1.0.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <!-- Only for the order of a parallel build: real processes must not compete with the simulator for cores. -->
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-checks</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -163,10 +171,11 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <properties>
-            <!-- From 32 cores on there is a second thread, which takes the classes that are marked as @Light. -->
+            <!-- One class at a time for every six cores, as each runs a cluster of real processes. -->
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled = true
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.0625
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.17
+              junit.jupiter.execution.parallel.mode.classes.default = concurrent
               junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
             </configurationParameters>
           </properties>

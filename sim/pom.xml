@@ -12,6 +12,11 @@
   <artifactId>kestrel-sim</artifactId>
   <description>The deterministic simulator.</description>
 
+  <properties>
+    <tests.parallel>true</tests.parallel>
+    <tests.memory>-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:InitialRAMPercentage=5 -XX:MaxRAMPercentage=25</tests.memory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>

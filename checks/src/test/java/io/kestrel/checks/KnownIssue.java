@@ -5,6 +5,8 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 import java.lang.reflect.Method;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.extension.AfterTestExecutionCallback;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
@@ -12,7 +14,8 @@ import org.opentest4j.TestAbortedException;
 
 /**
  * A test that is expected to fail, because it shows a bug in the README's known issues. It runs, and a failed assertion
- * counts as skipped. Any other exception still fails the build.
+ * counts as skipped. Any other exception fails the build, and so does a pass: either the bug is mended, or the test
+ * no longer reaches it.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -21,7 +24,30 @@ import org.opentest4j.TestAbortedException;
     /** The bug's name in the README. */
     String value();
 
-    final class Handler implements TestExecutionExceptionHandler {
+    /** JUnit closes this after a test's last case. A test with parameters shows its bug if any of its cases fails. */
+    record Verdict(Method test, AtomicBoolean hasFailed) implements AutoCloseable {
+        @Override
+        public void close() {
+            if (!hasFailed.get()) {
+                throw new AssertionError(test.getName() + " was expected to fail, but passed. If "
+                        + test.getAnnotation(KnownIssue.class).value()
+                        + " is mended, remove @KnownIssue and the bug's row; otherwise make the test reach it again.");
+            }
+        }
+    }
+
+    final class Handler implements TestExecutionExceptionHandler, AfterTestExecutionCallback {
+        @Override
+        public void afterTestExecution(ExtensionContext context) {
+            Method test = context.getRequiredTestMethod();
+            Verdict verdict = context.getParent()
+                    .filter(parent -> parent.getTestMethod().isPresent())
+                    .orElse(context)
+                    .getStore(ExtensionContext.Namespace.create(KnownIssue.class))
+                    .getOrComputeIfAbsent(test, _ -> new Verdict(test, new AtomicBoolean()), Verdict.class);
+            context.getExecutionException().ifPresent(_ -> verdict.hasFailed().set(true));
+        }
+
         @Override
         public void handleTestExecutionException(ExtensionContext context, Throwable thrown) throws Throwable {
             if (thrown instanceof AssertionError) {

@@ -7,9 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs the jcstress tests briefly, or with {@code -Dstress=quick} (or default, tough) in that mode of its own. */
+@Tag("slow")
 class MemoryOrderTest {
     private static final String ALWAYS = "-v -c 2 -af NONE -hs 256";
     private static final String BRIEFLY =

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small runs of real processes. The exit code says that all was acknowledged and every subscriber's hash agreed. */
+@Heavy
 class BenchIT {
     private static final String SMALL = "--warmup 1s --set segment=1MiB --set disk_budget=256MiB --json ";
     private static final String LIGHT = "--rate 2000 --gateways 10 ";

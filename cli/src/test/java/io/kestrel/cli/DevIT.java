@@ -15,7 +15,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** A newcomer's first minutes, with the default folder under a home of the test's own. */
-@Light
 class DevIT {
     private final Path home = ProcessCluster.temporaryFolder();
     private final int port = ProcessCluster.freePorts(5 * Cluster.PORTS);

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The cases of docs/capacity.md in small. A run succeeds only if every subscriber got exactly what was acknowledged. */
+@Heavy
 class FanOutIT {
     private static final String SMALL = "--json --warmup 1s --gateways 10 --set segment=1MiB --set disk_budget=256MiB"
             + " --set election_timeout=150ms --set spin=0 --set lanes=2 ";

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Only the holder of a key gets in, and only to do what it allows. Each test has client IDs of its own. */
-@Light
 class KeysIT {
     private static ProcessCluster cluster;
 

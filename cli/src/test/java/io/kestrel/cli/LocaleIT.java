@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 /** The shell spells the folders' names in bytes, so these tests do not depend on this JVM's own locale. */
-@Light
 class LocaleIT {
     private static final String ACCENT_IN_UTF_8 = "b\\303\\266rse";
     private static final String ACCENT_IN_LATIN_1 = "b\\366rse";

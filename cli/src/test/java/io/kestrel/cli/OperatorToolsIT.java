@@ -17,7 +17,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** {@code top}, {@code doctor}, {@code bench --cluster}, and what ops/ expects of the metrics. */
-@Light
 class OperatorToolsIT {
     @Test
     void topShowsTheLeadersRateAndThenItsDeath() {

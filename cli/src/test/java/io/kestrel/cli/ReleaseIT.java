@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 
-@Light
 class ReleaseIT {
     private final Path folder = ProcessCluster.temporaryFolder();
 

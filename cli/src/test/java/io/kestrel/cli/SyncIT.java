@@ -13,7 +13,6 @@ import java.util.Locale;
 import org.junit.jupiter.api.Test;
 
 /** A killed process loses no writes, so only holding up the real system call shows that an acknowledgment waits for it. */
-@Light
 class SyncIT {
     private static final Path GCC = Path.of("/usr/bin/gcc");
 

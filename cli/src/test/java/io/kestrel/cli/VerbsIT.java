@@ -22,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What scripts rely on. The tests share a cluster, and each has client IDs of its own. */
-@Light
 class VerbsIT {
     private static ProcessCluster cluster;
 

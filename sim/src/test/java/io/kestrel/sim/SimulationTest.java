@@ -8,8 +8,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class SimulationTest {
     private static final int SHORT_SHARE = 500;
 
@@ -44,7 +46,7 @@ class SimulationTest {
     }
 
     private static List<String> failuresOf(LongStream seeds) {
-        int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+        int threads = Runtime.getRuntime().availableProcessors();
         return Campaign.run(seeds, threads, null, result -> {}).failures().stream()
                 .map(result -> "./kestrel sim --seed " + result.seed() + " --trace: " + result.violation())
                 .toList();
