@@ -62,6 +62,7 @@ final class DoctorCommand implements Runnable {
         if (settings.cold().exists()) {
             diagnoses.add(Checkup.compression());
         }
+        diagnoses.addAll(HostAssumptions.ofThisHost().diagnoses());
         print(diagnoses);
         if (diagnoses.stream().anyMatch(diagnosis -> diagnosis.level() == Diagnosis.Level.FAIL)) {
             throw new KestrelException("A node cannot run here yet; apply the remedy for each check that failed.");

@@ -57,7 +57,16 @@ class OperatorToolsIT {
                     .getFirst()
                     .get("checks")
                     .forEach(it -> checks.put(it.get("check").asText(), it));
-            assertThat(checks).containsOnlyKeys("sync time", "socket buffers", "cores", "shared memory", "free space");
+            assertThat(checks)
+                    .containsOnlyKeys(
+                            "sync time",
+                            "socket buffers",
+                            "cores",
+                            "shared memory",
+                            "free space",
+                            "memory errors",
+                            "wall clock",
+                            "snapshots");
             assertThat(checks.get("shared memory").toString()).contains("fail", "set shared_memory");
             assertThat(checks.get("free space").toString()).contains("warn", "lower disk_budget");
             assertThat(checks.values())
