@@ -27,7 +27,6 @@ import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.TraceLogging;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
-import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
@@ -380,26 +379,19 @@ final class Disaster {
     }
 
     static Settings settings(boolean hasColdTier, long retentionNs, int segmentBytes) {
-        return new Settings(
-                segmentBytes,
-                4,
-                1500,
-                30 * World.MS,
-                1,
-                0,
-                SEGMENT_BYTES,
-                256,
-                retentionNs,
-                hasColdTier ? 16L * SEGMENT_BYTES : Long.MAX_VALUE,
-                false,
-                1,
-                1 << 30,
-                1 << 20,
-                hasColdTier ? new Settings.Cold("bucket", "", 2) : Settings.Cold.NONE,
-                "",
-                Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS,
-                true,
-                Map.of());
+        return Settings.defaults(8).toBuilder()
+                .segmentBytes(segmentBytes)
+                .electionTimeoutNs(30 * World.MS)
+                .lanes(1)
+                .sessionWindowBytes(SEGMENT_BYTES)
+                .maxSessions(256)
+                .retentionNs(retentionNs)
+                .diskBudgetBytes(hasColdTier ? 16L * SEGMENT_BYTES : Long.MAX_VALUE)
+                .spareSegments(1)
+                .replayBytesPerSecond(1 << 30)
+                .scrubBytesPerSecond(1 << 20)
+                .cold(hasColdTier ? new Settings.Cold("bucket", "", 2) : Settings.Cold.NONE)
+                .sharedMemory("")
+                .build();
     }
 }

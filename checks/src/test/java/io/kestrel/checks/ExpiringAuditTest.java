@@ -14,12 +14,10 @@ import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
-import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -273,27 +271,20 @@ class ExpiringAuditTest {
     }
 
     private static Settings expiringAt(long diskBudgetBytes) {
-        return new Settings(
-                Rig.SEGMENT_BYTES,
-                4,
-                1500,
-                30 * World.MS,
-                1,
-                0,
-                Rig.SEGMENT_BYTES,
-                16,
-                Long.MAX_VALUE,
-                diskBudgetBytes,
-                true,
-                1,
-                1 << 30,
-                8 << 20,
-                Settings.Cold.NONE,
-                "",
-                Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS,
-                true,
-                Map.of());
+        return Settings.defaults(8).toBuilder()
+                .segmentBytes(Rig.SEGMENT_BYTES)
+                .electionTimeoutNs(30 * World.MS)
+                .lanes(1)
+                .sessionWindowBytes(Rig.SEGMENT_BYTES)
+                .maxSessions(16)
+                .retentionNs(Long.MAX_VALUE)
+                .diskBudgetBytes(diskBudgetBytes)
+                .expireBySize(true)
+                .spareSegments(1)
+                .replayBytesPerSecond(1 << 30)
+                .scrubBytesPerSecond(8 << 20)
+                .sharedMemory("")
+                .build();
     }
 
     private record Sleeper(Network network, World world) implements Network {

@@ -13,12 +13,10 @@ import io.kestrel.client.Via;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.Weather;
 import io.kestrel.transport.Grant;
-import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
@@ -48,27 +46,17 @@ class LossyLinkTest {
     }
 
     private static long p99(int perSecond, double loss) {
-        Rig rig = new Rig(new Settings(
-                16 << 20,
-                4,
-                1500,
-                30 * MS,
-                2,
-                0,
-                256 << 10,
-                256,
-                Long.MAX_VALUE,
-                Long.MAX_VALUE,
-                false,
-                0,
-                1 << 30,
-                0,
-                Settings.Cold.NONE,
-                "",
-                Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS,
-                true,
-                Map.of()));
+        Rig rig = new Rig(Settings.defaults(8).toBuilder()
+                .segmentBytes(16 << 20)
+                .electionTimeoutNs(30 * MS)
+                .lanes(2)
+                .maxSessions(256)
+                .retentionNs(Long.MAX_VALUE)
+                .spareSegments(0)
+                .replayBytesPerSecond(1 << 30)
+                .scrubBytesPerSecond(0)
+                .sharedMemory("")
+                .build());
         LongArrayList latencies = new LongArrayList();
         List<Load> gateways = IntStream.range(0, GATEWAYS)
                 .mapToObj(id -> new Load(rig, id, latencies))

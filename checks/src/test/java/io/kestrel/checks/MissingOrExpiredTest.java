@@ -988,27 +988,12 @@ class MissingOrExpiredTest {
     private void start(Site site, long budgetBytes, boolean expireBySize) {
         Cluster file = cluster.cluster;
         Settings usual = file.settings();
-        Settings changed = new Settings(
-                usual.segmentBytes(),
-                usual.terms(),
-                usual.mtu(),
-                electionTimeoutNs == 0 ? usual.electionTimeoutNs() : electionTimeoutNs,
-                usual.lanes(),
-                usual.spinNs(),
-                usual.sessionWindowBytes(),
-                usual.maxSessions(),
-                usual.retentionNs(),
-                budgetBytes,
-                expireBySize,
-                usual.spareSegments(),
-                usual.replayBytesPerSecond(),
-                usual.scrubBytesPerSecond(),
-                Settings.Cold.NONE,
-                usual.sharedMemory(),
-                usual.impairment(),
-                usual.behindAfterNs(),
-                usual.catchUpPriority(),
-                usual.keyBytesPerSecond());
+        Settings changed = usual.toBuilder()
+                .electionTimeoutNs(electionTimeoutNs == 0 ? usual.electionTimeoutNs() : electionTimeoutNs)
+                .diskBudgetBytes(budgetBytes)
+                .expireBySize(expireBySize)
+                .cold(Settings.Cold.NONE)
+                .build();
         site.start(new Cluster(file.id(), file.nodes(), file.relays(), changed), StartMode.NORMAL);
     }
 }

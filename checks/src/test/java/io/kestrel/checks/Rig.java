@@ -20,7 +20,6 @@ import io.kestrel.sim.world.World;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
-import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
@@ -194,27 +193,20 @@ final class Rig {
             int segmentBytes,
             long replayBytesPerSecond,
             Map<Long, Long> keyBytesPerSecond) {
-        return new Settings(
-                segmentBytes,
-                4,
-                1500,
-                30 * World.MS,
-                1,
-                0,
-                SEGMENT_BYTES,
-                maxSessions,
-                Long.MAX_VALUE,
-                diskBudgetBytes,
-                false,
-                1,
-                replayBytesPerSecond,
-                8 << 20,
-                Settings.Cold.NONE,
-                "",
-                Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS,
-                true,
-                keyBytesPerSecond);
+        return Settings.defaults(8).toBuilder()
+                .segmentBytes(segmentBytes)
+                .electionTimeoutNs(30 * World.MS)
+                .lanes(1)
+                .sessionWindowBytes(SEGMENT_BYTES)
+                .maxSessions(maxSessions)
+                .retentionNs(Long.MAX_VALUE)
+                .diskBudgetBytes(diskBudgetBytes)
+                .spareSegments(1)
+                .replayBytesPerSecond(replayBytesPerSecond)
+                .scrubBytesPerSecond(8 << 20)
+                .sharedMemory("")
+                .keyBytesPerSecond(keyBytesPerSecond)
+                .build();
     }
 
     /** Windows and lanes as in production, and segments large enough that only flow control limits what is uncommitted. */
@@ -223,27 +215,18 @@ final class Rig {
     }
 
     static Settings realisticSettings(Map<Long, Long> keyBytesPerSecond, long electionTimeoutNs) {
-        return new Settings(
-                4 << 20,
-                4,
-                1500,
-                electionTimeoutNs,
-                2,
-                0,
-                256 << 10,
-                256,
-                Long.MAX_VALUE,
-                Long.MAX_VALUE,
-                false,
-                1,
-                1 << 30,
-                8 << 20,
-                Settings.Cold.NONE,
-                "",
-                Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS,
-                true,
-                keyBytesPerSecond);
+        return Settings.defaults(8).toBuilder()
+                .segmentBytes(4 << 20)
+                .electionTimeoutNs(electionTimeoutNs)
+                .lanes(2)
+                .maxSessions(256)
+                .retentionNs(Long.MAX_VALUE)
+                .spareSegments(1)
+                .replayBytesPerSecond(1 << 30)
+                .scrubBytesPerSecond(8 << 20)
+                .sharedMemory("")
+                .keyBytesPerSecond(keyBytesPerSecond)
+                .build();
     }
 
     private record Poller(String name, Network network, Runnable poll) implements Worker {

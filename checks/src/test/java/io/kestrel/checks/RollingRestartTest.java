@@ -103,27 +103,8 @@ class RollingRestartTest {
 
     private void restart(int id, int mtu, int windowBytes) {
         Settings old = rig.cluster.settings();
-        Settings changed = new Settings(
-                old.segmentBytes(),
-                old.terms(),
-                mtu,
-                old.electionTimeoutNs(),
-                old.lanes(),
-                old.spinNs(),
-                windowBytes,
-                old.maxSessions(),
-                old.retentionNs(),
-                old.diskBudgetBytes(),
-                old.expireBySize(),
-                old.spareSegments(),
-                old.replayBytesPerSecond(),
-                old.scrubBytesPerSecond(),
-                old.cold(),
-                old.sharedMemory(),
-                old.impairment(),
-                old.behindAfterNs(),
-                old.catchUpPriority(),
-                old.keyBytesPerSecond());
+        Settings changed =
+                old.toBuilder().mtu(mtu).sessionWindowBytes(windowBytes).build();
         rig.programs[id].kill();
         rig.start(id, null, new Cluster(rig.cluster.id(), rig.cluster.nodes(), List.of(), changed));
         rig.await(

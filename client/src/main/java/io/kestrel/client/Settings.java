@@ -122,6 +122,10 @@ public record Settings(
                 Map.of());
     }
 
+    public SettingsBuilder toBuilder() {
+        return new SettingsBuilder(this);
+    }
+
     public Geometry geometry() {
         return Geometry.of(segmentBytes);
     }

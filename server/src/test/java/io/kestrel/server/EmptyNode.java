@@ -8,11 +8,9 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.Memory;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.transport.Host;
-import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Key;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 
 /** The storage of node 0 of three, over an empty folder, with no threads and no network. */
@@ -55,26 +53,16 @@ final class EmptyNode implements AutoCloseable {
     }
 
     static Settings settings() {
-        return new Settings(
-                SEGMENT,
-                4,
-                1500,
-                Settings.defaults(8).electionTimeoutNs(),
-                1,
-                0,
-                SEGMENT,
-                16,
-                Long.MAX_VALUE,
-                Long.MAX_VALUE,
-                false,
-                1,
-                1 << 30,
-                1 << 20,
-                Settings.Cold.NONE,
-                "",
-                Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS,
-                true,
-                Map.of());
+        return Settings.defaults(8).toBuilder()
+                .segmentBytes(SEGMENT)
+                .lanes(1)
+                .sessionWindowBytes(SEGMENT)
+                .maxSessions(16)
+                .retentionNs(Long.MAX_VALUE)
+                .spareSegments(1)
+                .replayBytesPerSecond(1 << 30)
+                .scrubBytesPerSecond(1 << 20)
+                .sharedMemory("")
+                .build();
     }
 }

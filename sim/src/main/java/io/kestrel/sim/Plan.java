@@ -6,7 +6,6 @@ import static io.kestrel.sim.world.World.US;
 
 import io.kestrel.client.Settings;
 import io.kestrel.sim.world.RandomStream;
-import io.kestrel.transport.Impairment;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -55,27 +54,27 @@ record Plan(
         int terms = random.oneOf(List.of(4, 4, 8));
         int budgetSegments = MIN_BUDGET_SEGMENTS + terms - 4 + random.nextInt(6);
         boolean budgeted = retention == Retention.EXPIRE_BY_SIZE || retention == Retention.FILL_UP || cold;
-        Settings settings = new Settings(
-                segmentBytes,
-                terms,
-                random.oneOf(List.of(600, 1500, 1500, 9000)),
-                random.oneOf(List.of(20, 30, 30, 100)) * MS,
-                1 + random.nextInt(3),
-                0,
-                segmentBytes / random.oneOf(List.of(1, 2)),
-                256,
-                retention == Retention.EXPIRE_BY_AGE ? random.spread(200 * MS, SECOND) : TimeUnit.DAYS.toNanos(30),
-                budgeted ? (long) budgetSegments * segmentBytes : Long.MAX_VALUE,
-                retention == Retention.EXPIRE_BY_SIZE,
-                1 + random.nextInt(2),
-                random.spread(2 << 20, 1 << 30),
-                segmentBytes / 4 * random.spread(400, 1500),
-                cold ? new Settings.Cold("bucket", "", 1 + random.nextInt(3)) : Settings.Cold.NONE,
-                "",
-                Impairment.NONE,
-                BEHIND_AFTER_NS,
-                true,
-                Map.of());
+        Settings settings = Settings.defaults(8).toBuilder()
+                .segmentBytes(segmentBytes)
+                .terms(terms)
+                .mtu(random.oneOf(List.of(600, 1500, 1500, 9000)))
+                .electionTimeoutNs(random.oneOf(List.of(20, 30, 30, 100)) * MS)
+                .lanes(1 + random.nextInt(3))
+                .sessionWindowBytes(segmentBytes / random.oneOf(List.of(1, 2)))
+                .maxSessions(256)
+                .retentionNs(
+                        retention == Retention.EXPIRE_BY_AGE
+                                ? random.spread(200 * MS, SECOND)
+                                : TimeUnit.DAYS.toNanos(30))
+                .diskBudgetBytes(budgeted ? (long) budgetSegments * segmentBytes : Long.MAX_VALUE)
+                .expireBySize(retention == Retention.EXPIRE_BY_SIZE)
+                .spareSegments(1 + random.nextInt(2))
+                .replayBytesPerSecond(random.spread(2 << 20, 1 << 30))
+                .scrubBytesPerSecond(segmentBytes / 4 * random.spread(400, 1500))
+                .cold(cold ? new Settings.Cold("bucket", "", 1 + random.nextInt(3)) : Settings.Cold.NONE)
+                .sharedMemory("")
+                .behindAfterNs(BEHIND_AFTER_NS)
+                .build();
         return new Plan(
                 random.chance(0.65) ? 3 : 5,
                 random.oneOf(List.of(0, 0, 1, 2)),
@@ -92,27 +91,14 @@ record Plan(
     }
 
     static Plan plain(int nodes, int segmentBytes) {
-        Settings settings = new Settings(
-                segmentBytes,
-                4,
-                1500,
-                Settings.defaults(32).electionTimeoutNs(),
-                2,
-                0,
-                32 << 10,
-                1024,
-                TimeUnit.DAYS.toNanos(30),
-                Long.MAX_VALUE,
-                false,
-                2,
-                1 << 30,
-                16 << 20,
-                Settings.Cold.NONE,
-                "",
-                Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS,
-                true,
-                Map.of());
+        Settings settings = Settings.defaults(8).toBuilder()
+                .segmentBytes(segmentBytes)
+                .lanes(2)
+                .sessionWindowBytes(32 << 10)
+                .maxSessions(1024)
+                .replayBytesPerSecond(1 << 30)
+                .sharedMemory("")
+                .build();
         return new Plan(nodes, 0, Retention.KEEP_ALL, settings, 50 * US, 100 * US, 0);
     }
 
@@ -127,27 +113,18 @@ record Plan(
 
     static Plan cold(
             int nodes, Retention retention, long retentionNs, long diskSegments, int segmentBytes, int streams) {
-        Settings settings = new Settings(
-                segmentBytes,
-                4,
-                1500,
-                Settings.defaults(32).electionTimeoutNs(),
-                2,
-                0,
-                16 << 10,
-                1024,
-                retentionNs,
-                diskSegments * segmentBytes,
-                false,
-                2,
-                1 << 30,
-                4 << 20,
-                new Settings.Cold("bucket", "", streams),
-                "",
-                Impairment.NONE,
-                Settings.DEFAULT_BEHIND_AFTER_NS,
-                true,
-                Map.of());
+        Settings settings = Settings.defaults(8).toBuilder()
+                .segmentBytes(segmentBytes)
+                .lanes(2)
+                .sessionWindowBytes(16 << 10)
+                .maxSessions(1024)
+                .retentionNs(retentionNs)
+                .diskBudgetBytes(diskSegments * segmentBytes)
+                .replayBytesPerSecond(1 << 30)
+                .scrubBytesPerSecond(4 << 20)
+                .cold(new Settings.Cold("bucket", "", streams))
+                .sharedMemory("")
+                .build();
         return new Plan(nodes, 0, retention, settings, 50 * US, 100 * US, 0);
     }
 
@@ -167,26 +144,10 @@ record Plan(
 
     /** What an operator does about a full archive. */
     Settings withoutBudget() {
-        return new Settings(
-                settings.segmentBytes(),
-                settings.terms(),
-                settings.mtu(),
-                settings.electionTimeoutNs(),
-                settings.lanes(),
-                settings.spinNs(),
-                settings.sessionWindowBytes(),
-                settings.maxSessions(),
-                settings.retentionNs(),
-                Long.MAX_VALUE,
-                false,
-                settings.spareSegments(),
-                settings.replayBytesPerSecond(),
-                settings.scrubBytesPerSecond(),
-                settings.cold(),
-                settings.sharedMemory(),
-                settings.impairment(),
-                settings.behindAfterNs(),
-                settings.catchUpPriority(),
-                Map.of());
+        return settings.toBuilder()
+                .diskBudgetBytes(Long.MAX_VALUE)
+                .expireBySize(false)
+                .keyBytesPerSecond(Map.of())
+                .build();
     }
 }

@@ -46,27 +46,12 @@ final class Tools {
 
     static Plan withScrub(Plan p, long bytesPerSecond, boolean catchUpPriority) {
         Settings s = p.settings();
-        Settings t = new Settings(
-                s.segmentBytes(),
-                s.terms(),
-                s.mtu(),
-                s.electionTimeoutNs(),
-                s.lanes(),
-                s.spinNs(),
-                s.sessionWindowBytes(),
-                s.maxSessions(),
-                s.retentionNs(),
-                s.diskBudgetBytes(),
-                s.expireBySize(),
-                s.spareSegments(),
-                s.replayBytesPerSecond(),
-                bytesPerSecond,
-                s.cold(),
-                s.sharedMemory(),
-                s.impairment(),
-                Settings.DEFAULT_BEHIND_AFTER_NS,
-                catchUpPriority,
-                Map.of());
+        Settings t = s.toBuilder()
+                .scrubBytesPerSecond(bytesPerSecond)
+                .behindAfterNs(Settings.DEFAULT_BEHIND_AFTER_NS)
+                .catchUpPriority(catchUpPriority)
+                .keyBytesPerSecond(Map.of())
+                .build();
         return new Plan(
                 p.nodes(), p.relays(), p.retention(), t, p.networkLatencyNs(), p.diskLatencyNs(), p.interleaving());
     }
@@ -75,27 +60,11 @@ final class Tools {
     static void restartWithBudget(Venue venue, Member member, long segments, boolean expireBySize) {
         Cluster cluster = venue.cluster;
         Settings s = cluster.settings();
-        Settings own = new Settings(
-                s.segmentBytes(),
-                s.terms(),
-                s.mtu(),
-                s.electionTimeoutNs(),
-                s.lanes(),
-                s.spinNs(),
-                s.sessionWindowBytes(),
-                s.maxSessions(),
-                s.retentionNs(),
-                segments * s.segmentBytes(),
-                expireBySize,
-                s.spareSegments(),
-                s.replayBytesPerSecond(),
-                s.scrubBytesPerSecond(),
-                s.cold(),
-                s.sharedMemory(),
-                s.impairment(),
-                s.behindAfterNs(),
-                s.catchUpPriority(),
-                Map.of());
+        Settings own = s.toBuilder()
+                .diskBudgetBytes(segments * s.segmentBytes())
+                .expireBySize(expireBySize)
+                .keyBytesPerSecond(Map.of())
+                .build();
         member.ownCluster = new Cluster(cluster.id(), cluster.nodes(), cluster.relays(), own);
         member.kill();
         member.start();
