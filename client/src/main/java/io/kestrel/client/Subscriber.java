@@ -514,7 +514,7 @@ public final class Subscriber implements AutoCloseable {
                 // It has read from a cluster that ran on old copies, before that found itself behind its cold tier.
                 throw Locator.lost(
                         "This subscriber's position " + position(), From.position(position()), cursor.history());
-            } else if (link == Chain.Link.BROKEN) {
+            } else if (link != Chain.Link.JOINED && upstream.isBroken(link, at)) {
                 upstream.distrust(at, nowNs);
                 if (streamCheck.neverJoins(at, nowNs)) {
                     throw StreamCheck.failure(position());

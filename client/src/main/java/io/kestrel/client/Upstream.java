@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.log.Chain;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
@@ -35,7 +36,7 @@ import org.agrona.concurrent.NanoClock;
 /**
  * Pulls the committed stream over UDP from the fittest of several feeds, into a ring. Subscribers, relays, and nodes
  * that catch up or repair all read through this. When its source fails, or a fitter one appears, it moves at the same
- * position. The bytes are authentic but not yet verified: that is for the owner's {@link io.kestrel.log.Chain}.
+ * position. The bytes are authentic but not yet verified: that is for the owner's {@link Chain}.
  */
 public final class Upstream implements AutoCloseable {
     private static final long ASK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -198,6 +199,17 @@ public final class Upstream implements AutoCloseable {
             source.leave(wire, socket);
         }
         socket.flush();
+    }
+
+    /**
+     * Whether the owner must {@link #distrust} the batch at that position, of which its chain has given that verdict. A commit
+     * is the end of a batch, so a batch that reaches past the source's commit has a damaged length. On a quiet stream the
+     * bytes that would let its checksum fail never come.
+     */
+    public boolean isBroken(Chain.Link link, long position) {
+        Source source = scout.active();
+        boolean isAllThere = position < source.commit && source.commit <= received() && !source.isOfOtherHistory;
+        return link == Chain.Link.BROKEN || (link == Chain.Link.INCOMPLETE && isAllThere);
     }
 
     /** What the present source sent did not verify: starts again from there, elsewhere if possible. */

@@ -99,7 +99,8 @@ final class CatchUp {
         long before = replica.end();
         replica.terms.reserve(limit);
         upstream.poll(limit, nowNs);
-        boolean joins = replica.absorb(upstream.received(), Long.MAX_VALUE) != Chain.Link.BROKEN;
+        Chain.Link link = replica.absorb(upstream.received(), Long.MAX_VALUE);
+        boolean joins = !upstream.isBroken(link, replica.end());
         if (!joins) {
             upstream.distrust(replica.end(), nowNs);
         }

@@ -220,7 +220,7 @@ final class Mirror implements Worker {
         }
         if (isContradicted(link)) {
             forgetStream();
-        } else if (link == Chain.Link.BROKEN) {
+        } else if (upstream.isBroken(link, chain.position())) {
             upstream.distrust(chain.position(), nowNs);
         } else if (upstream.goneBefore() >= 0 || upstream.isOutOfReach()) {
             locateAgain();
