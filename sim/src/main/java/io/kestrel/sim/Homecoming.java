@@ -5,7 +5,6 @@ import static io.kestrel.sim.world.World.SECOND;
 
 import io.kestrel.log.Counter;
 import io.kestrel.sim.world.Violation;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,8 +13,8 @@ import java.util.function.Predicate;
 
 /**
  * Requires that the awaited subscribers reach the end in time. Those that chose the same node may want more in that time than
- * its setting lets it send. So they may go on, a moment at a time, if that node has sent all that it may in every
- * moment, and they or its relays got all of it, lately in fair shares. The last moment, in which they finish, is not held to that.
+ * its setting lets it send. So they may go on, a moment at a time, if that node has sent all that it may, as
+ * {@link ReplayEffort} judges, and they or its relays got all of it, lately in fair shares. The last moment, in which they finish, is not held to that.
  */
 final class Homecoming {
     private static final long MOMENT_NS = 500 * MS;
@@ -43,8 +42,9 @@ final class Homecoming {
         venue.world.note("waiting until %s", goal);
         long beganNs = venue.world.nowNs();
         long allowed = venue.plan.settings().replayBytesPerSecond() * (MOMENT_NS / MS) / (SECOND / MS);
-        long nearlyAll = allowed - allowed / 20;
-        List<Member> excused = new ArrayList<>(venue.members);
+        Map<Member, ReplayEffort> efforts = new HashMap<>();
+        venue.members.forEach(member -> efforts.put(member, new ReplayEffort(allowed)));
+        List<Member> excused = venue.members;
         for (long waitedNs = MOMENT_NS; ; waitedNs += MOMENT_NS) {
             starts.clear();
             positions.clear();
@@ -52,12 +52,14 @@ final class Homecoming {
             venue.members.forEach(member -> replayedBefore.put(member, member.count(Counter.REPLAY_BYTES_SENT)));
             venue.members.forEach(member -> relayedBefore.put(member, venue.wiretap.relayedBy(member)));
             boolean allAreThere = venue.world.runUntil(this::look, MOMENT_NS);
-            boolean onlyTheExcusedAreLate = waitedNs <= limitNs || excused.containsAll(thatReplayed(1));
+            boolean onlyTheExcusedAreLate = waitedNs <= limitNs || excused.containsAll(thatReplayed());
             if (allAreThere && onlyTheExcusedAreLate) {
                 return;
             }
-            excused.retainAll(thatReplayed(nearlyAll));
-            excused.removeIf(member -> gains.getOrDefault(member, 0L) + progressOfRelaysOf(member) < nearlyAll);
+            efforts.forEach((member, effort) -> effort.onPeriod(Math.min(replayedBy(member), receivedFrom(member))));
+            excused = venue.members.stream()
+                    .filter(member -> efforts.get(member).isAtTheLimit())
+                    .toList();
             boolean heldByTheSetting = onlyTheExcusedAreLate && !excused.isEmpty() && eachHadHalfAShareOf(allowed);
             if (waitedNs >= limitNs && !heldByTheSetting) {
                 venue.describe();
@@ -91,14 +93,17 @@ final class Homecoming {
         }
     }
 
-    private long progressOfRelaysOf(Member member) {
-        return venue.wiretap.relayedBy(member) - relayedBefore.get(member);
+    private long replayedBy(Member member) {
+        return member.count(Counter.REPLAY_BYTES_SENT) - replayedBefore.get(member);
     }
 
-    private List<Member> thatReplayed(long bytes) {
-        return venue.members.stream()
-                .filter(member -> member.count(Counter.REPLAY_BYTES_SENT) - replayedBefore.get(member) >= bytes)
-                .toList();
+    /** By its readers and its relays. */
+    private long receivedFrom(Member member) {
+        return gains.getOrDefault(member, 0L) + venue.wiretap.relayedBy(member) - relayedBefore.get(member);
+    }
+
+    private List<Member> thatReplayed() {
+        return venue.members.stream().filter(member -> replayedBy(member) > 0).toList();
     }
 
     private boolean eachHadHalfAShareOf(long bytes) {

@@ -1,7 +1,6 @@
 package io.kestrel.sim;
 
 import static io.kestrel.sim.world.World.MS;
-import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Cluster;
@@ -63,12 +62,16 @@ class DamagedLengthTest {
             stage.world.runFor(100 * MS);
         } while (roomInStrideBytes() < 2 * FLIPPED_BIT);
         long batch = venue.chronicle.entries().getLast().end();
-        assertThat(venue.chronicle.end() - batch).as("the marker after the message").isBetween(1L, FLIPPED_BIT - 1L);
+        assertThat(venue.chronicle.end() - batch)
+                .as("the marker after the message")
+                .isBetween(1L, FLIPPED_BIT - 1L);
 
         faulty.willBeDamaged(venue.chronicle.end(), true);
         faulty.program().mayDieOf(failure -> failure.getMessage().contains("has changed in this node's memory"));
         String stream = Cluster.streamName(feeds.getFirst());
-        Ring ring = TermBuffers.attach(faulty.program().host().memory().open(stream, true).buffer()).ring();
+        Ring ring = TermBuffers.attach(
+                        faulty.program().host().memory().open(stream, true).buffer())
+                .ring();
         int at = ring.offset(batch) + LENGTH_OFFSET;
         ring.buffer().putInt(at, ring.buffer().getInt(at) ^ FLIPPED_BIT);
     }
