@@ -40,6 +40,7 @@
     <!-- Checks of taste that fight flyweights, ordinals on the wire and one-line Javadoc. -->
     <errorprone.off>-Xep:EnumOrdinal:OFF -Xep:OperatorPrecedence:OFF -Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF -Xep:ReferenceEquality:OFF -Xep:StringSplitter:OFF -Xep:InlineMeSuggester:OFF -Xep:AddressSelection:OFF -Xep:ThreadPriorityCheck:OFF</errorprone.off>
     <tests.excluded>no-such-tag</tests.excluded>
+    <assembly.skipAssembly>false</assembly.skipAssembly>
     <format.goal>check</format.goal>
     <format.phase>verify</format.phase>
   </properties>

@@ -10,7 +10,7 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
-      <source>${project.build.directory}/kestrel.jar</source>
+      <source>${project.build.directory}/release/kestrel.jar</source>
       <outputDirectory>lib</outputDirectory>
     </file>
     <file>

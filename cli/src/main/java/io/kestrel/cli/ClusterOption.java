@@ -47,6 +47,7 @@ class ClusterOption {
     final Cluster cluster() {
         if (cluster == null) {
             cluster = ClusterFile.read(file());
+            TestTools.requireAllowed(cluster.settings());
         }
         return cluster;
     }

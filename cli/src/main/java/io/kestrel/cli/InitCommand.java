@@ -73,6 +73,7 @@ final class InitCommand implements Runnable {
 
     /** Writes a new cluster's file, and its keys beside it. Returns its ID. */
     static long found(Path file, List<Endpoint> nodes, List<Endpoint> relays, Map<String, String> settings) {
+        TestTools.requireAllowed(ClusterFile.settings(settings));
         SecureRandom random = new SecureRandom();
         long id = random.nextLong();
         ClusterFile.write(file, id, names(nodes), names(relays), settings);

@@ -9,6 +9,7 @@ import java.security.Security;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -38,9 +39,7 @@ public final class Main {
             DoctorCommand.class,
             KeyCommand.class,
             VerifyCommand.class,
-            BenchCommand.class,
-            SimCommand.class,
-            ChaosCommand.class);
+            BenchCommand.class);
 
     @Option(
             names = {"-h", "--help"},
@@ -82,11 +81,13 @@ public final class Main {
 
     /** Only the verb that is named, if one is: reading the flags of all would slow every start. */
     private static List<Class<?>> verbsFor(String[] args) {
-        List<Class<?>> named = VERBS.stream()
+        List<Class<?>> all =
+                Stream.concat(VERBS.stream(), TestTools.verbs().stream()).toList();
+        List<Class<?>> named = all.stream()
                 .filter(verb -> args.length > 0
                         && verb.getAnnotation(Command.class).name().equals(args[0]))
                 .toList();
-        return named.isEmpty() ? VERBS : named;
+        return named.isEmpty() ? all : named;
     }
 
     /** Makes a parser's complaint one of bad usage. */

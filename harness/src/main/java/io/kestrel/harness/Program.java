@@ -15,6 +15,7 @@ public final class Program {
     private static final LibcFunction KILL = LibcFunction.named("kill");
     private static final int SIGCONT = 18;
     private static final int SIGSTOP = 19;
+    private static final String MARK = "KESTREL_THROW_AWAY_CLUSTER";
     private static final int LOG_LINES = 8;
 
     private final Path log;
@@ -31,6 +32,7 @@ public final class Program {
         ProcessBuilder builder = new ProcessBuilder(command);
         // Its stdin is a pipe from this process, so it stops even if this one is killed outright.
         builder.environment().put("KESTREL_STOP_AT_EOF", "1");
+        builder.environment().put(MARK, "1");
         this.log = log;
         try {
             process = builder.redirectErrorStream(true)
@@ -39,6 +41,11 @@ public final class Program {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot start " + launcher, e);
         }
+    }
+
+    /** Whether the present process was started as a part of a throw-away cluster. */
+    public static boolean isThisProcessOne() {
+        return System.getenv(MARK) != null;
     }
 
     public Path log() {

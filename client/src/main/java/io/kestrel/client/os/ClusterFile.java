@@ -16,6 +16,9 @@ import java.util.stream.IntStream;
 /** Reads and writes {@code cluster.toml}. Whatever is wrong with one is a {@link KestrelException}. */
 public final class ClusterFile {
     public static final String NAME = "cluster.toml";
+    /** These are for tests, so a new file lists only those that are set. */
+    public static final List<String> FAULT_SETTINGS =
+            List.of("loss", "duplication", "reordering", "delay", "jitter", "isolation_switch");
 
     private ClusterFile() {}
 
@@ -59,7 +62,7 @@ public final class ClusterFile {
     public static void write(
             Path file, long id, List<String> nodeEndpoints, List<String> relayEndpoints, Map<String, String> settings) {
         checkMembers(nodeEndpoints, relayEndpoints);
-        Settings _ = SettingsTable.parse(settings, defaults());
+        Settings _ = settings(settings);
         StringBuilder text = new StringBuilder(
                 """
                 # A Kestrel cluster. Every node and client needs this file; it holds no secrets.
@@ -74,12 +77,20 @@ public final class ClusterFile {
                 [settings]
                 """.formatted(Toml.quote(id), Cluster.PORTS, Toml.array(nodeEndpoints), Toml.array(relayEndpoints)));
         SettingsTable.describe(defaults()).forEach((name, fallback) -> {
+            if (FAULT_SETTINGS.contains(name) && !settings.containsKey(name)) {
+                return;
+            }
             String value = settings.getOrDefault(name, fallback);
             boolean bare = Toml.texts(value).isPresent() || value.matches("true|false|(0|[1-9]\\d*)(\\.\\d+)?");
             text.append(settings.containsKey(name) ? "" : "# ").append(name).append(" = ");
             text.append(bare ? value : Toml.quote(value)).append('\n');
         });
         Toml.write(file, text.toString(), "rw-r--r--");
+    }
+
+    /** Reads settings by their names in the file. The others have their defaults. */
+    public static Settings settings(Map<String, String> given) {
+        return SettingsTable.parse(given, defaults());
     }
 
     private static Settings defaults() {
