@@ -35,3 +35,23 @@ tests:
           - {labels: '{alertname="KestrelAwaitingColdTier", instance="leader"}', value: 1}
           - {labels: '{alertname="KestrelNodeCutOff", instance="cut"}', value: 1}
           - {labels: '{alertname="KestrelSegmentForged", instance="forged"}', value: 1}
+
+  - name: what a node counts before its first scrape raises an alert, and an old count does not
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_damaged_strides_total{instance="long-down"}', values: 0+0x9 _x70 1+0x20}
+      - {series: 'kestrel_forged_segments_total{instance="long-down"}', values: 0+0x9 _x70 1+0x20}
+      - {series: 'kestrel_damaged_strides_total{instance="restarted"}', values: 1+0x90}
+      - {series: 'kestrel_refused_for_room_total{instance="restarted"}', values: _x90 5}
+      - {series: 'kestrel_uptime_seconds{instance="restarted"}', values: 9000+60x89 20}
+      - {series: 'kestrel_damaged_strides_total{instance="old"}', values: 1+0x90}
+      - {series: 'kestrel_refused_for_room_total{instance="old"}', values: 5+0x90}
+      - {series: 'kestrel_uptime_seconds{instance="old"}', values: 9000+60x90}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="KestrelArchiveDamaged", instance="long-down"}', value: 1}
+          - {labels: '{alertname="KestrelSegmentForged", instance="long-down"}', value: 1}
+          - {labels: '{alertname="KestrelArchiveDamaged", instance="restarted"}', value: 1}
+          - {labels: '{alertname="KestrelRefusingForRoom", instance="restarted"}', value: 1}

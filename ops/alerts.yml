@@ -1,4 +1,7 @@
 # `page` means that publishing has stopped or soon will. docs/runbook.md has the procedures.
+#
+# increase() does not see what a process counted before its first scrape. So a rule about a single event also fires for a
+# counter above 0 whose series is new, or whose process has just started.
 groups:
   - name: kestrel
     rules:
@@ -19,7 +22,9 @@ groups:
           summary: "{{ $labels.instance }} takes no messages until the cold tier answers. See 'After a total power loss' in the runbook."
 
       - alert: KestrelRefusingForRoom
-        expr: increase(kestrel_refused_for_room_total[1m]) > 0
+        expr: |
+          increase(kestrel_refused_for_room_total[1m]) > 0
+            or (kestrel_refused_for_room_total > 0 and kestrel_uptime_seconds < 60)
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} refuses messages for lack of room. See 'A full disk' in the runbook."
@@ -37,6 +42,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.kind }} at {{ $labels.instance }} does not answer. Restart or replace it."
+
+      - alert: KestrelThreadStuck
+        expr: kestrel_stuck_threads > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "A thread of {{ $labels.instance }} is stuck, and its log says which. Check its disk, or restart it."
 
       - alert: KestrelNodeRecovering
         expr: kestrel_role{role="recovering"} == 1
@@ -102,13 +114,19 @@ groups:
           summary: "The relay at {{ $labels.instance }} has lost touch with the leader. Check its upstreams."
 
       - alert: KestrelArchiveDamaged
-        expr: increase(kestrel_damaged_strides_total[1h]) > 0
+        expr: |
+          increase(kestrel_damaged_strides_total[1h]) > 0
+            or (kestrel_damaged_strides_total > 0 unless kestrel_damaged_strides_total offset 1h)
+            or (kestrel_damaged_strides_total > 0 and kestrel_uptime_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damage on its disk. It repairs that from its peers, but check the disk."
 
       - alert: KestrelSegmentForged
-        expr: increase(kestrel_forged_segments_total[1h]) > 0
+        expr: |
+          increase(kestrel_forged_segments_total[1h]) > 0
+            or (kestrel_forged_segments_total > 0 unless kestrel_forged_segments_total offset 1h)
+            or (kestrel_forged_segments_total > 0 and kestrel_uptime_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} had a segment that is not the one that was sealed. See 'When verify fails' in docs/archive.md."

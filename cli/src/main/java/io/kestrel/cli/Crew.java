@@ -7,13 +7,14 @@ import io.kestrel.transport.os.WorkerThread;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** The threads of a node or relay. If one fails, nothing that the others would do can be trusted, so all halt. */
 final class Crew implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-    private final List<WorkerThread> threads;
+    private final List<WorkerThread> threads = new CopyOnWriteArrayList<>();
     private final Runnable onStuck;
 
     Crew(List<Worker> workers, Settings settings) {
@@ -27,9 +28,17 @@ final class Crew implements AutoCloseable {
 
     private Crew(List<Worker> workers, Settings settings, Runnable onStuck, Consumer<Throwable> onFailure) {
         this.onStuck = onStuck;
-        threads = workers.stream()
-                .map(worker -> WorkerThread.start(worker, settings.spinNs(), onFailure))
-                .toList();
+        Consumer<Throwable> stopAll = failure -> {
+            try {
+                // Halting may wait a moment for the log's reader, and the others must not carry on meanwhile.
+                if (!(failure instanceof ImportNeeded)) {
+                    threads.forEach(WorkerThread::stop);
+                }
+            } finally {
+                onFailure.accept(failure);
+            }
+        };
+        workers.forEach(worker -> threads.add(WorkerThread.start(worker, settings.spinNs(), stopAll)));
     }
 
     /** A node that is to start again waits for its threads however long they take, as it must wait for the store anyway. */
@@ -55,6 +64,10 @@ final class Crew implements AutoCloseable {
         });
     }
 
+    List<WorkerThread> threads() {
+        return threads;
+    }
+
     /** All stop together, so that no thread goes on offering what another, which has stopped, would have to supply. */
     @Override
     public void close() {
@@ -76,14 +89,14 @@ final class Crew implements AutoCloseable {
     /** Nothing can be freed under a thread that still runs. A node is made to be killed, so it just goes. */
     private static void leave() {
         Errors.say("a call to the disk or the cold tier has not returned, and is not waited for");
-        Runtime.getRuntime().halt(0);
+        Termination.halt(0);
     }
 
     private static void halt(Throwable failure) {
         try {
             Errors.report(failure);
         } finally {
-            Runtime.getRuntime().halt(Errors.FAILURE);
+            Termination.halt(Errors.FAILURE);
         }
     }
 }

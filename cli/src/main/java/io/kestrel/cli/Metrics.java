@@ -48,13 +48,13 @@ final class Metrics {
 
     private Metrics() {}
 
-    static MultiCollector of(Node node) {
+    static MultiCollector of(Node node, Watchdog watchdog) {
         return () -> {
             NodeState state = node.state();
             Bottleneck bottleneck = Bottleneck.values()[(int) node.counters().get(Counter.BOTTLENECK)];
-            return counters(node.counters())
-                    .metricSnapshot(oneOf("role", "role", state.role()))
-                    .metricSnapshot(oneOf("bottleneck", "resource", bottleneck))
+            return counters(node.counters(), watchdog)
+                    .metricSnapshot(oneOf("role", "role", state.role(), !watchdog.isCoreStuck()))
+                    .metricSnapshot(oneOf("bottleneck", "resource", bottleneck, !watchdog.isCoreStuck()))
                     .metricSnapshot(gauge("epoch", state.epoch()))
                     .metricSnapshot(gauge("leader", state.leader()))
                     .metricSnapshot(gauge("commit_position", (double) state.commit()))
@@ -66,16 +66,20 @@ final class Metrics {
         };
     }
 
-    static MultiCollector of(Relay relay, IntSupplier soupSessions) {
-        return () -> counters(relay.counters())
+    static MultiCollector of(Relay relay, Watchdog watchdog, IntSupplier soupSessions) {
+        return () -> counters(relay.counters(), watchdog)
                 .metricSnapshot(gauge("relay_current", relay.isCurrent() ? 1 : 0))
                 .metricSnapshot(gauge("commit_position", (double) relay.commit()))
                 .metricSnapshot(gauge("soup_sessions", soupSessions.getAsInt()))
                 .build();
     }
 
-    private static MetricSnapshots.Builder counters(Counters counters) {
-        MetricSnapshots.Builder all = MetricSnapshots.builder();
+    private static MetricSnapshots.Builder counters(Counters counters, Watchdog watchdog) {
+        MetricSnapshots.Builder all = MetricSnapshots.builder()
+                .metricSnapshot(gauge("stuck_threads", watchdog.stuckThreads()))
+                .metricSnapshot(gauge(
+                        "uptime_seconds",
+                        (double) ManagementFactory.getRuntimeMXBean().getUptime() / 1e3));
         for (Counter counter : EnumSet.complementOf(EnumSet.of(Counter.BOTTLENECK))) {
             String name = counter.name().toLowerCase(Locale.ROOT);
             double value = (double) counters.get(counter);
@@ -116,13 +120,13 @@ final class Metrics {
                 .metricSnapshot(allocated.build());
     }
 
-    /** A series for each value that there is, of which the present one is 1. */
-    private static MetricSnapshot oneOf(String name, String label, Enum<?> present) {
+    /** A series for each value that there is, of which the present one is 1 if it still holds. */
+    private static MetricSnapshot oneOf(String name, String label, Enum<?> present, boolean holds) {
         GaugeSnapshot.Builder all = GaugeSnapshot.builder().name(PREFIX + name);
         for (Enum<?> each : present.getDeclaringClass().getEnumConstants()) {
             all.dataPoint(GaugeDataPointSnapshot.builder()
                     .labels(Labels.of(label, each.name().toLowerCase(Locale.ROOT)))
-                    .value(each == present ? 1 : 0)
+                    .value(holds && each == present ? 1 : 0)
                     .build());
         }
         return all.build();

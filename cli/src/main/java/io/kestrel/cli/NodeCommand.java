@@ -99,7 +99,7 @@ final class NodeCommand implements Runnable {
         Cluster cluster = ClusterFile.forNode(options.cluster(), options.node("--id", id));
         HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         Key key = options.nodeKey(keyFile);
-        CompletableFuture<Void> stop = Termination.intercept();
+        CompletableFuture<Void> stop = Termination.interceptInServer();
         boolean wantsRehearsal = cluster.settings().spinNs() > 0;
         // A node that returns is missed, and falls further behind with each moment, so it rehearses once it is level.
         boolean returns = !isFreshlyFormatted();
@@ -124,10 +124,14 @@ final class NodeCommand implements Runnable {
         // The store closes first, or a thread that waits for it would hold up the rest.
         try (FolderDisk disk = new FolderDisk(data);
                 Node node = new Node(Hosts.of(cluster), cluster, key, id, impaired(disk, cluster), store, mode);
+                Watchdog watchdog = new Watchdog();
                 MetricsServer metrics = new MetricsServer(
-                        address, Metrics.of(node), () -> node.state().isReady(cluster.settings()));
-                Crew _ = Crew.ofNode(workers(node, revoked), cluster.settings(), again);
+                        address,
+                        Metrics.of(node, watchdog),
+                        () -> watchdog.stuckThreads() == 0 && node.state().isReady(cluster.settings()));
+                Crew crew = Crew.ofNode(workers(node, revoked), cluster.settings(), again);
                 store) {
+            watchdog.watch(crew.threads());
             output.print(
                     "Node " + id + " runs at " + Address.toString(address) + "; metrics are at " + metrics.url() + ".",
                     Output.object()

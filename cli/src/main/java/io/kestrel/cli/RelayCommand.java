@@ -72,12 +72,16 @@ final class RelayCommand implements Runnable {
         HeapNeed.RELAY.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         long address = listen.resolve();
         List<Long> feeds = options.feeds(upstreams);
-        CompletableFuture<Void> stop = Termination.intercept();
+        CompletableFuture<Void> stop = Termination.interceptInServer();
         try (Relay relay = new Relay(Hosts.of(cluster, feeds), cluster, key(), address, feeds);
                 SoupServer soup = soupAddress == null ? null : serveSoup(cluster, address, relay::isRevoked);
+                Watchdog watchdog = new Watchdog();
                 MetricsServer metrics = new MetricsServer(
-                        address, Metrics.of(relay, () -> soup == null ? 0 : soup.sessions()), relay::isCurrent);
-                Crew _ = new Crew(relay.workers(), cluster.settings())) {
+                        address,
+                        Metrics.of(relay, watchdog, () -> soup == null ? 0 : soup.sessions()),
+                        () -> watchdog.stuckThreads() == 0 && relay.isCurrent());
+                Crew crew = new Crew(relay.workers(), cluster.settings())) {
+            watchdog.watch(crew.threads());
             output.print(
                     "The relay runs at " + listen + "; metrics are at " + metrics.url() + ".",
                     Output.object().put("pid", ProcessHandle.current().pid()).put("metrics", metrics.url()));

@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintStream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +16,28 @@ final class Termination {
     private static final CompletableFuture<Void> REQUESTED = new CompletableFuture<>();
     private static final CompletableFuture<Integer> EXIT_CODE = new CompletableFuture<>();
 
+    /** Null unless this process is a node or a relay. */
+    private static volatile QueuedLog log;
+
     private Termination() {}
+
+    /** As {@link #intercept}, for a process whose threads must never wait for whoever reads its stderr. */
+    static CompletableFuture<Void> interceptInServer() {
+        log = new QueuedLog(System.err);
+        System.setErr(new PrintStream(log, true, System.err.charset()));
+        return intercept();
+    }
+
+    /** Ends the process without its shutdown hooks, once the log has been written or has been given up on. */
+    static void halt(int code) {
+        try {
+            if (log != null) {
+                log.close();
+            }
+        } finally {
+            Runtime.getRuntime().halt(code);
+        }
+    }
 
     /** From now on, the returned future completes instead of the process ending. Call it once. */
     static CompletableFuture<Void> intercept() {
@@ -34,10 +56,9 @@ final class Termination {
 
     private static void awaitExitCode() {
         REQUESTED.complete(null);
-        Runtime.getRuntime()
-                .halt(EXIT_CODE
-                        .completeOnTimeout(Errors.FAILURE, GRACE.toSeconds(), TimeUnit.SECONDS)
-                        .join());
+        halt(EXIT_CODE
+                .completeOnTimeout(Errors.FAILURE, GRACE.toSeconds(), TimeUnit.SECONDS)
+                .join());
     }
 
     private static void awaitEndOfInput() {

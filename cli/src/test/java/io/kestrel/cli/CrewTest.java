@@ -54,6 +54,31 @@ class CrewTest {
         }
     }
 
+    @Test
+    void watchdogReportsAFrozenCoreUntilItMovesAndIgnoresThreadsThatMayWait() {
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        try (Network first = new UdpNetwork();
+                Network second = new UdpNetwork();
+                Network third = new UdpNetwork();
+                Watchdog watchdog = new Watchdog();
+                Crew crew = new Crew(
+                        List.of(
+                                new Chore("core", first, released::join),
+                                new Chore("disk-uploader-0", second, released::join),
+                                new Chore("feed", third, () -> {})),
+                        Settings.defaults(2),
+                        () -> released.complete(null))) {
+            watchdog.watch(crew.threads());
+
+            Run.until("the core is reported", () -> watchdog.stuckThreads() > 0);
+            assertThat(watchdog.isCoreStuck()).isTrue();
+            assertThat(watchdog.stuckThreads()).isEqualTo(1);
+
+            released.complete(null);
+            Run.until("nothing is reported", () -> watchdog.stuckThreads() == 0 && !watchdog.isCoreStuck());
+        }
+    }
+
     private static boolean runs(Worker worker) {
         return Thread.getAllStackTraces().keySet().stream()
                 .anyMatch(thread -> thread.getName().equals(worker.name()));

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -79,15 +80,15 @@ public final class IsolationSwitch {
         words.putIntVolatile(LINK_COUNT_OFFSET, 0);
     }
 
-    /** Makes each sync of that process return so much later, in place of any other's. 0 ends it. */
+    /** Makes each sync of that process return so much later, up to 4.29 s, in place of any other's. 0 ends it. */
     public void slowDisk(long pid, long delayNs) {
-        words.putLongVolatile(SLOW_DISK_OFFSET, pid << 32 | Math.toIntExact(delayNs));
+        words.putLongVolatile(SLOW_DISK_OFFSET, pid << 32 | Objects.checkIndex(delayNs, 1L << 32));
     }
 
     /** What to add to each sync of this process. */
     public long diskDelayNs() {
         long slow = words.getLongVolatile(SLOW_DISK_OFFSET);
-        return slow >>> 32 == SELF ? (int) slow : 0;
+        return slow >>> 32 == SELF ? Integer.toUnsignedLong((int) slow) : 0;
     }
 
     /** The same network, but dead in both directions while the switch names this process. */

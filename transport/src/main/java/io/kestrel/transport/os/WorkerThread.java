@@ -3,18 +3,22 @@ package io.kestrel.transport.os;
 import io.kestrel.transport.Worker;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 
 /** Runs one {@link Worker} on a thread of its own. The worker's network stays open when the thread ends. */
 public final class WorkerThread implements AutoCloseable {
     /** A shorter sleep costs the host about as much as spinning through it. A datagram or a wake-up still ends it. */
     private static final long CROWDED_NAP_NS = TimeUnit.MICROSECONDS.toNanos(200);
+    /** Keeps the word that is written in every cycle on a cache line of its own. */
+    private static final int PADDING_WORDS = 16;
 
     private final Worker worker;
     private final long spinNs;
     private final RunQueue runQueue;
     private final Consumer<Throwable> onFailure;
     private final Thread thread;
+    private final AtomicLongArray cycleUnderWay = new AtomicLongArray(2 * PADDING_WORDS);
     private volatile boolean running = true;
 
     private WorkerThread(Worker worker, long spinNs, RunQueue runQueue, Consumer<Throwable> onFailure) {
@@ -39,6 +43,15 @@ public final class WorkerThread implements AutoCloseable {
         WorkerThread started = new WorkerThread(worker, spinNs, runQueue, onFailure);
         started.thread.start();
         return started;
+    }
+
+    public String name() {
+        return thread.getName();
+    }
+
+    /** For any thread: the number of the cycle that the worker is in, counted from 1; or 0 between cycles. */
+    public long cycleUnderWay() {
+        return cycleUnderWay.getOpaque(PADDING_WORDS);
     }
 
     /** Has the thread stop after its current cycle. */
@@ -77,8 +90,11 @@ public final class WorkerThread implements AutoCloseable {
             }
             boolean worked = false;
             long spinEndNs = System.nanoTime();
-            while (running) {
-                if (worker.doWork() > 0) {
+            for (long cycle = 1; running; cycle++) {
+                cycleUnderWay.setOpaque(PADDING_WORDS, cycle);
+                int work = worker.doWork();
+                cycleUnderWay.setOpaque(PADDING_WORDS, 0);
+                if (work > 0) {
                     worked = true;
                     continue;
                 }
