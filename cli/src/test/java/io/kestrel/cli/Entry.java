@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Delivery;
 import io.kestrel.client.Subscription;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +16,11 @@ record Entry(long position, int client, long seq, long timeNs, String payload) {
 
     /** The messages that a {@code sub --json} has printed. */
     static List<Entry> all(Run sub) {
-        return sub.json().stream()
+        return all(sub.json());
+    }
+
+    static List<Entry> all(List<JsonNode> lines) {
+        return lines.stream()
                 .filter(line -> !line.has("event"))
                 .map(line -> new Entry(
                         line.get("position").asLong(),

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 
 /** A cluster of real processes on free loopback ports. Closing it leaves no process, file or shared memory. */
@@ -55,6 +56,19 @@ final class ProcessCluster implements AutoCloseable {
         Stream.concat(SETTINGS.stream(), Stream.of(settings)).forEach(setting -> init.add("--set=" + setting));
         run(init.toArray()).succeeds();
         cluster = ClusterFile.read(file);
+    }
+
+    private ProcessCluster(Path existing) {
+        folder = existing;
+        file = folder.resolve(ClusterFile.NAME);
+        cluster = ClusterFile.read(file);
+        nodes = new Run[cluster.size()];
+        ports = null;
+    }
+
+    /** Takes over a folder that holds a stopped cluster. The caller sees to it that the cluster's addresses are free. */
+    static ProcessCluster in(Path folder) {
+        return new ProcessCluster(folder);
     }
 
     /** Only the cluster file and the keys. Settings read {@code name=value}. */
@@ -222,7 +236,7 @@ final class ProcessCluster implements AutoCloseable {
                 .map(Run::stderr)
                 .toList();
         runs.forEach(Run::close);
-        ports.close();
+        CloseHelper.close(ports);
         IoUtil.delete(Hosts.sharedMemoryFolder(cluster).toFile(), false);
         IoUtil.delete(folder.toFile(), false);
         if (!crashes.isEmpty()) {

@@ -1,0 +1,122 @@
+package io.kestrel.cli;
+
+import static io.kestrel.cli.Archives.verify;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.client.os.ClusterFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Opens the data folders, cold stores and keys that each release has written; {@code verification/releases/make_fixtures.py} makes
+ * them. A cold store belongs to its list of members, so each cluster runs at its original loopback addresses.
+ */
+@Execution(ExecutionMode.SAME_THREAD)
+class ReleasedClustersIT {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    static List<Path> releases() throws IOException {
+        try (Stream<Path> archives = Files.list(Path.of("src/test/resources/releases"))) {
+            return archives.sorted().toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("releases")
+    void everythingThatAReleaseHasStoredOpensWhole(Path archive) throws IOException {
+        Path folder = unpack(archive);
+        String firstMember =
+                ClusterFile.read(folder.resolve(ClusterFile.NAME)).members().getFirst();
+        Path turn = Path.of(System.getProperty("java.io.tmpdir"), "kestrel-" + firstMember + ".lock");
+        try (FileChannel addresses = FileChannel.open(turn, CREATE, WRITE);
+                FileLock _ = addresses.lock();
+                ProcessCluster cluster = ProcessCluster.in(folder)) {
+            String head = JSON.readTree(folder.resolve("verified.json").toFile())
+                    .get("head")
+                    .asText();
+            List<Entry> stream = Entry.all(JSON.readerFor(JsonNode.class)
+                    .<JsonNode>readValues(folder.resolve("stream.jsonl").toFile())
+                    .readAll());
+            requireSoundAndUnchanged(cluster, head);
+
+            cluster.ids().forEach(cluster::start);
+            cluster.awaitHealthy();
+
+            assertThat(inBrief(cluster.replay("--key", folder.resolve("reader.key"))))
+                    .isEqualTo(inBrief(stream));
+            JsonNode next = cluster.pub(
+                            Archives.lines(7, 1), "--client=7", "--timeout=60s", "--key", folder.resolve("gateway.key"))
+                    .succeeds()
+                    .json()
+                    .getFirst();
+            assertThat(next.get("seq").asLong()).isEqualTo(stream.getLast().seq() + 1);
+            assertThat(next.get("position").asLong() - stream.getLast().position())
+                    .isBetween(1L, 1L << 20);
+            cluster.pub("order\n", "--client=8", "--timeout=3s", "--key", folder.resolve("revoked.key"))
+                    .failsWith(1, "revoked");
+            verify(cluster, "--head", head);
+            cluster.kill(cluster.ids());
+            requireSoundAndUnchanged(cluster, head);
+        }
+    }
+
+    private static void requireSoundAndUnchanged(ProcessCluster cluster, String head) throws IOException {
+        Map<Path, Integer> before = hashes(cluster.data(0));
+        verify(cluster, "--data", cluster.data(0), "--head", head);
+        assertThat(hashes(cluster.data(0))).isEqualTo(before);
+    }
+
+    /** The messages are long, so a failure shows their hashes. */
+    private static List<Entry> inBrief(List<Entry> stream) {
+        return stream.stream()
+                .map(it -> new Entry(
+                        it.position(),
+                        it.client(),
+                        it.seq(),
+                        it.timeNs(),
+                        "#" + it.payload().hashCode()))
+                .toList();
+    }
+
+    private static Map<Path, Integer> hashes(Path folder) throws IOException {
+        Map<Path, Integer> hashes = new TreeMap<>();
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file : files.toList()) {
+                hashes.put(file, Arrays.hashCode(Files.readAllBytes(file)));
+            }
+        }
+        return hashes;
+    }
+
+    private static Path unpack(Path archive) throws IOException {
+        Path folder = ProcessCluster.temporaryFolder();
+        try (FileSystem zip = FileSystems.newFileSystem(archive);
+                Stream<Path> entries = Files.walk(zip.getPath("/"))) {
+            for (Path entry : entries.toList()) {
+                Files.copy(entry, Path.of(folder + entry.toString()), StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+        Path file = folder.resolve(ClusterFile.NAME);
+        Files.writeString(file, Files.readString(file).replace("FOLDER", folder.toString()));
+        return folder;
+    }
+}
