@@ -1,5 +1,8 @@
 package io.kestrel.cli;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.util.ArrayList;
+import java.util.List;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.os.FolderDisk;
@@ -108,14 +111,15 @@ final class VerifyCommand implements Runnable {
                 Output.object().put("ok", true).put("start", result.start()).put("end", result.end());
         fields.put("head", result.head() == null ? null : result.head().toString());
         result.copies().forEach(fields.putArray("copies")::add);
-        output.print(
-                "Positions %d to %d are intact in %s%s.%n%s"
-                        .formatted(
-                                result.start(),
-                                result.end(),
-                                String.join(", ", result.copies()),
-                                kept == null ? "" : ", and bear out the kept head",
-                                result.head() == null ? "No segment is sealed yet." : "head " + result.head()),
-                fields);
+        ArrayNode ranges = fields.putArray("ranges");
+        List<String> lines = new ArrayList<>(List.of("Positions " + result.start() + " to " + result.end() + " are intact"
+                + (kept == null ? "." : ", and bear out the kept head.")));
+        for (Audit.Range range : result.ranges()) {
+            ranges.addObject().put("copy", range.copy()).put("start", range.start()).put("end", range.end());
+            boolean isEmpty = range.start() == range.end();
+            lines.add("  " + range.copy() + " has " + (isEmpty ? "none of them" : range.start() + " to " + range.end()));
+        }
+        lines.add(result.head() == null ? "No segment is sealed yet." : "head " + result.head());
+        output.print(String.join(System.lineSeparator(), lines), fields);
     }
 }

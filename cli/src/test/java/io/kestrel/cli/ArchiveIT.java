@@ -110,6 +110,25 @@ class ArchiveIT {
     }
 
     @Test
+    void verifyGivesEachCopyItsOwnRange() {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + cold, SMALL_DISK)) {
+            cluster.publish(1, "first\n");
+            assertThat(cluster.run("verify").succeeds().stdout()).contains("the cold tier has none of them");
+
+            publish(cluster, 2, 14);
+            Run.until("14 segments are stored", () -> cluster.metric("kestrel_cold_end") >= 3.0 * 14 * SEGMENT);
+
+            JsonNode result = verify(cluster);
+            JsonNode node = result.get("ranges").get(1);
+            assertThat(result.get("ranges").get(0))
+                    .hasToString("{\"copy\":\"the cold tier\",\"start\":0,\"end\":" + 14 * SEGMENT + "}");
+            assertThat(node.get("start").asLong()).isPositive();
+            assertThat(node.get("end").asLong()).isGreaterThan(14L * SEGMENT);
+            assertThat(cluster.run("verify").succeeds().stdout()).contains("the cold tier has 0 to " + 14 * SEGMENT + "\n");
+        }
+    }
+
+    @Test
     void flippedBitInAnyColdFileIsFoundAtItsPosition() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + cold, SMALL_DISK)) {
             publish(cluster, 1, 14);

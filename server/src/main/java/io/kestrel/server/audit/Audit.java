@@ -29,8 +29,12 @@ public final class Audit {
      * @param start where the bytes that were checked start; after any range that no copy holds any more
      * @param head of the sealed part, which ends by {@code end}; null if nothing is sealed yet
      * @param copies the names of those that were checked
+     * @param ranges what was found intact in each copy, including those in which there was nothing to check
      */
-    public record Result(long start, long end, Head head, List<String> copies) {}
+    public record Result(long start, long end, Head head, List<String> copies, List<Range> ranges) {}
+
+    /** The last stretch that was read from one copy without a gap. Its start equals its end if nothing was. */
+    public record Range(String copy, long start, long end) {}
 
     /** Told how far the audit has come. The end is negative if it is not known. */
     @FunctionalInterface
@@ -47,7 +51,7 @@ public final class Audit {
     private final Map<Copy, Long> ends = new HashMap<>();
 
     private final long[] statedEnds;
-    private final Set<Copy> read = new HashSet<>();
+    private final Map<Copy, Range> read = new HashMap<>();
     /** For each position at which a copy ends, the first copy's checksum there. No seal covers the unfinished segment. */
     private final Map<Long, Integer> crcsAtEnds = new HashMap<>();
 
@@ -110,9 +114,10 @@ public final class Audit {
                 end(),
                 sealed,
                 copies.stream()
-                        .filter(copy -> read.isEmpty() || read.contains(copy))
+                        .filter(copy -> read.isEmpty() || read.containsKey(copy))
                         .map(Copy::name)
-                        .toList());
+                        .toList(),
+                copies.stream().map(copy -> read.getOrDefault(copy, new Range(copy.name(), start, start))).toList());
     }
 
     /** A trailing node's end and the others' start may leave a gap too. One that ends by {@code wantedFrom} does not matter. */
@@ -259,7 +264,8 @@ public final class Audit {
         }
         long reached = chain.position();
         if (reached > start) {
-            read.add(copy);
+            Range before = read.get(copy);
+            read.put(copy, new Range(copy.name(), before != null && before.end == start ? before.start : start, reached));
             readTo = Math.max(readTo, reached);
         }
         if (reached == start + stride.capacity()) {

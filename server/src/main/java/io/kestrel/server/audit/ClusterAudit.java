@@ -78,8 +78,12 @@ public final class ClusterAudit implements AutoCloseable {
                     new HistoryStore(store, geometry, host.memory(), () -> history), geometry, host.memory());
             requireLogReaches(reader, history, nodes);
             coldEnd = Math.max(end, onDisks);
-            copies.add(new ColdCopy(
-                    reader, geometry.segmentBytes(), onDisks, coldEnd, this::expiredEnd, this::hasExpired));
+            List<Store> stores = reader.store().copies();
+            for (Store each : stores) {
+                String name = "the cold tier" + (stores.size() > 1 ? " at " + each.location() : "");
+                copies.add(new ColdCopy(
+                    name, new ColdReader(each, geometry, host.memory()), geometry.segmentBytes(), onDisks, coldEnd, this::expiredEnd, this::hasExpired));
+            }
         }
         for (Account node : nodes) {
             Network own = newNetwork();

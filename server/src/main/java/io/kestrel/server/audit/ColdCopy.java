@@ -7,8 +7,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** The cold tier, read straight from its store. */
+/** One store of the cold tier, read directly. */
 final class ColdCopy implements Copy {
+    private final String name;
     private final ColdReader reader;
     private final long firstAtStart;
     private final long start;
@@ -25,12 +26,14 @@ final class ColdCopy implements Copy {
      * @param hasExpired whether a segment may be deleted by now
      */
     ColdCopy(
+            String name,
             ColdReader reader,
             int segmentBytes,
             long onDisks,
             long end,
             LongSupplier expiredEnd,
             Predicate<Index> hasExpired) {
+        this.name = name;
         this.hasExpired = hasExpired;
         this.latestExpiredEnd = expiredEnd;
         this.reader = reader;
@@ -45,7 +48,7 @@ final class ColdCopy implements Copy {
 
     @Override
     public String name() {
-        return "the cold tier";
+        return name;
     }
 
     @Override
