@@ -20,7 +20,7 @@ public record Hash(long first, long second, long third, long fourth) {
         return read(new UnsafeBuffer(HexFormat.of().parseHex(hex)), 0);
     }
 
-    static Hash read(DirectBuffer buffer, int at) {
+    public static Hash read(DirectBuffer buffer, int at) {
         return new Hash(
                 buffer.getLong(at, ByteOrder.BIG_ENDIAN),
                 buffer.getLong(at + 8, ByteOrder.BIG_ENDIAN),
@@ -28,7 +28,7 @@ public record Hash(long first, long second, long third, long fourth) {
                 buffer.getLong(at + 24, ByteOrder.BIG_ENDIAN));
     }
 
-    byte[] bytes() {
+    public byte[] bytes() {
         return ByteBuffer.allocate(BYTES)
                 .putLong(first)
                 .putLong(second)

@@ -27,13 +27,24 @@ public final class Hasher {
         sha256.reset();
     }
 
+    /** The hash of just those bytes. */
+    public Hash hash(DirectBuffer buffer, int offset, int bytes) {
+        reset();
+        add(buffer, offset, bytes);
+        return finish();
+    }
+
     public void add(DirectBuffer buffer, int bytes) {
+        add(buffer, 0, bytes);
+    }
+
+    private void add(DirectBuffer buffer, int offset, int bytes) {
         for (int at = 0; at < bytes; at += SCRATCH_BYTES) {
             if (at % BYTES_WITHOUT_GIVING_WAY == 0) {
                 giveWay.run();
             }
             int part = Math.min(SCRATCH_BYTES, bytes - at);
-            buffer.getBytes(at, scratch, 0, part);
+            buffer.getBytes(offset + at, scratch, 0, part);
             sha256.update(scratch, 0, part);
         }
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.ColdImport;
+import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
@@ -429,7 +430,8 @@ class AcceptLossKeepsTest extends LossScenario {
         Program program = site(0).host.start("import");
         Memory memory = program.host().memory();
         Segments segments = new Segments(site(0).smallFiles(program), Geometry.of(segmentBytes), new Counters());
-        return new ColdImport(cluster.bucket.connect(program), segments, memory, 0);
+        return new ColdImport(
+                new ColdReader(cluster.bucket.connect(program), segments.geometry(), memory), segments, memory, 0);
     }
 
     private long storedEnd() {

@@ -8,14 +8,17 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Bucket.Sharing;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store damages objects after they have been read back. The disks hold 16 segments. */
-class ColdRotTest {
-    private Disaster cluster = new Disaster(1, 3, true);
-    private Disaster.Writer writer = cluster.writer(1);
+class ColdRotTest extends ColdScenario {
+    @BeforeEach
+    void begin() {
+        begin(new Disaster(1, 3, true));
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {-1, 0, 1, 2})
@@ -83,8 +86,9 @@ class ColdRotTest {
         assertThat(cluster.sites).allMatch(site -> site.state().oldest() == 0);
     }
 
-    @Test
-    void soItDoesThoughAPeerHasJustFoundTheObjectSound() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatFoundRotKeepsItsCopyThoughAPeerHasJustFoundTheObjectSound(boolean restarts) {
         Site smaller = cluster.sites.getFirst();
         publish(1000);
         smaller.drive.fill(0);
@@ -97,6 +101,12 @@ class ColdRotTest {
         for (int i = 0; i < 40; i++) {
             writer.send(10, 300);
             cluster.world.runFor(SECOND / 4);
+        }
+        if (restarts) {
+            cluster.sites.stream().filter(site -> site != smaller).forEach(Site::start);
+            cluster.bucket.slowDownloads(_ -> true, 5 * SECOND);
+            cluster.world.runFor(10 * SECOND);
+            cluster.bucket.slowDownloads(_ -> false, 0);
         }
         cluster.bucket.heal();
         cluster.world.runFor(10 * SECOND);
@@ -236,14 +246,6 @@ class ColdRotTest {
                 .orElseThrow();
     }
 
-    private void publish(int count) {
-        for (int i = 0; i < count; i += 10) {
-            writer.publish(10);
-            cluster.world.runFor(SECOND / 50);
-        }
-        cluster.world.runFor(SECOND);
-    }
-
     private void rotFrom(long position) {
         rot(position, Long.MAX_VALUE);
     }
@@ -259,12 +261,5 @@ class ColdRotTest {
             rotten[segment / Disaster.SEGMENT_BYTES % 2 == 0 ? 20 : bytes.length - 1] ^= 1;
             return rotten;
         });
-    }
-
-    private void requireWholeStream() {
-        assertThat(writer.failures).isEmpty();
-        Disaster.Reader reader = cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey());
-        assertThat(reader.error).isNull();
-        assertThat(reader.delivered).isEqualTo(writer.acknowledged);
     }
 }

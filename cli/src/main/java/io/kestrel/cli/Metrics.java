@@ -41,6 +41,7 @@ final class Metrics {
             Counter.SEALED_END,
             Counter.COLD_START,
             Counter.COLD_END,
+            Counter.COLD_DAMAGED_SEGMENTS,
             Counter.LINK_BYTES_PER_SECOND,
             Counter.LINK_QUEUE_MICROSECONDS,
             Counter.DISK_READ_WINDOW_BYTES,

@@ -1,8 +1,6 @@
 package io.kestrel.cli;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.util.ArrayList;
-import java.util.List;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.os.FolderDisk;
@@ -17,6 +15,8 @@ import io.kestrel.server.audit.FolderCopy;
 import io.kestrel.server.audit.Head;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -112,12 +112,16 @@ final class VerifyCommand implements Runnable {
         fields.put("head", result.head() == null ? null : result.head().toString());
         result.copies().forEach(fields.putArray("copies")::add);
         ArrayNode ranges = fields.putArray("ranges");
-        List<String> lines = new ArrayList<>(List.of("Positions " + result.start() + " to " + result.end() + " are intact"
-                + (kept == null ? "." : ", and bear out the kept head.")));
+        List<String> lines = new ArrayList<>(List.of("Positions " + result.start() + " to " + result.end()
+                + " are intact" + (kept == null ? "." : ", and bear out the kept head.")));
         for (Audit.Range range : result.ranges()) {
-            ranges.addObject().put("copy", range.copy()).put("start", range.start()).put("end", range.end());
+            ranges.addObject()
+                    .put("copy", range.copy())
+                    .put("start", range.start())
+                    .put("end", range.end());
             boolean isEmpty = range.start() == range.end();
-            lines.add("  " + range.copy() + " has " + (isEmpty ? "none of them" : range.start() + " to " + range.end()));
+            lines.add(
+                    "  " + range.copy() + " has " + (isEmpty ? "none of them" : range.start() + " to " + range.end()));
         }
         lines.add(result.head() == null ? "No segment is sealed yet." : "head " + result.head());
         output.print(String.join(System.lineSeparator(), lines), fields);

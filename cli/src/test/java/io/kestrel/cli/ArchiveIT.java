@@ -124,7 +124,8 @@ class ArchiveIT {
                     .hasToString("{\"copy\":\"the cold tier\",\"start\":0,\"end\":" + 14 * SEGMENT + "}");
             assertThat(node.get("start").asLong()).isPositive();
             assertThat(node.get("end").asLong()).isGreaterThan(14L * SEGMENT);
-            assertThat(cluster.run("verify").succeeds().stdout()).contains("the cold tier has 0 to " + 14 * SEGMENT + "\n");
+            assertThat(cluster.run("verify").succeeds().stdout())
+                    .contains("the cold tier has 0 to " + 14 * SEGMENT + "\n");
         }
     }
 

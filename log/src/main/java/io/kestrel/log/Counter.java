@@ -86,5 +86,11 @@ public enum Counter {
     /** Datagrams from other nodes that were dropped as duplicates, as replays, or as too late. */
     STALE_DATAGRAMS,
     /** 1 on a leader that takes no client's request until it has compared its log with the cold tier. */
-    AWAITING_COLD_CHECK
+    AWAITING_COLD_CHECK,
+    /** How many segments this node knows of which some cold store has no sound copy, up to 1,024. */
+    COLD_DAMAGED_SEGMENTS,
+    /** Copies that a cold store lacked or had damaged, and that the scrub has put there. */
+    COLD_COPIES_MENDED,
+    /** Read from the cold stores to find damage, by the scrub and before recycling. */
+    COLD_SCRUBBED_BYTES
 }

@@ -6,20 +6,23 @@ import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Sealer;
 import io.kestrel.archive.StreamReader;
-import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.Tiers;
 import io.kestrel.log.Memory;
 import io.kestrel.server.replay.ColdReaderPool;
 import io.kestrel.server.storage.ReadClass;
+import io.kestrel.server.tiering.ColdAccess;
 import io.kestrel.server.tiering.ColdExpiry;
 import io.kestrel.server.tiering.ColdScrub;
 import io.kestrel.server.tiering.HeadStart;
 import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.server.tiering.RecyclingCheck;
 import io.kestrel.server.tiering.RepairFromCold;
+import io.kestrel.server.tiering.ScrubSchedule;
 import io.kestrel.server.tiering.SetAsideRelease;
+import io.kestrel.server.tiering.StoreScrubber;
+import io.kestrel.server.tiering.StoreSurvey;
 import io.kestrel.server.tiering.StoredRevocations;
 import io.kestrel.server.tiering.Tiering;
 import io.kestrel.server.tiering.UploadLease;
@@ -49,6 +52,8 @@ final class Keeping implements Retention.Custody {
     private final ColdTier tier;
     private final HeadStart headStart;
     private final ColdScrub scrub;
+    private final ScrubSchedule schedule;
+    private final ColdAccess access;
     private final Network notaryNetwork;
 
     Keeping(Context node, Resources resources, Storage storage, PeerArchives peers, BooleanSupplier leads) {
@@ -60,12 +65,14 @@ final class Keeping implements Retention.Custody {
         this.store = storage.store;
         this.coldTierCheck = new ColdTierCheck(node, storage);
         this.headStart = new HeadStart(node.geometry().segmentBytes());
-        this.scrub = new ColdScrub(node, peers);
+        this.schedule = new ScrubSchedule(node, storage.segments);
+        this.scrub = new ColdScrub(node, peers, schedule.damage());
         this.notaryNetwork = resources.network();
         ReadGate gate = storage.scheduler.gate(ReadClass.RECLAIM, notaryNetwork);
         StreamReader reader = storage.ownReader(gate);
         this.sealer =
                 new Sealer(storage.segments, reader, node.host().memory(), node.counters(), notaryNetwork::giveWay);
+        this.access = new ColdAccess(node, storage.segments, this::askPeersForSeal, schedule::want);
         this.tier = store == null
                 ? null
                 : new ColdTier(node.geometry(), node.counters(), node.host().clock());
@@ -108,7 +115,15 @@ final class Keeping implements Retention.Custody {
                     peers,
                     lease,
                     headStart,
-                    scrub);
+                    scrub,
+                    schedule,
+                    access);
+            workers.add(chore("disk-cold-damage", _ -> tiering::reviewScrub));
+            workers.add(chore("disk-cold-survey", _ -> new StoreSurvey(node, tiering)::advance));
+            for (int i = 0; i < Math.ceilDiv(node.settings().cold().streams(), 2); i++) {
+                workers.add(
+                        chore("disk-cold-scrub-" + i, network -> new StoreScrubber(node, network, tiering)::advance));
+            }
             workers.add(chore("disk-cold-trial", network -> new UploadTrial(node, network, tiering)::advance));
             workers.add(chore("disk-janitor", network -> {
                 RecyclingCheck check = new RecyclingCheck(node, network, tiering);
@@ -131,6 +146,11 @@ final class Keeping implements Retention.Custody {
         return peers.expiredEnd(storage.segments.expiry().end(), oldest);
     }
 
+    private boolean askPeersForSeal(long segment) {
+        sealer.doubt(segment);
+        return true;
+    }
+
     private boolean reviewRollCall() {
         storage.reviewRollCall();
         return false;
@@ -138,12 +158,8 @@ final class Keeping implements Retention.Custody {
 
     private BooleanSupplier addColdReader(Network network) {
         Memory memory = node.host().memory();
-        Tiers tiers = new Tiers(
-                storage.segments,
-                storage.segments.expiry(),
-                tier,
-                new ColdReader(store, node.geometry(), memory),
-                node.counters());
+        Tiers tiers =
+                new Tiers(storage.segments, storage.segments.expiry(), tier, access.newReader(store), node.counters());
         return coldReaders.addThread(network, new StreamReader(storage.terms, tiers, node.geometry()), memory);
     }
 

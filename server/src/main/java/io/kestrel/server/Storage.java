@@ -13,7 +13,6 @@ import io.kestrel.archive.cold.ColdImport;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
-import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
@@ -32,6 +31,7 @@ import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
+import io.kestrel.server.tiering.ColdAccess;
 import io.kestrel.server.tiering.GuardedStore;
 import io.kestrel.transport.Network;
 import java.util.Objects;
@@ -444,7 +444,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                     "The cold tier has segments of " + storedBytes + " bytes; set segment to that size in every"
                             + " node's cluster file, as it cannot change, and use new data folders in place of any that were made with another.");
         }
-        ColdImport cold = new ColdImport(store, segments, node.host().memory(), ledger.commit());
+        ColdAccess access = new ColdAccess(node, segments);
+        ColdImport cold =
+                new ColdImport(access.newReader(store), segments, node.host().memory(), ledger.commit());
         StreamReader own = new StreamReader(terms, segments, node.geometry(), ReadGate.OPEN, ledger::commit);
         if (cold.hasParted(own)) {
             throw new KestrelException(
@@ -460,9 +462,8 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                     + HistoryStore.HISTORY + " tells of; put that object back, or, to give that history up, move aside"
                     + " every object with that ID in its name.");
         }
-        Packer packer = new Packer(store, node.geometry(), node.host().memory(), node.id(), () -> {});
-        if (cold.uploadWhatOnlyTheDiskHas(packer, own)) {
-            cold = new ColdImport(store, segments, node.host().memory(), ledger.commit());
+        if (cold.uploadWhatOnlyTheDiskHas(access.newPacker(() -> {}), own)) {
+            cold = new ColdImport(access.newReader(store), segments, node.host().memory(), ledger.commit());
         }
         knownEnd = Math.max(knownEnd, cold.furthestEnd());
         boolean hasIt = cold.end() == 0

@@ -37,11 +37,11 @@ public final class ColdImport {
     private final long end;
 
     /** Waits for the store. The disk's log is committed up to {@code commit}. */
-    public ColdImport(Store store, Segments segments, Memory memory, long commit) {
+    public ColdImport(ColdReader cold, Segments segments, Memory memory, long commit) {
         this.segments = segments;
         this.geometry = segments.geometry();
         this.memory = memory;
-        this.cold = new ColdReader(store, geometry, memory);
+        this.cold = cold;
         this.committed = geometry.segmentStart(commit);
         this.furthestEnd = findFurthestEnd();
         long lowest = Math.max(committed, Math.min(cold.first(), furthestEnd));
@@ -131,7 +131,8 @@ public final class ColdImport {
         for (long segment = onlyOnDisk; segment >= 0; segment = firstMissing(segment + bytes(1), committed)) {
             Imprint imprint = segment < committed ? catalog.get(segment) : null;
             if (imprint != null && isReadable(segment, disk, stride)) {
-                packer.store(packer.pack(imprint, cold.index(segment), disk), () -> {});
+                packer.pack(imprint, disk);
+                cold.copies().forEach(copy -> packer.store(copy.store(), copy.index(imprint.segment()), () -> {}));
                 uploaded = true;
             }
         }
@@ -151,12 +152,11 @@ public final class ColdImport {
         }
         UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
         for (long segment = start; segment < end; segment += bytes(1)) {
-            Index index = cold.index(segment);
             for (long at = segment; at < segment + bytes(1); at += stride.capacity()) {
                 read(at, stride);
                 segments.overwrite(at, stride);
             }
-            segments.catalog(memory).put(index.imprint());
+            segments.catalog(memory).put(cold.seal(segment));
         }
     }
 

@@ -5,27 +5,46 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Reads indexes and single strides from the store, and throws what the store does. It belongs to one thread. */
+/**
+ * Reads indexes and single strides from whichever store of the cold tier has a sound copy. It throws what a store does, unless
+ * another has the answer. It belongs to one thread.
+ */
 public final class ColdReader {
     private static final int FIRST_NAMES = 16;
     private static final int NAMES_PER_PAGE = 64;
 
     private final Store store;
     private final Geometry geometry;
-    private final int pieces;
-    private final Codec codec = new Codec();
+    private final List<StoreReader> copies;
+    private final Failover<StoreReader> failover;
+    private final SealCheck seals;
+    private final LongConsumer onUnsound;
     private final UnsafeBuffer buffer;
 
-    private Index latest;
-
+    /** A reader that goes by checksums alone. What it reads must not be served. */
     public ColdReader(Store store, Geometry geometry, Memory memory) {
+        this(store, geometry, memory, null, _ -> {});
+    }
+
+    /** @param onUnsound is told each segment of which some store has failed to supply a stride */
+    public ColdReader(Store store, Geometry geometry, Memory memory, SealCheck seals, LongConsumer onUnsound) {
         this.store = store;
         this.geometry = geometry;
-        this.pieces = geometry.segmentBytes() / geometry.strideBytes();
-        this.buffer = memory.allocate(Codec.bound(geometry.strideBytes()));
+        this.copies = StoreReader.ofCopies(store, geometry, memory, seals);
+        this.failover = new Failover<>(copies);
+        this.seals = seals;
+        this.onUnsound = onUnsound;
+        this.buffer = memory.allocate(Imprint.BYTES);
+    }
+
+    /** A reader for each store by itself. */
+    public List<StoreReader> copies() {
+        return copies;
     }
 
     public Store store() {
@@ -65,18 +84,27 @@ public final class ColdReader {
     /** The size of the store's oldest segment, whatever this reader's geometry; 0 if there is none, or its imprint is damaged. */
     public long storedSegmentBytes() {
         long first = first();
-        boolean isThere =
-                first != Long.MAX_VALUE && store.get(Index.name(first), 0, buffer, Imprint.BYTES) == Imprint.BYTES;
-        Imprint imprint = isThere ? Imprint.read(buffer, 0) : null;
+        Imprint imprint = first == Long.MAX_VALUE ? null : bareImprint(first);
         return imprint == null ? 0 : imprint.end() - imprint.segment();
     }
 
-    /** Null if it is missing or damaged. */
+    /** Null if it is missing or damaged in every store. One that this node's own seal contradicts is returned only if there is no other. */
     public Index index(long segment) {
-        int length = store.get(Index.name(segment), 0, buffer, Index.bytes(pieces) + 1);
-        Index index = Index.read(buffer, length, pieces, codec);
-        latest = index != null && index.imprint().segment() == segment ? index : null;
-        return latest;
+        List<Index> contradicted = new ArrayList<>();
+        Index found = failover.first(copy -> {
+            Index index = copy.index(segment);
+            if (index != null && copies.size() > 1 && seals != null && seals.contradicts(index)) {
+                contradicted.add(index);
+                return null;
+            }
+            return index;
+        });
+        return found != null || contradicted.isEmpty() ? found : contradicted.getFirst();
+    }
+
+    /** The seal against which reads of that segment are held; null if none can be believed. Not for a reader that goes by checksums. */
+    public Imprint seal(long segment) {
+        return seals.trueSeal(segment, copies);
     }
 
     /**
@@ -85,9 +113,8 @@ public final class ColdReader {
      */
     public Index nextFrom(long segment) {
         for (long at = nextListed(segment); at >= 0; at = nextListed(at + 1)) {
-            buffer.setMemory(0, Imprint.BYTES, (byte) 0);
             Index index = index(at);
-            Imprint imprint = Imprint.read(buffer, 0);
+            Imprint imprint = index != null ? index.imprint() : bareImprint(at);
             if (imprint != null && imprint.end() - imprint.segment() != geometry.segmentBytes()) {
                 String message = "the cold tier has segments of " + (imprint.end() - imprint.segment())
                         + " bytes; put that size back in the cluster file, as it cannot change";
@@ -116,34 +143,37 @@ public final class ColdReader {
         }
     }
 
-    /** As {@link #index}, but only if the object is still there too, at its full length. */
+    /** The index of some store that has the object too, at its full length; or null. */
     public Index stored(long segment) {
-        Index index = index(segment);
-        return hasObject(index) ? index : null;
+        return failover.first(copy -> copy.stored(segment));
     }
 
-    /** Whether the object that this index names is there, at its full length. The index may be null. */
+    /** Whether some store has an object of that index's segment, at its full length. */
     public boolean hasObject(Index index) {
-        return index != null && store.get(index.objectName(), index.objectBytes() - 1, buffer, 2) == 1;
+        return stored(index.imprint().segment()) != null;
     }
 
-    /** Fills the buffer with a whole stride. False if it is missing, or is not what was uploaded. */
+    /** Whether a node with the present key wrote that index. Not for a reader that goes by checksums. */
+    public boolean isSigned(Index index) {
+        return seals.signer.isNamedBy(index);
+    }
+
+    /** Fills the buffer with a whole stride. False if every store lacks it, or has something else than was sealed. */
     public boolean read(long stride, UnsafeBuffer into) {
-        long segment = geometry.segmentStart(stride);
-        Index index = latest != null && latest.imprint().segment() == segment ? latest : index(segment);
-        if (index == null) {
-            return false;
-        }
-        int piece = (int) (stride - segment) / geometry.strideBytes();
-        int start = index.start(piece);
-        int length = index.ends()[piece] - start;
-        boolean intact = start >= 0
-                && length > 0
-                && length <= buffer.capacity()
-                && store.get(index.objectName(), start, buffer, length) == length
-                && codec.checksum(buffer, 0, length) == index.checksums()[piece]
-                && codec.decompress(buffer, 0, length, into);
-        latest = intact ? index : null;
-        return intact;
+        return null
+                != failover.first(copy -> {
+                    if (copy.read(stride, into)) {
+                        return copy;
+                    }
+                    onUnsound.accept(geometry.segmentStart(stride));
+                    return null;
+                });
+    }
+
+    /** An index starts with an imprint, which can be read whatever the size of the store's segments. */
+    private Imprint bareImprint(long segment) {
+        return store.get(Index.name(segment), 0, buffer, Imprint.BYTES) == Imprint.BYTES
+                ? Imprint.read(buffer, 0)
+                : null;
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.archive.cold;
 
+import io.kestrel.archive.Checksum;
 import io.kestrel.archive.Hasher;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.StreamReader;
@@ -10,58 +11,38 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Puts segments into the store. It belongs to one thread, and takes its large buffer only when first used. */
+/** Takes one segment at a time from the disk or from a store, and puts it into any number of stores. It belongs to one thread. */
 public final class Packer {
     /** Added to a node's ID for the other of the two names under which it may upload a segment. */
     private static final int SECOND_NAME = 100;
 
-    private final Store store;
-    private final Geometry geometry;
-    private final Memory memory;
     private final int node;
     private final int pieces;
+    private final IndexSigner signer;
     private final Codec codec = new Codec();
+    private final Checksum checksum = new Checksum();
     private final Hasher hasher;
     private final Runnable giveWay;
-    private final Batch batch = new Batch();
-    private final UnsafeBuffer stride;
+    private final ObjectBuffer object;
+    private final UnsafeBuffer indexBytes;
 
-    private UnsafeBuffer object;
+    /** Describes the object in the buffer; null if that holds none. */
+    private Index held;
 
-    public Packer(Store store, Geometry geometry, Memory memory, int node, Runnable giveWay) {
+    public Packer(Geometry geometry, Memory memory, int node, IndexSigner signer, Runnable giveWay) {
         this.giveWay = giveWay;
         this.hasher = new Hasher(giveWay);
-        this.store = store;
-        this.geometry = geometry;
-        this.memory = memory;
         this.node = node;
-        this.pieces = geometry.segmentBytes() / geometry.strideBytes();
-        this.stride = memory.allocate(geometry.strideBytes());
+        this.signer = signer;
+        this.pieces = Index.pieces(geometry);
+        this.object = new ObjectBuffer(geometry, memory, codec, giveWay);
+        this.indexBytes = memory.allocate(Index.signedBytes(pieces));
     }
 
-    /**
-     * Uploads the segment that was packed last, reads it back, and writes its index only if what came back has the
-     * imprint's digest.
-     *
-     * @throws UncheckedIOException if any of that failed; it is safe to pack the segment and try again
-     */
-    public void store(Index index, Runnable onWritten) {
-        store.put(index.objectName(), object, index.objectBytes());
-        onWritten.run();
-        if (!readsBack(index)) {
-            throw failure(index.objectName() + " did not read back as the segment that was sealed");
-        }
-        store.put(Index.name(index.imprint().segment()), object, index.write(object, codec));
-    }
-
-    /**
-     * Compresses the segment into this packer's buffer.
-     *
-     * @param existing the index that the store has for it, though the object is lost or damaged; or null. That index would vouch for
-     *     an object of the same name before it had been read back, so this one gets another.
-     */
-    public Index pack(Imprint imprint, Index existing, StreamReader reader) {
-        allocate();
+    /** Compresses the segment into this packer's buffer. */
+    public void pack(Imprint imprint, StreamReader reader) {
+        held = null;
+        UnsafeBuffer stride = object.stride();
         int[] ends = new int[pieces];
         int[] checksums = new int[pieces];
         for (int piece = 0, at = 0; piece < pieces; at = ends[piece++]) {
@@ -70,33 +51,57 @@ public final class Packer {
                 throw failure("position " + position + " cannot be read on this node");
             }
             giveWay.run();
-            int length = codec.compress(stride, object, at);
+            int length = codec.compress(stride, object.bytes(), at);
             giveWay.run();
             ends[piece] = at + length;
-            checksums[piece] = codec.checksum(object, at, length);
+            checksums[piece] = codec.checksum(object.bytes(), at, length);
         }
-        for (int offset = 0; offset < stride.capacity(); offset += batch.length()) {
-            batch.wrap(stride, offset);
-        }
-        return new Index(
-                imprint,
-                existing != null && existing.uploader() == node ? node + SECOND_NAME : node,
-                batch.timeNs(),
-                ends,
-                checksums);
+        held = new Index(imprint, node, 0, ends, checksums, null);
     }
 
-    /** Reads all of an object against its index's checksums. One that cannot be read is not intact, as it may lie on a bad sector. */
-    public boolean isIntact(Index index) {
-        try {
-            return index.objectBytes() < allocate().capacity() && download(index);
-        } catch (UncheckedIOException e) {
-            return false;
+    /** Reads all of an object into this packer's buffer, and returns whether it is the segment that its index's seal stands for. */
+    public boolean fetch(StoreReader from, Index index) {
+        held = null;
+        boolean isSound = object.download(from.store(), index)
+                && (signer.isNamedBy(index)
+                        ? object.pieceHashes(index).equals(index.signature().pieceHashes())
+                        : object.matchesSeal(index));
+        held = isSound ? index : null;
+        return isSound;
+    }
+
+    /** Whether {@link #store} would upload the segment with that seal. */
+    public boolean holds(Imprint seal) {
+        return held != null && held.imprint().equals(seal);
+    }
+
+    /**
+     * Uploads the segment that was packed or fetched last, reads it back, and writes its index only if what came back has the seal's
+     * digest. Returns the object's length.
+     *
+     * @param existing the index that the store has for it, though the object is lost or damaged; or null. That index would vouch for
+     *     an object of the same name before it had been read back, so this one gets another.
+     * @throws UncheckedIOException if any of that failed; it is safe to take the segment again and retry
+     */
+    public int store(Store store, Index existing, Runnable onWritten) {
+        int uploader = existing != null && existing.uploader() == node ? node + SECOND_NAME : node;
+        Index sent = new Index(held.imprint(), uploader, 0, held.ends(), held.checksums(), null);
+        store.put(sent.objectName(), object.bytes(), sent.objectBytes());
+        onWritten.run();
+        held = null;
+        if (!object.download(store, sent) || !object.matchesSeal(sent)) {
+            throw failure(sent.objectName() + " did not read back from " + store.location()
+                    + " as the segment that was sealed");
         }
+        held = new Index(sent.imprint(), uploader, lastTimeNs(), sent.ends(), sent.checksums(), null);
+        Index signed = signer.sign(held, object.pieceHashes(held));
+        store.put(Index.name(sent.imprint().segment()), indexBytes, signed.write(indexBytes, checksum));
+        return sent.objectBytes();
     }
 
     /** Whether the reader has all of that imprint's segment, with its digest. */
     public boolean isAsSealed(Imprint imprint, StreamReader reader) {
+        UnsafeBuffer stride = object.stride();
         hasher.reset();
         for (long at = imprint.segment(); at < imprint.end(); at += stride.capacity()) {
             if (reader.read(at, stride) != stride.capacity()) {
@@ -107,37 +112,12 @@ public final class Packer {
         return hasher.finish().equals(imprint.digest());
     }
 
-    private UnsafeBuffer allocate() {
-        if (object == null) {
-            object = memory.allocate(pieces * Codec.bound(geometry.strideBytes()));
+    private long lastTimeNs() {
+        Batch batch = new Batch();
+        for (int offset = 0; offset < object.stride().capacity(); offset += batch.length()) {
+            batch.wrap(object.stride(), offset);
         }
-        return object;
-    }
-
-    /** Returns whether the buffer now holds the object, with every checksum right. */
-    private boolean download(Index index) {
-        boolean isIntact = store.get(index.objectName(), 0, object, index.objectBytes() + 1) == index.objectBytes();
-        for (int piece = 0; isIntact && piece < pieces; piece++) {
-            int at = index.start(piece);
-            isIntact = codec.checksum(object, at, index.ends()[piece] - at) == index.checksums()[piece];
-            giveWay.run();
-        }
-        return isIntact;
-    }
-
-    private boolean readsBack(Index index) {
-        if (!download(index)) {
-            return false;
-        }
-        hasher.reset();
-        for (int piece = 0; piece < pieces; piece++) {
-            int at = index.start(piece);
-            if (!codec.decompress(object, at, index.ends()[piece] - at, stride)) {
-                return false;
-            }
-            hasher.add(stride, stride.capacity());
-        }
-        return hasher.finish().equals(index.imprint().digest());
+        return batch.timeNs();
     }
 
     private static UncheckedIOException failure(String message) {

@@ -13,11 +13,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -117,7 +115,9 @@ public final class Audit {
                         .filter(copy -> read.isEmpty() || read.containsKey(copy))
                         .map(Copy::name)
                         .toList(),
-                copies.stream().map(copy -> read.getOrDefault(copy, new Range(copy.name(), start, start))).toList());
+                copies.stream()
+                        .map(copy -> read.getOrDefault(copy, new Range(copy.name(), start, start)))
+                        .toList());
     }
 
     /** A trailing node's end and the others' start may leave a gap too. One that ends by {@code wantedFrom} does not matter. */
@@ -265,7 +265,9 @@ public final class Audit {
         long reached = chain.position();
         if (reached > start) {
             Range before = read.get(copy);
-            read.put(copy, new Range(copy.name(), before != null && before.end == start ? before.start : start, reached));
+            read.put(
+                    copy,
+                    new Range(copy.name(), before != null && before.end == start ? before.start : start, reached));
             readTo = Math.max(readTo, reached);
         }
         if (reached == start + stride.capacity()) {

@@ -82,7 +82,13 @@ public final class ClusterAudit implements AutoCloseable {
             for (Store each : stores) {
                 String name = "the cold tier" + (stores.size() > 1 ? " at " + each.location() : "");
                 copies.add(new ColdCopy(
-                    name, new ColdReader(each, geometry, host.memory()), geometry.segmentBytes(), onDisks, coldEnd, this::expiredEnd, this::hasExpired));
+                        name,
+                        new ColdReader(each, geometry, host.memory()),
+                        geometry.segmentBytes(),
+                        onDisks,
+                        coldEnd,
+                        this::expiredEnd,
+                        this::hasExpired));
             }
         }
         for (Account node : nodes) {

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * <p>No segment goes unless some node has lately read its object in full, however slow the store is. So that publishers wait no longer than
  * that takes, a segment is <i>exempt</i> from a second reading, and goes on the {@link RecyclingCheck}'s look, in two cases. While room is wanting, it may be
  * fresh from its upload, which has read it back. And if this node's reading is too slow, a peer may say that it has just been read.
- * Neither counts against this node's own failure to read it.
+ * Neither counts against this node's own failure to read it, even in an earlier process.
  */
 public final class ColdScrub {
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
@@ -35,6 +35,7 @@ public final class ColdScrub {
 
     private final Context node;
     private final PeerArchives peers;
+    private final StoreDamage damage;
     private final int segmentBytes;
     private final NavigableSet<Long> taken = new TreeSet<>();
     private final NavigableSet<Long> sound = new TreeSet<>();
@@ -60,7 +61,8 @@ public final class ColdScrub {
     private long slowUntilNs = Long.MIN_VALUE;
     private long retryDueNs = Long.MIN_VALUE;
 
-    public ColdScrub(Context node, PeerArchives peers) {
+    public ColdScrub(Context node, PeerArchives peers, StoreDamage damage) {
+        this.damage = damage;
         this.node = node;
         this.peers = peers;
         this.segmentBytes = node.geometry().segmentBytes();
@@ -104,7 +106,9 @@ public final class ColdScrub {
 
     synchronized boolean isExempt(long segment, boolean isRoomWanting) {
         boolean isFresh = isRoomWanting && segment >= Math.max(fresh.position(), staleEnd);
-        return !suspect.contains(segment) && (isFresh || (isTooSlow() && peers.anyHasLatelyRead(segment)));
+        return !suspect.contains(segment)
+                && !damage.mayBeInherited(segment)
+                && (isFresh || (isTooSlow() && peers.anyHasLatelyRead(segment)));
     }
 
     /** Hands one thread a segment in that range to read, or -1. What was found outside the range no longer counts. */
@@ -146,6 +150,10 @@ public final class ColdScrub {
     synchronized void onSuspect(long segment) {
         suspect.add(segment);
         sound.remove(segment);
+    }
+
+    synchronized void onSound(long segment) {
+        suspect.remove(segment);
     }
 
     /** Lets a segment go that has been read or is exempt. Returns false if it has become suspect meanwhile. */

@@ -10,6 +10,7 @@ import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoreReader;
 import io.kestrel.server.Context;
 import io.kestrel.transport.Network;
 
@@ -41,7 +42,7 @@ public final class RecyclingCheck {
         this.cold = parts.newColdReader(node);
         this.catalog = segments.catalog(node.host().memory());
         this.reader = parts.readers().apply(network);
-        this.packer = parts.newPacker(node, network);
+        this.packer = parts.access().newPacker(network::giveWay);
         this.segmentBytes = node.geometry().segmentBytes();
         this.vouching = new ColdJob(node, tier, () -> locateEnd() && vouch());
         this.lookingAhead = new ColdJob(node, tier, this::lookAhead);
@@ -64,7 +65,7 @@ public final class RecyclingCheck {
         long high = node.geometry().segmentStart(reader.commit());
         while (low < high) {
             long middle = node.geometry().segmentStart(low + (high - low) / 2);
-            boolean stored = cold.index(middle) != null;
+            boolean stored = cold.copies().stream().allMatch(store -> store.index(middle) != null);
             low = stored ? middle + segmentBytes : low;
             high = stored ? high : middle;
         }
@@ -102,7 +103,7 @@ public final class RecyclingCheck {
             tier.onChecked(checked, rechecked, resets);
             return false;
         }
-        boolean sound = isSoundInStore(segment);
+        boolean sound = isInEveryStore(segment);
         long end = sound ? segment + segmentBytes : segment;
         // First looks free nothing, so a run of them is confirmed at its end.
         if (sound && (segment < dueEnd || end >= tier.storedEnd())) {
@@ -119,7 +120,7 @@ public final class RecyclingCheck {
         if (segment < 0) {
             return false;
         }
-        boolean sound = segment < segments.oldest() || (segment < tier.storedEnd() && isSoundInStore(segment));
+        boolean sound = segment < segments.oldest() || (segment < tier.storedEnd() && isInEveryStore(segment));
         if (sound) {
             parts.guard().confirm();
         }
@@ -127,8 +128,12 @@ public final class RecyclingCheck {
         return sound;
     }
 
-    private boolean isSoundInStore(long segment) {
-        Index index = cold.stored(segment);
+    private boolean isInEveryStore(long segment) {
+        return cold.copies().stream().allMatch(store -> isIn(store, segment));
+    }
+
+    private boolean isIn(StoreReader store, long segment) {
+        Index index = store.stored(segment);
         if (index == null) {
             // Uploaded to a bucket that has come back empty, this segment would pass for proof that it is the real one.
             parts.guard().confirm();

@@ -1,7 +1,5 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.archive.Catalog;
-import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
@@ -17,7 +15,6 @@ public final class RepairFromCold {
     private final Tiering parts;
     private final Segments segments;
     private final ColdReader cold;
-    private final Catalog catalog;
     private final StreamReader reader;
     private final UnsafeBuffer stride;
     private final ColdJob repairing;
@@ -30,7 +27,6 @@ public final class RepairFromCold {
         this.parts = parts;
         this.segments = parts.segments();
         this.cold = parts.newColdReader(node);
-        this.catalog = segments.catalog(memory);
         this.reader = parts.readers().apply(network);
         this.stride = memory.allocate(node.geometry().strideBytes());
         this.repairing = new ColdJob(node, parts.tier(), this::repair);
@@ -60,10 +56,7 @@ public final class RepairFromCold {
         long segment = node.geometry().segmentStart(next);
         Index index = cold.index(segment);
         repaired = index == null ? segment + node.geometry().segmentBytes() - 1 : next;
-        // The damage may be why this node has no imprint of its own.
-        Imprint ours = catalog.get(segment);
-        boolean trusted = index != null && (ours == null || ours.equals(index.imprint()));
-        if (trusted && cold.read(next, stride) && reader.verifies(next, stride, stride.capacity())) {
+        if (index != null && cold.read(next, stride) && reader.verifies(next, stride, stride.capacity())) {
             segments.repair(next, stride, resets);
         }
         return true;

@@ -11,10 +11,12 @@ import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Packer;
+import io.kestrel.archive.cold.StoreReader;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Memory;
 import io.kestrel.server.Context;
 import io.kestrel.transport.Network;
+import java.io.UncheckedIOException;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -47,7 +49,7 @@ public final class SetAsideRelease {
         this.cold = parts.newColdReader(node);
         this.catalog = segments.catalog(memory);
         this.reader = parts.readers().apply(network);
-        this.packer = parts.newPacker(node, network);
+        this.packer = parts.access().newPacker(network::giveWay);
         this.dates = parts.newDates(node, cold, reader);
         UnsafeBuffer stride = memory.allocate(node.geometry().strideBytes());
         this.asideCheck = new AsideCheck(segments.aside(), cold::read, node.geometry(), memory, stride);
@@ -59,7 +61,7 @@ public final class SetAsideRelease {
         return releasing.run();
     }
 
-    /** A file that was set aside goes once the store has a sound copy of its segment. Otherwise the file is uploaded. */
+    /** A file that was set aside goes once every store has a sound copy of its segment. Otherwise the file is uploaded. */
     private boolean releaseSetAside() {
         String name = segments.aside().after(lastAside);
         if (name == null) {
@@ -74,25 +76,43 @@ public final class SetAsideRelease {
         if (asideCheck.isOfOtherStream(name)) {
             return true;
         }
+        long sound = cold.copies().stream()
+                .filter(store -> hasSoundCopy(store, name))
+                .count();
+        if (sound == cold.copies().size() && asideCheck.mayGo(name)) {
+            parts.guard().confirm();
+            segments.aside().release(name);
+        }
+        return true;
+    }
+
+    /** A store that lacks the file's segment is given it, and is looked at again in the next round. */
+    private boolean hasSoundCopy(StoreReader store, String name) {
         long segment = SetAside.segmentOf(name);
         Imprint ours = catalog.get(segment);
-        Index index = cold.index(segment);
-        boolean isThere = cold.hasObject(index);
-        if (isThere && ours != null && !ours.equals(index.imprint())) {
+        Index index = store.index(segment);
+        boolean isThere = store.hasObject(index);
+        if (isThere && !index.imprint().equals(cold.seal(segment))) {
             parts.sealer().doubt(segment);
-        } else if (isThere && packer.isIntact(index)) {
-            if (asideCheck.mayGo(name)) {
-                parts.guard().confirm();
-                segments.aside().release(name);
-            }
+        } else if (isThere && isIntact(store, index)) {
+            return true;
         } else if (segment < segments.oldest() && segment < parts.agreedEnd().getAsLong()) {
             if (ours == null) {
                 parts.sealer().doubt(segment);
             } else if (!mayHaveExpired(segment)) {
-                upload(name, ours, index);
+                upload(name, ours, store, index);
             }
         }
-        return true;
+        return false;
+    }
+
+    /** An object that cannot be read is not intact, as it may lie on a bad sector. */
+    private boolean isIntact(StoreReader store, Index index) {
+        try {
+            return packer.fetch(store, index);
+        } catch (UncheckedIOException _) {
+            return false;
+        }
     }
 
     /** An old backup, or a node that was down, has what the store has since expired. Such a file stays aside until it goes for its age. */
@@ -112,11 +132,12 @@ public final class SetAsideRelease {
     }
 
     /** The file may be short or damaged. A peer may yet upload that segment, and the store is not to blame. */
-    private void upload(String aside, Imprint imprint, Index existing) {
+    private void upload(String aside, Imprint imprint, StoreReader store, Index existing) {
         StreamReader file = new StreamReader(
                 parts.terms(), segments.aside().shelf(aside), node.geometry(), ReadGate.OPEN, reader::commit);
         if (packer.isAsSealed(imprint, file)) {
-            packer.store(packer.pack(imprint, existing, file), () -> {});
+            packer.pack(imprint, file);
+            packer.store(store.store(), existing, () -> {});
             node.counters().increment(Counter.SEGMENTS_OFFLOADED);
         }
     }

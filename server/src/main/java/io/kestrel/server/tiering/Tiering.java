@@ -7,9 +7,9 @@ import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
-import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.Account;
 import io.kestrel.server.Context;
 import io.kestrel.transport.Network;
 import java.util.function.Function;
@@ -36,7 +36,24 @@ public record Tiering(
         PeerArchives peers,
         UploadLease lease,
         HeadStart headStart,
-        ColdScrub scrub) {
+        ColdScrub scrub,
+        ScrubSchedule schedule,
+        ColdAccess access) {
+    StoreDamage damage() {
+        return schedule.damage();
+    }
+
+    /** The stores need not have anything before this, as some node has recorded its expiry. */
+    long keptFrom() {
+        return Math.max(segments.expiry().end(), peers.furthest(Account::expiredEnd));
+    }
+
+    /** For one thread, which may wait for the disk: reports and saves what the scrub has found. Returns false, as there is never more to do. */
+    public boolean reviewScrub() {
+        schedule.review(keptFrom(), segments.oldest());
+        return false;
+    }
+
     /** Publishers are held back, or will be, as uploads are far behind. */
     boolean isRoomWanting() {
         long windowBytes = (long) ColdTier.WINDOW_SEGMENTS * segments.geometry().segmentBytes();
@@ -48,11 +65,7 @@ public record Tiering(
     }
 
     ColdReader newColdReader(Context node) {
-        return new ColdReader(store, node.geometry(), node.host().memory());
-    }
-
-    Packer newPacker(Context node, Network network) {
-        return new Packer(store, node.geometry(), node.host().memory(), node.id(), network::giveWay);
+        return access.newReader(store);
     }
 
     /** Dates the segments of both tiers, for the thread that has those readers. */

@@ -1,20 +1,12 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.archive.Catalog;
-import io.kestrel.archive.Imprint;
-import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Index;
-import io.kestrel.archive.cold.Packer;
-import io.kestrel.log.Counter;
-import io.kestrel.log.Memory;
 import io.kestrel.server.Context;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.function.LongPredicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One of the threads that see to it that sealed segments are in the cold tier, each taking one segment at a time. Every
@@ -22,7 +14,6 @@ import org.slf4j.LoggerFactory;
  * with what the {@link ColdScrub} finds damaged. The rest needs the lease.
  */
 public final class Uploader {
-    private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
     private static final int TIMEOUTS_BEFORE_RETRY = 10;
     private static final int TIMEOUTS_FOR_PEERS_ANCHOR = 20;
 
@@ -31,9 +22,7 @@ public final class Uploader {
     private final UploadWindow window;
     private final ColdTier tier;
     private final ColdReader cold;
-    private final StreamReader reader;
-    private final Packer packer;
-    private final Catalog catalog;
+    private final SegmentCopier copier;
     private final LongPredicate isWanted;
 
     private long storedByPeers;
@@ -45,15 +34,12 @@ public final class Uploader {
     private long anchorDueNs = Long.MAX_VALUE;
 
     public Uploader(Context node, Network network, Tiering parts, UploadWindow window) {
-        Memory memory = node.host().memory();
         this.node = node;
         this.parts = parts;
         this.window = window;
         this.tier = parts.tier();
         this.cold = parts.newColdReader(node);
-        this.reader = parts.readers().apply(network);
-        this.packer = parts.newPacker(node, network);
-        this.catalog = parts.segments().catalog(memory);
+        this.copier = new SegmentCopier(node, network, parts, this::onStored);
         this.isWanted =
                 segment -> segment < storedByPeers || (parts.lease().mayUpload() && window.mayStart(node.nowNs()));
     }
@@ -94,9 +80,7 @@ public final class Uploader {
         boolean stored = false;
 
         try {
-            boolean isHere = segment >= parts.segments().oldest();
-            Index existing = isHere ? cold.index(segment) : null;
-            stored = !isHere || cold.hasObject(existing) || upload(segment, existing);
+            stored = segment < parts.segments().oldest() || copier.upload(segment, !isWriting, this::endWrite);
         } catch (UncheckedIOException e) {
             tier.onFailure(e.getMessage());
             parts.lease().onUpload(false);
@@ -112,28 +96,11 @@ public final class Uploader {
         return stored;
     }
 
-    /** Returns whether the store now has a sound copy of the segment. */
+    /** Returns whether every store now has a sound copy of the segment. */
     private boolean scrub(long segment) {
         startedNs = node.nowNs();
         try {
-            Index existing = cold.index(segment);
-            Imprint ours = catalog.get(segment);
-            if (existing != null && ours != null && !ours.equals(existing.imprint())) {
-                parts.sealer().doubt(segment);
-                tier.onFailure(RecyclingCheck.otherHash(segment));
-                return false;
-            }
-            if (existing == null || !packer.isIntact(existing)) {
-                parts.scrub().onSuspect(segment);
-                if (!upload(segment, existing)) {
-                    return false;
-                }
-                LOG.warn(
-                        "The cold tier could not supply the segment at position {}, which has been uploaded again",
-                        segment);
-            }
-            parts.guard().confirm();
-            return true;
+            return copier.scrub(segment);
         } catch (UncheckedIOException e) {
             tier.onFailure("no sound copy of the segment at position " + segment
                     + " is known there, so it stays on this disk: " + e.getMessage());
@@ -181,32 +148,8 @@ public final class Uploader {
                 : parts.terms().floor() + node.geometry().segmentBytes();
     }
 
-    /** The store has expired all that this node has, and more, while the node was down. Its log is about to be set aside. */
-    private boolean isBeforeAGap(long segment) {
-        long first = segment < parts.segments().expiry().end() ? cold.first() : Long.MAX_VALUE;
-        return first != Long.MAX_VALUE && first > parts.agreedEnd().getAsLong();
-    }
-
-    /** Only what a majority has sealed alike goes out, so one node's forgery never becomes the cluster's copy. */
-    private boolean upload(long segment, Index existing) {
-        if (segment >= parts.agreedEnd().getAsLong() || isBeforeAGap(segment)) {
-            return false;
-        }
-        Imprint imprint = catalog.get(segment);
-        if (imprint == null) {
-            parts.sealer().doubt(segment);
-            return false;
-        }
-        if (!isWriting) {
-            // It was in the store, so this may be another store.
-            parts.guard().confirm();
-        }
-        Index index = packer.pack(imprint, existing, reader);
-        packer.store(index, this::endWrite);
+    private void onStored() {
         window.onStored(node.nowNs() - startedNs);
         parts.lease().onUpload(true);
-        node.counters().increment(Counter.SEGMENTS_OFFLOADED);
-        node.counters().add(Counter.COLD_BYTES_WRITTEN, index.objectBytes());
-        return true;
     }
 }

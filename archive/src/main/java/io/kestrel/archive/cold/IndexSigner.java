@@ -1,0 +1,43 @@
+package io.kestrel.archive.cold;
+
+import io.kestrel.archive.Checksum;
+import io.kestrel.archive.Hash;
+import io.kestrel.archive.Hasher;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Signs indexes with a secret that the nodes have and the store does not, and checks those signatures. It belongs to one thread. */
+public final class IndexSigner {
+    private final UnaryOperator<Hash> mac;
+    private final long keyId;
+    private final Hasher hasher = new Hasher();
+    private final Checksum checksum = new Checksum();
+
+    /** @param mac computes the MAC of a hash under that secret */
+    public IndexSigner(UnaryOperator<Hash> mac) {
+        this.mac = mac;
+        this.keyId = mac.apply(Hash.ORIGIN).first();
+    }
+
+    Index sign(Index index, List<Hash> pieceHashes) {
+        Index draft = index.with(new IndexSignature(keyId, pieceHashes, Hash.ORIGIN));
+        return index.with(new IndexSignature(keyId, pieceHashes, macOf(draft)));
+    }
+
+    /** Whether the index says that this key signed it. Otherwise an earlier release wrote it, or the key has been replaced since. */
+    boolean isNamedBy(Index index) {
+        return index.signature() != null && index.signature().keyId() == keyId;
+    }
+
+    /** Whether the index has been changed since this key signed it. */
+    boolean disowns(Index index) {
+        return isNamedBy(index) && !index.signature().mac().equals(macOf(index));
+    }
+
+    private Hash macOf(Index index) {
+        UnsafeBuffer bytes = new UnsafeBuffer(new byte[Index.signedBytes(index.ends().length)]);
+        hasher.add(bytes, index.write(bytes, checksum) - Checksum.BYTES - Hash.BYTES);
+        return mac.apply(hasher.finish());
+    }
+}

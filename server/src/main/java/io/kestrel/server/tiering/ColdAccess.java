@@ -1,0 +1,62 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.Hash;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.IndexSigner;
+import io.kestrel.archive.cold.Packer;
+import io.kestrel.archive.cold.ProvenObjects;
+import io.kestrel.archive.cold.SealCheck;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.log.Memory;
+import io.kestrel.server.Context;
+import io.kestrel.transport.Secret;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+
+/** Makes each thread's reader and packer, which hold all that comes from the cold tier against this node's key and seals. */
+public final class ColdAccess {
+    private final Context node;
+    private final Segments segments;
+    private final LongPredicate askPeers;
+    private final LongConsumer onUnsound;
+    private final ProvenObjects proven = new ProvenObjects();
+
+    /** For a node that is not running yet, and so has no peers and no scrub. */
+    public ColdAccess(Context node, Segments segments) {
+        this(node, segments, _ -> false, _ -> {});
+    }
+
+    /**
+     * @param askPeers as for {@link SealCheck}
+     * @param onUnsound is told each segment that some store has failed to supply
+     */
+    public ColdAccess(Context node, Segments segments, LongPredicate askPeers, LongConsumer onUnsound) {
+        this.node = node;
+        this.segments = segments;
+        this.askPeers = askPeers;
+        this.onUnsound = onUnsound;
+    }
+
+    public ColdReader newReader(Store store) {
+        Memory memory = node.host().memory();
+        SealCheck seals = new SealCheck(
+                newSigner(),
+                proven,
+                segments.catalog(memory)::get,
+                askPeers,
+                node.host().clock());
+        return new ColdReader(store, node.geometry(), memory, seals, onUnsound);
+    }
+
+    public Packer newPacker(Runnable giveWay) {
+        return new Packer(node.geometry(), node.host().memory(), node.id(), newSigner(), giveWay);
+    }
+
+    private IndexSigner newSigner() {
+        Secret root = node.key().root();
+        return new IndexSigner(
+                hash -> Hash.parse(root.derive("cold-index", hash.first(), hash.second(), hash.third(), hash.fourth())
+                        .toHex()));
+    }
+}
