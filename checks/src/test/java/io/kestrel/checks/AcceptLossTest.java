@@ -69,7 +69,7 @@ class AcceptLossTest {
     }
 
     @Test
-    void publisherThatLostOnlyItsFenceCarriesOnAndItsPredecessorStaysFenced() {
+    void publisherThatLostOnlyItsFenceEndsAndSoDoesItsPredecessor() {
         begin(false);
         Folder copy = settledCopyOf(2);
         Writer successor = cluster.writer(writer.publisher.client());
@@ -80,8 +80,9 @@ class AcceptLossTest {
         acceptLossOn(0);
         cluster.world.runFor(World.SECOND);
 
-        assertThat(writer.publish(1).failures).containsExactly(Failure.FENCED);
-        assertThat(successor.publish(3).acknowledged).hasSize(3);
+        assertThat(writer.publish(1).failures).containsExactly(Failure.LOST);
+        assertThat(successor.publish(1).failures).containsExactly(Failure.LOST);
+        assertThat(cluster.writer(1).publish(3).publisher.lastSequenced()).isEqualTo(103);
     }
 
     @Test
@@ -96,7 +97,7 @@ class AcceptLossTest {
 
         acceptLossOn(0);
 
-        assertThat(writer.publish(1).failures).containsExactly(Failure.FENCED);
+        assertThat(writer.publish(1).failures).containsExactly(Failure.LOST);
     }
 
     @Test
@@ -115,12 +116,10 @@ class AcceptLossTest {
 
         acceptLossOn(0);
 
-        assertThat(writer.publish(1).failures).containsExactly(Failure.FENCED);
+        assertThat(writer.publish(1).failures).containsExactly(Failure.LOST);
     }
 
-    /** To the publisher and the nodes, this is the same as {@link #clientsThatHeldNothingThatWasLostCarryOn}. */
     @Test
-    @KnownIssue("wrong-16")
     void publisherThatWasCutOffStaysFencedThoughThatFenceWasLostAndItsSuccessorIsAway() {
         begin(false);
         Folder copy = settledCopyOf(2);
@@ -135,40 +134,44 @@ class AcceptLossTest {
         acceptLossOn(0);
         writer.program.resume();
 
-        assertThat(writer.publish(1).failures).containsExactly(Failure.FENCED);
+        assertThat(writer.publish(1).failures).containsExactly(Failure.LOST);
     }
 
     @Test
-    void twinsThatLostTheirFencesAreStillToldApart() {
+    void twinFromBeforeALossDoesNotPassForTheNewTwinThatHasItsGeneration() {
         begin(false);
         Folder copy = settledCopyOf(2);
-        Program late = cluster.outside.start("late");
-        PlainClient.Caller first = cluster.plainClient(late, 7).twin(7);
-        cluster.await("it is open", first::hasOpened);
-        PlainClient.Caller second =
-                cluster.plainClient(cluster.outside.start("early"), 7).twin(7);
-        cluster.await("it is open", second::hasOpened);
-        late.pause();
+        PlainClient.Caller old =
+                cluster.plainClient(cluster.outside.start("old"), 7).twin(7);
+        cluster.await("it is open", old::hasOpened);
         cluster.sites.forEach(Site::wipe);
         site(2).comeBackWith(copy);
         acceptLossOn(0);
-        cluster.world.runFor(World.SECOND);
+        PlainClient.Caller fresh =
+                cluster.plainClient(cluster.outside.start("fresh"), 7).twin(7);
+        cluster.await("it is open", fresh::hasOpened);
 
-        for (PlainClient.Caller twin : List.of(second, first)) {
-            twin.publish(1, new byte[1]);
-            if (twin.equals(first)) {
-                late.resume();
-            }
-            cluster.await("it has its outcome", twin.outcomes.getLast()::isDone);
-        }
+        assertThat(publishOne(old)).isEqualTo(new Outcome.Unknown(1, Failure.LOST.reason()));
 
-        for (PlainClient.Caller twin : List.of(second, first)) {
-            twin.publish(2, new byte[1]);
-            cluster.await("it has its outcome", twin.outcomes.getLast()::isDone);
-        }
+        assertThat(old.endedBy()).contains(Failure.LOST);
+        assertThat(publishOne(fresh)).matches(it -> it instanceof Outcome.Sequenced done && !done.duplicate());
+    }
 
-        assertThat(second.outcomes).noneMatch(outcome -> ((Outcome.Sequenced) outcome.join()).duplicate());
-        assertThat(first.outcomes).allMatch(outcome -> ((Outcome.Sequenced) outcome.join()).duplicate());
+    @Test
+    void publisherStaysEndedThroughLaterCheckpointsAndRestarts() {
+        begin(false);
+        writer.program.pause();
+        site(2).kill();
+        site(0).wipe();
+        site(1).wipe();
+        acceptLossOn(1);
+        Writer later = cluster.writer(2).publish(1000);
+        cluster.sites.forEach(Site::start);
+
+        writer.program.resume();
+
+        assertThat(later.publish(1).failures).isEmpty();
+        assertThat(writer.publish(1).failures).containsExactly(Failure.LOST);
     }
 
     @Test
@@ -213,9 +216,8 @@ class AcceptLossTest {
         acceptLossOn(old.id);
         cluster.world.runFor(World.SECOND);
 
-        assertThat(standby.publish(1).acknowledged).hasSize(Math.max(1, acknowledged));
-        assertThat(standby.publisher.state())
-                .isEqualTo(acknowledged == 0 ? Publisher.State.OPEN : Publisher.State.LOST);
+        assertThat(standby.publish(1).acknowledged).hasSize(acknowledged);
+        assertThat(standby.publisher.state()).isEqualTo(Publisher.State.LOST);
     }
 
     @ParameterizedTest
@@ -247,8 +249,7 @@ class AcceptLossTest {
     }
 
     @Test
-    @KnownIssue("wrong-125")
-    void evenIfItsOwnEarlierSessionHasThoseNumbers() {
+    void lossIsNotHiddenOrCalledAConflictWhereAnEarlierSessionsMessagesSurvive() {
         begin(false);
         Program first = cluster.outside.start("first session");
         PlainClient.Caller original = cluster.plainClient(first, 7).gateway(7);
@@ -274,13 +275,13 @@ class AcceptLossTest {
         acceptLossOn(old.id);
         cluster.world.runFor(World.SECOND);
 
-        assertThat(publishOne(third)).isInstanceOf(Outcome.Refused.class);
+        assertThat(publishOne(third)).isEqualTo(new Outcome.Refused(2, Failure.LOST.reason()));
     }
 
     /** What survives is either its first fence and all its messages, or nothing of a client that has no messages. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void resumedPublisherThatLostOnlyFencesCarriesOn(boolean hasPublished) {
+    void publisherFromBeforeALossCannotBeResumed(boolean hasPublished) {
         begin(false);
         PlainClient.Caller original = hasPublished ? publishAs(7, 3) : null;
         cluster.world.runFor(100 * World.MS);
@@ -292,12 +293,18 @@ class AcceptLossTest {
         acceptLossOn(0);
         cluster.world.runFor(World.SECOND);
 
-        assertThat(publishOne(resumed)).isInstanceOf(Outcome.Sequenced.class);
-        assertThat(publishOne(resume(resumed, 7)).seq()).isEqualTo(hasPublished ? 5 : 2);
+        assertThat(publishOne(resumed)).isEqualTo(new Outcome.Refused(hasPublished ? 4 : 1, Failure.LOST.reason()));
+        PlainClient.Caller again =
+                cluster.plainClient(cluster.outside.start("again"), 7).resume(resumed);
+        assertThat(publishOne(again))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class, no -> assertThat(no.reason()).contains("has lost"));
+        assertThat(again.endedBy()).isPresent();
+        assertThat(publishAs(7, 1).lastSequenced()).isEqualTo(hasPublished ? 4 : 1);
     }
 
     @Test
-    void clientsThatHeldNothingThatWasLostCarryOn() {
+    void subscribersThatHeldNothingThatWasLostCarryOnAndPublishersOpenAgain() {
         begin(false);
         long last = writer.acknowledged.lastKey();
         List<Reader> paused = cluster.readersOnEveryPath(From.START);
@@ -309,8 +316,13 @@ class AcceptLossTest {
         acceptLossOn(1);
 
         paused.forEach(reader -> reader.program.resume());
-        long end = writer.publish(100).acknowledged.lastKey();
-        assertThat(writer.failures).isEmpty();
+        assertThat(writer.publish(1).failures).containsExactly(Failure.LOST);
+        Writer reopened = cluster.writer(1).publish(100);
+        writer.acknowledged.putAll(reopened.acknowledged);
+        long end = writer.acknowledged.lastKey();
+
+        assertThat(reopened.failures).isEmpty();
+        assertThat(reopened.publisher.lastSequenced()).isEqualTo(200);
         assertThat(end - last).isGreaterThan(1L << 44);
         assertThat(paused)
                 .allSatisfy(
@@ -490,7 +502,7 @@ class AcceptLossTest {
             cluster.awaitHealthy();
             assertThat(cluster.sites)
                     .allMatch(site -> site.runs() && site.state().disk() == DiskState.INTACT);
-            assertThat(writer.publish(5).failures).isSubsetOf(Failure.LOST, Failure.FENCED);
+            assertThat(writer.publish(5).failures).containsOnly(Failure.LOST);
             requireOrdinaryFaultsAreSurvived(100 + client, readers);
         }
     }

@@ -4,7 +4,6 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
@@ -17,7 +16,6 @@ import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
-import io.kestrel.transport.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -330,7 +328,7 @@ class FencingTest {
         Caller predecessor = first.awaitOpen(first.client.gateway(1));
         Caller holder = first.awaitOpen(first.client.gateway(1));
 
-        revoke(first);
+        rig.revoke(first.key);
 
         assertThat(second.publish(second.client.resume(predecessor), "stale"))
                 .isEqualTo(new Outcome.Refused(Outcome.NO_SEQ, Failure.FENCED.reason()));
@@ -344,7 +342,7 @@ class FencingTest {
         Caller holder = first.awaitOpen(first.client.gateway(1));
         IntStream.range(10, 110).mapToObj(crowd::gateway).toList().forEach(first::awaitOpen);
 
-        revoke(first);
+        rig.revoke(first.key);
 
         assertThat(second.publish(second.client.resume(holder), "one"))
                 .isInstanceOfSatisfying(
@@ -369,14 +367,5 @@ class FencingTest {
         Host host = new Host(own.clock(), own.wallClock(), random, own.memory(), own.networks());
         return new PlainClient(
                 program, host, rig.cluster, first.key, new Kestrel.Options(Via.UDP, Duration.ofSeconds(1)));
-    }
-
-    private void revoke(Desk desk) {
-        Program program = rig.outside.start("operator");
-        Network network = program.host().networks().get();
-        Connection operator = new Connection(
-                program.host(), network, rig.cluster, rig.key(Grant.Role.ADMIN, 0), Connection.Options.DEFAULTS);
-        Rig.run(program, network, operator::poll);
-        rig.await("it is revoked", operator.revoke(desk.key.grant().keyId())::isDone);
     }
 }

@@ -8,6 +8,7 @@ import io.kestrel.client.Publisher;
 import io.kestrel.log.Counter;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Address;
+import io.kestrel.transport.Grant;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -41,12 +42,17 @@ class OldRetryTest {
 
     @Test
     void twinThatLagsStopsHoldingUpItsConnectionOnceItsMessagesTimeOut() {
-        Sender lagging = Sender.twin(rig, 2).awaitOpen();
+        Sender lagging = new Sender(rig, rig.outside, rig.key(Grant.Role.PUBLISH, 2, 3), 2, true).awaitOpen();
+        Publisher neighbour = lagging.connection.publisher(3, lagging);
         Sender.twin(rig, 2).awaitOpen().publish(20);
         sender.publish(MESSAGES);
-        holdArchiveReaders(3600 * World.SECOND);
+        holdArchiveReaders(30 * World.SECOND);
         lagging.publish(20);
 
+        assertThat(neighbour.offer(new UnsafeBuffer(new byte[1]), 0, 1)).isEqualTo(Publisher.Offer.ACCEPTED);
+        rig.await("the neighbour's message is in", () -> lagging.positions.remove(1L) != null);
+        assertThat(lagging.positions).isEmpty();
+        rig.world.runFor(30 * World.SECOND);
         lagging.publish(10);
 
         assertThat(lagging.failures).hasSize(20).containsOnly(Failure.TIMED_OUT);

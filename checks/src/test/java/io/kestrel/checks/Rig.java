@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.client.Connection;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.Settings;
 import io.kestrel.client.Subscriber;
@@ -129,6 +130,16 @@ final class Rig {
 
     Key key(Grant.Role role, int firstClient, int lastClient) {
         return nodeKey.issue(new Grant(world.random().nextLong(), role, firstClient, lastClient));
+    }
+
+    /** Waits until the revocation is committed. */
+    void revoke(Key revoked) {
+        Program program = outside.start("operator");
+        Network network = program.host().networks().get();
+        Connection operator =
+                new Connection(program.host(), network, cluster, key(Grant.Role.ADMIN, 0), Connection.Options.DEFAULTS);
+        run(program, network, operator::poll);
+        await("it is revoked", operator.revoke(revoked.grant().keyId())::isDone);
     }
 
     void tap(Consumer<Datagram> tap) {

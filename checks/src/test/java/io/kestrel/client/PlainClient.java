@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A {@link Kestrel}'s publishing half in the simulated world, where a caller cannot block, but can see that it is held. */
@@ -32,6 +33,10 @@ public final class PlainClient {
 
         public boolean hasOpened() {
             return dispatch.hasOpened();
+        }
+
+        public Optional<Failure> endedBy() {
+            return dispatcher.endOf(dispatch);
         }
 
         public boolean mayFence() {

@@ -93,7 +93,8 @@ public final class Connection implements AutoCloseable {
 
     /**
      * Starts to share a client ID with twins that publish the same bytes under the same numbers, so that the stream
-     * holds one of each. Twins do not fence each other.
+     * holds one of each. Twins do not fence each other. The first copy of a number wins, right or wrong: a twin that sends
+     * other bytes is told {@link Failure#CONFLICT}, and is shut out for good.
      */
     public Publisher twin(int client, Publisher.Listener listener) {
         return open(client, true, new Opening(clock.nanoTime(), 0, Opening.ANEW), listener);
@@ -150,6 +151,9 @@ public final class Connection implements AutoCloseable {
         }
         for (Line line : lines) {
             work += readAnswers(line);
+        }
+        if (requests.outbox.deadlineNs() <= atNs) {
+            endPublishersIfRevoked();
         }
         work += requests.expire(atNs);
         if (closed) {
@@ -235,6 +239,13 @@ public final class Connection implements AutoCloseable {
     Publisher open(int client, boolean twin, Opening opening, Publisher.Listener listener) {
         touch();
         return requests.open(this, client, twin, opening, listener);
+    }
+
+    /** Called when a request times out. Only a node can say that the key is revoked, and it does so only once that is committed. */
+    void endPublishersIfRevoked() {
+        if (rejection().orElse(null) == Rejection.REVOKED) {
+            requests.endAll(Failure.REVOKED);
+        }
     }
 
     /** Has the next poll send what that publisher owes. */
@@ -328,10 +339,6 @@ public final class Connection implements AutoCloseable {
             leaderWithoutPipe = order >= 0 ? line : leaderWithoutPipe;
         } else if (order > 0 || (order == 0 && line.pipe() != leaderPipe)) {
             leaderWithoutPipe = null;
-            if (line.history != history) {
-                requests.onLossAccepted();
-            }
-            requests.onNewLeader();
             history = line.history;
             epoch = leaderEpoch;
             leader = line;
@@ -343,8 +350,6 @@ public final class Connection implements AutoCloseable {
     private void onAnswer(Answer kind, int count, long value) {
         if (kind == Answer.CREDIT) {
             requests.credit.onGranted(value);
-        } else if (kind == Answer.TAKEN_OVER) {
-            requests.onTakenOver(count, (int) value);
         } else if (kind == Answer.BEGUN) {
             begun = value == attempt;
         } else if (begun && kind == Answer.AGAIN) {

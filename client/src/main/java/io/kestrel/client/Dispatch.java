@@ -3,9 +3,14 @@ package io.kestrel.client;
 import io.kestrel.transport.Open;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -32,7 +37,11 @@ final class Dispatch implements Publisher.Listener {
     private final Queue<Parcel> turnedDown = new ArrayDeque<>();
 
     private final UnsafeBuffer view = new UnsafeBuffer();
-    private Publisher publisher;
+
+    /** By number, the unknown messages that this gateway numbered itself, so that no other process has them on their way. */
+    private final NavigableMap<Long, byte[]> ownUnknown = new TreeMap<>();
+
+    private volatile Publisher publisher;
     private long wantedUntilNs = Long.MIN_VALUE;
     private volatile boolean hasOpened;
     private volatile long lastSequenced;
@@ -48,6 +57,10 @@ final class Dispatch implements Publisher.Listener {
 
     boolean hasOpened() {
         return hasOpened;
+    }
+
+    Optional<Failure> endedBy() {
+        return Optional.ofNullable(publisher).flatMap(Publisher::endedBy);
     }
 
     boolean mayFence() {
@@ -137,7 +150,7 @@ final class Dispatch implements Publisher.Listener {
         Publisher.Offer offer = send(parcel, overdraws);
         switch (offer) {
             case ACCEPTED, BACK_PRESSURED -> {}
-            case ENDED -> failUnsent(parcel, whyEnded());
+            case ENDED -> failUnsent(parcel, endReasonOr(opening.obstacle));
             case OPENING, SKIPS_AHEAD -> throw new IllegalStateException("a parcel's offer was answered with " + offer);
         }
         return offer != Publisher.Offer.BACK_PRESSURED;
@@ -149,7 +162,8 @@ final class Dispatch implements Publisher.Listener {
      */
     void failUnsent(Parcel parcel, String reason) {
         long seq = parcel.seq;
-        String told = !hasOpened && mayFence() ? reason + "; whoever had the client ID may have been fenced" : reason;
+        String told = endReasonOr(reason)
+                + (!hasOpened && mayFence() ? "; whoever had the client ID may have been fenced" : "");
         parcel.settle(seq == Outcome.NO_SEQ ? new Outcome.Refused(seq, told) : new Outcome.Unknown(seq, told));
     }
 
@@ -162,13 +176,16 @@ final class Dispatch implements Publisher.Listener {
         if (parcel.wasRefused() && !publisher.resends.needs(parcel.seq, parcel.bytes)) {
             parcel.settle(new Outcome.Refused(parcel.seq, parcel.failure.reason()));
         } else {
-            parcel.settle(new Outcome.Unknown(parcel.seq, reason));
+            settleAsUnknown(parcel, reason);
         }
     }
 
     @Override
     public void onSequenced(long seq, long position, boolean duplicate) {
         lastSequenced = publisher.lastSequenced();
+        if (!ownUnknown.isEmpty()) {
+            ownUnknown.headMap(seq, true).clear();
+        }
         unanswered.remove().settle(new Outcome.Sequenced(seq, position, duplicate));
         reportTurnedDown();
     }
@@ -186,7 +203,11 @@ final class Dispatch implements Publisher.Listener {
             // One that has timed out is past its own deadline too, and the dispatcher reports it with what it knows of
             // the cause.
             String reason = skipsAhead ? publisher.whySkipsAhead(lastSequenced) : failure.reason();
-            parcel.settle(failure.isRefusal() ? new Outcome.Refused(seq, reason) : new Outcome.Unknown(seq, reason));
+            if (failure.isRefusal() || isOwnAndAbsent(parcel, failure)) {
+                parcel.settle(new Outcome.Refused(seq, endReasonOr(reason)));
+            } else {
+                settleAsUnknown(parcel, reason);
+            }
         }
         if (!publisher.resends.isEmpty()) {
             overdue.add(this);
@@ -194,12 +215,26 @@ final class Dispatch implements Publisher.Listener {
         reportTurnedDown();
     }
 
-    private String whyEnded() {
-        return switch (publisher.state()) {
-            case FENCED -> Failure.FENCED.reason();
-            case LOST -> publisher.whyLost();
-            default -> opening.obstacle;
-        };
+    /** Once the gateway has ended, that is the reason for every failure, as any other would advise a retry. */
+    private String endReasonOr(String reason) {
+        return endedBy()
+                .map(end -> Objects.requireNonNullElse(opening.obstacle, end.reason()))
+                .orElse(reason);
+    }
+
+    private void settleAsUnknown(Parcel parcel, String reason) {
+        if (parcel.wasUnnumbered) {
+            ownUnknown.put(parcel.seq, parcel.bytes);
+        }
+        parcel.settle(new Outcome.Unknown(parcel.seq, endReasonOr(reason)));
+    }
+
+    /** Whether the parcel retries a message that only this gateway sent, and whose number was still free after the gateway's end. */
+    private boolean isOwnAndAbsent(Parcel parcel, Failure failure) {
+        return (failure == Failure.FENCED || failure == Failure.INTERRUPTED)
+                && parcel.seq > publisher.lastSeqAtDenial
+                && !twin
+                && Arrays.equals(ownUnknown.get(parcel.seq), parcel.bytes);
     }
 
     private boolean isRetry(Parcel parcel) {
@@ -211,6 +246,9 @@ final class Dispatch implements Publisher.Listener {
         view.wrap(parcel.bytes);
         boolean isAhead = seq > publisher.firstUnsent();
         Publisher.Offer offer = publisher.send(seq, overdraws, view, 0, view.capacity());
+        if (offer == Publisher.Offer.ENDED && parcel.seq != Outcome.NO_SEQ && publisher.mayOnlyCompare()) {
+            offer = publisher.compare(seq, overdraws, view) ? Publisher.Offer.ACCEPTED : Publisher.Offer.BACK_PRESSURED;
+        }
         if (offer == Publisher.Offer.ACCEPTED) {
             parcel.seq = seq;
             parcel.isSent = true;

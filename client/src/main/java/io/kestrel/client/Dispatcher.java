@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +111,11 @@ final class Dispatcher implements Worker {
     }
 
     /** Any thread. */
+    Optional<Failure> endOf(Dispatch dispatch) {
+        return dispatch.endedBy().or(() -> ended == null ? Optional.empty() : Optional.of(Failure.CLOSED));
+    }
+
+    /** Any thread. */
     void awaitOpen(Dispatch dispatch) {
         if (dispatch.hasOpened()) {
             return;
@@ -121,7 +127,8 @@ final class Dispatcher implements Worker {
         if (obstacle != null) {
             // What a leader has answered stands, whatever another node has claimed.
             boolean timedOut = obstacle.equals(NOT_SENT);
-            Rejection claimed = timedOut ? rejection : null;
+            boolean isRevoked = dispatch.endedBy().orElse(null) == Failure.REVOKED;
+            Rejection claimed = isRevoked ? Rejection.REVOKED : timedOut ? rejection : null;
             String reason = timedOut ? Objects.requireNonNullElse(cause, obstacle) : obstacle;
             String message = "Cannot publish as client " + dispatch.client + ": " + reason + ".";
             if (dispatch.mayFence()) {
@@ -411,6 +418,7 @@ final class Dispatcher implements Worker {
     }
 
     private String diagnose(String reason) {
+        connection.endPublishersIfRevoked();
         noteCause();
         return Objects.requireNonNullElse(cause, reason);
     }

@@ -1,13 +1,17 @@
 package io.kestrel.client;
 
+import io.kestrel.transport.Rejection;
+
 /** Why a message was not reported as sequenced. */
 public enum Failure {
-    CONFLICT(true, "this sequence number is in the stream with other bytes; use the next free number"),
+    CONFLICT(
+            true,
+            "this sequence number is in the stream with other bytes; use the next free number, unless this is a twin"),
     FULL(true, "the cluster has no room; ask the operator to free space, then send it again"),
     AFTER_GAP(true, "the message before it was refused; send that one again first"),
     LOST(
             true,
-            "the cluster has lost messages of this client that it had acknowledged; reconcile them, then open the client ID again and go on from its last number"),
+            "the cluster has lost part of the stream, perhaps with messages of this client that it had acknowledged, and has ended every publisher; reconcile them, then open the client ID again, unless this publisher had been replaced, and go on from its last number"),
     TIMED_OUT(false, "no majority confirmed it in time; check `kestrel status`, then retry with the same number"),
     FENCED(false, "a newer publisher has taken this client ID; stop this one"),
     UNSETTLED(false, "the cluster has no room, but an earlier copy may have got in; retry with the same number"),
@@ -19,7 +23,21 @@ public enum Failure {
             false,
             "this sequence number is taken, but the leader does not have its message, and no peer has supplied it yet, so the bytes cannot be compared; check `kestrel status`, then retry with the same number"),
     SKIPS_AHEAD(false, "this number skips ahead"),
-    INTERRUPTED(false, "the cluster accepted a loss while it was on its way; retry with the same number");
+    /** As {@link #LOST}, for a message that may be in the part of the stream that survived. */
+    INTERRUPTED(false, LOST.reason),
+    /** A twin's message that follows a {@link #CONFLICT}. Another twin may send the same bytes. */
+    SHUT_OUT(
+            false,
+            "this twin is shut out, as it sent other bytes than the stream has under one of its numbers; the first copy stands, so to rejoin, restart this twin from a state that agrees with the stream"),
+    HELD_BACK(
+            false,
+            "an earlier message of this twin has yet to be compared with the stream; retry with the same number"),
+    /** Only ever the end of a publisher. A message that was on its way has {@link #TIMED_OUT}. */
+    REVOKED(false, "a node turned this client away, as " + Rejection.REVOKED.advice()),
+    /** Only ever the end of a publisher that never opened. */
+    OPEN_AGAIN(
+            false,
+            "the cluster cannot tell whether this publisher should have the client ID; unless it has been replaced, open a new one");
 
     private final boolean refused;
     private final String reason;

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.transport.Open;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -11,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * switch (orders.publish(order)) {
  *     case Outcome.Sequenced done -> confirm(done.position());
  *     case Outcome.Refused no -> reject(no.reason());
+ *     case Outcome.Unknown maybe when orders.hasEnded() -> stop(maybe.reason());
  *     case Outcome.Unknown maybe -> retryLater(maybe.seq(), order); // with orders.publish(seq, order)
  * }
  * }</pre>
@@ -19,6 +21,10 @@ import java.util.concurrent.CompletableFuture;
  * keeps its number and later messages follow it. One that could not be sent is refused, or is unknown if the caller chose
  * its number, as another process may have sent the same. A message has 1 byte to 64 KiB; any other is refused and takes no number.
  * If a message fails before the gateway has opened, and the opening may have fenced the client ID's holder all the same, the reason says so.
+ *
+ * <p>A gateway that {@linkplain #hasEnded has ended} puts nothing more in the stream. While it can reach the cluster, a retry still
+ * finds out what became of a message: it is sequenced if the stream has it, and refused if other bytes have its number. If the
+ * number is free, the message is refused if this gateway chose the number, and otherwise stays unknown, as a successor may be sending it.
  */
 public final class Gateway {
     /** A {@link #resumeCode} is drawn at random, and has so many bits. */
@@ -46,6 +52,19 @@ public final class Gateway {
     public long lastSequenced() {
         dispatcher.awaitOpen(dispatch);
         return dispatch.lastSequenced();
+    }
+
+    /** Whether this gateway has learned that it can never publish again. If so, stop retrying. It is true before any outcome says so. */
+    public boolean hasEnded() {
+        return endedBy().isPresent();
+    }
+
+    /**
+     * Why it has ended: {@link Failure#FENCED}, {@link Failure#SHUT_OUT}, {@link Failure#LOST}, {@link Failure#REVOKED},
+     * {@link Failure#OPEN_AGAIN}, or {@link Failure#CLOSED} if its client was closed or has failed.
+     */
+    public Optional<Failure> endedBy() {
+        return dispatcher.endOf(dispatch);
     }
 
     /** What to give {@link Kestrel#resume}. It waits and throws as {@link #lastSequenced} does. */

@@ -33,8 +33,6 @@ final class Opening {
     /** Why it has not got the ID, if a leader has said so. */
     String obstacle;
 
-    /** After a loss: a resumed publisher may have had messages in before it was resumed, so it must find its own record again. */
-    boolean needsOwnRecord;
     /** A leader has said that the holder is not the publisher which this one resumes. Any thread may read it. */
     volatile boolean isNotResumed;
 
@@ -64,7 +62,7 @@ final class Opening {
 
     /** Whether it may have the ID only as its holder's successor. */
     boolean resumes() {
-        return resumeCode != ANEW && (generation == 0 || needsOwnRecord);
+        return resumeCode != ANEW;
     }
 
     /** For any thread: whether a request of its has taken the ID from another, or may yet, for all that it knows. */
@@ -81,8 +79,8 @@ final class Opening {
                 && wasResent
                 && ticket != Open.NO_TICKET
                 && Open.generation(value) != Open.generation(ticket);
-        isNotResumed = kind == Answer.FENCED && value == Open.NOT_RESUMED;
-        mayFence = kind == Answer.OPENED || (mayHaveWon && kind != Answer.FENCED);
+        isNotResumed = kind == Answer.LOST || (kind == Answer.FENCED && value == Open.NOT_RESUMED);
+        mayFence = kind == Answer.OPENED || (mayHaveWon && kind != Answer.FENCED && kind != Answer.LOST);
     }
 
     void putTerms(Ring ring, long request, boolean usesReserve, long nowNs) {

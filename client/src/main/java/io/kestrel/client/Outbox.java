@@ -92,7 +92,7 @@ final class Outbox {
     /**
      * Writes as many unsent requests as the pipe takes, and returns how many.
      *
-     * @param isNeedless is asked of each request that has been given up; once true of one, it must stay so
+     * @param isNeedless is asked of each request that has been given up, before any later one is written; once true of one, it must stay so
      */
     int sendInto(Pipe pipe, LongPredicate isNeedless) {
         int count = 0;
@@ -131,6 +131,12 @@ final class Outbox {
     /** The oldest request. */
     long first() {
         return head + ENTRY_HEADER_BYTES;
+    }
+
+    /** The request after that one, or -1 if it is the newest. */
+    long after(long request) {
+        long entry = request + requestBytes(request - ENTRY_HEADER_BYTES);
+        return entry == tail ? -1 : entry + ENTRY_HEADER_BYTES;
     }
 
     int owner(long request) {

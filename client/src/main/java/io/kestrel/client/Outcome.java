@@ -19,7 +19,8 @@ public sealed interface Outcome {
 
     /**
      * It may be in the stream, or may yet get in. Sending the same bytes under the same number is always safe. A retry
-     * whose first copy has expired is unknown for good, as its bytes cannot be compared.
+     * whose first copy has expired is unknown for good, as its bytes cannot be compared. Stop retrying once the gateway
+     * {@linkplain Gateway#hasEnded has ended}.
      */
     record Unknown(long seq, String reason) implements Outcome {}
 }

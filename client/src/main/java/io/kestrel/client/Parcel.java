@@ -8,6 +8,8 @@ final class Parcel {
 
     final Dispatch dispatch;
     final long calledNs;
+    /** The caller left the number to the gateway. */
+    final boolean wasUnnumbered;
     /** How much of the {@link Dispatcher}'s waiting room it takes, which is no less than it will of the outbox. */
     final int weightBytes;
     /** Null if there was room for it. Otherwise its caller waits for this, until it has left the waiting room. */
@@ -28,6 +30,7 @@ final class Parcel {
     Parcel(Dispatch dispatch, long seq, byte[] bytes, boolean isHeld, long calledNs) {
         this.dispatch = dispatch;
         this.seq = seq;
+        this.wasUnnumbered = seq == Outcome.NO_SEQ;
         this.bytes = bytes;
         this.weightBytes = weightBytes(bytes);
         this.hold = isHeld ? new CompletableFuture<>() : null;

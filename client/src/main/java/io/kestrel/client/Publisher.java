@@ -1,6 +1,9 @@
 package io.kestrel.client;
 
 import io.kestrel.client.publish.Credit;
+import io.kestrel.transport.Open;
+import io.kestrel.transport.Request;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 
 /**
@@ -40,7 +43,7 @@ public final class Publisher {
         OPENING,
         /** The number is beyond {@link #nextSeq}. A twin is never told so, as another may have sent those between. */
         SKIPS_AHEAD,
-        /** See {@link #state}. */
+        /** See {@link #state} and {@link #endedBy}. */
         ENDED
     }
 
@@ -48,30 +51,27 @@ public final class Publisher {
     public enum State {
         OPENING,
         OPEN,
-        /** A publisher that began to open after this one has the client ID. */
+        /** A publisher that began to open after this one has the client ID, or this one is a twin that has been shut out. */
         FENCED,
-        /** The cluster has accepted a loss, and numbers that it had acknowledged to this publisher are gone. */
+        /** The cluster has accepted a loss, which ends every publisher. Messages that it had acknowledged may be gone. */
         LOST,
-        /** The cluster has no room for another client ID, or for the record that hands this one over. */
+        /** The cluster would not hand over the client ID, as when it has no room, or it has revoked the key. */
         REFUSED,
         CLOSED
     }
-
-    private static final long NO_TOKEN = 0;
-    /** As a first number, it has an opening denied, which tells the client's last. */
-    private static final long BEYOND_ALL = Long.MAX_VALUE;
 
     final int index;
     final boolean twin;
     final Listener listener;
     final Opening opening;
     final Resends resends = new Resends();
+    final UncomparedMessages uncompared = new UncomparedMessages();
     final Credit.Share share = new Credit.Share();
     /** What shows the leader that this publisher holds the client ID. */
     long token;
 
-    boolean mustAskIfReplaced;
-    boolean isAskingIfReplaced;
+    /** The client's last number, as named by the latest answer which said that this publisher has ended. */
+    long lastSeqAtDenial;
 
     private final Connection connection;
     private final int client;
@@ -79,10 +79,9 @@ public final class Publisher {
     private final OfferedNumbers offered = new OfferedNumbers();
 
     private State state = State.OPENING;
+    private volatile Failure endedBy;
+    private long openedInHistory;
     private long lastSequenced;
-    /** The client's last number at this publisher's own fence. A lone publisher has sent all the later ones. */
-    private long lastBeforeFence;
-
     private long highestOffered;
     /** A copy of any number up to this one may still be on its way, though a leader has turned another down. */
     private long highestUnsettled;
@@ -95,8 +94,6 @@ public final class Publisher {
     private long highestAhead;
 
     private boolean numberWasRefused;
-    /** The cluster has accepted a loss, and has yet to say whether this publisher's fence was part of it. */
-    private boolean isReopening;
 
     Publisher(Connection connection, int index, int client, boolean twin, Opening opening, Listener listener) {
         this.connection = connection;
@@ -113,6 +110,11 @@ public final class Publisher {
 
     public State state() {
         return state;
+    }
+
+    /** Why this publisher can never publish again, once it knows that. Any thread may ask. */
+    public Optional<Failure> endedBy() {
+        return Optional.ofNullable(endedBy);
     }
 
     /** Once open: the highest number known to be in the stream, an earlier process's included; 0 for a new client. */
@@ -179,6 +181,18 @@ public final class Publisher {
         return Offer.ACCEPTED;
     }
 
+    /** Whether it has ended, but a leader would still answer {@link #compare}. */
+    boolean mayOnlyCompare() {
+        return state == State.FENCED || state == State.LOST;
+    }
+
+    /** Asks whether the stream has those bytes under that number. Returns false if the question must wait. */
+    boolean compare(long seq, boolean overdraws, DirectBuffer bytes) {
+        boolean isSent = connection.enqueue(this, seq, 0, overdraws, bytes, 0, bytes.capacity());
+        unanswered += isSent ? 1 : 0;
+        return isSent;
+    }
+
     /** Returns false if the message must wait. */
     boolean enqueue(long seq, int flags, boolean overdraws, DirectBuffer buffer, int offset, int length) {
         boolean isAhead = seq > firstUnsent();
@@ -187,6 +201,12 @@ public final class Publisher {
         // lone publisher fill the gap, as that message might then get in on being resent.
         boolean waits = seq <= highestAhead && (isAhead || (!twin && seq == firstUnsent()));
         int allFlags = isAhead ? flags | Outbox.AHEAD | (seq > nextSeq() ? Outbox.BEYOND_RESENDS : 0) : flags;
+        if (seq > uncompared.first()) {
+            // While the earlier message cannot be sent either, this one goes as a repeat, to learn how far the stream
+            // is.
+            waits |= isInStream(uncompared.first())
+                    || (uncompared.first() <= firstUnsent() && !resends.isPaused(connection.nowNs()));
+        }
         if (!isReady() || waits || !connection.enqueue(this, seq, allFlags, overdraws, buffer, offset, length)) {
             return false;
         }
@@ -218,17 +238,13 @@ public final class Publisher {
 
     /** For a {@link Gateway}, which opens only while somebody waits for it, and tries again after a refusal. */
     void openUntil(long deadlineNs) {
-        state = state == State.REFUSED ? State.OPENING : state;
+        state = state == State.REFUSED && endedBy == null ? State.OPENING : state;
         opening.deadlineNs = deadlineNs;
         connection.attendTo(this);
     }
 
     boolean wantsToOpen(long nowNs) {
-        return state == State.OPENING ? nowNs < opening.deadlineNs : state == State.OPEN && isReopening;
-    }
-
-    boolean isReopening() {
-        return isReopening;
+        return state == State.OPENING && nowNs < opening.deadlineNs;
     }
 
     void onTicket(long ticket, long nowNs) {
@@ -237,76 +253,30 @@ public final class Publisher {
 
     void onOpened(long lastSeq, int generation) {
         state = state == State.OPENING ? State.OPEN : state;
-        isReopening = false;
+        openedInHistory = connection.history();
+        token = twin ? Open.twinToken(generation, openedInHistory) : token;
         opening.obstacle = null;
         opening.deadlineNs = Long.MAX_VALUE;
         opening.generation = generation;
-        lastBeforeFence = lastSeq;
         onSequencedThrough(lastSeq);
     }
 
-    /** A publisher that was open goes on as it is, and its next message shows whether it may. */
-    void onNotOpened(State why, String obstacle) {
-        isReopening = false;
+    /** The obstacle may pass, so a {@link Gateway} asks again when it is next used. */
+    void onOpeningRefused(String obstacle) {
         if (state == State.OPENING) {
-            state = why;
+            state = State.REFUSED;
             opening.obstacle = obstacle;
         }
     }
 
-    /**
-     * A publisher that has been replaced gives up its token, so that it stays fenced even if the cluster loses the fence. Its
-     * next message is still sent, and the leader's answer ends it.
-     */
-    void onTakenOver(int generation) {
-        if (believesItHoldsItsId() && generation > opening.generation) {
-            token = NO_TOKEN;
-        }
-    }
-
-    boolean believesItHoldsItsId() {
-        return state == State.OPEN && !isReopening && token != NO_TOKEN;
-    }
-
-    void onNewLeader() {
-        if (believesItHoldsItsId()) {
-            mustAskIfReplaced = true;
-            connection.attendTo(this);
-        }
-    }
-
-    /** An answer from after a loss does not count, as only this publisher's own fence may be gone. */
-    void onAsked(boolean isReplaced) {
-        isAskingIfReplaced = false;
-        if (believesItHoldsItsId() && isReplaced) {
-            token = NO_TOKEN;
-        }
-    }
-
-    /** It takes its ID again if its fence was lost, unless its messages were too, as are all that a lone publisher sent after it. */
-    void onLossAccepted() {
-        if (state == State.OPEN && token != NO_TOKEN) {
-            isReopening = true;
-            long lastSeq = Math.max(lastSequenced, highestAtLeader);
-            opening.firstSeq = !twin && lastSeq > lastBeforeFence ? BEYOND_ALL : lastSeq + 1;
-            opening.needsOwnRecord = lastSeq > 0;
-            connection.attendTo(this);
-        }
-    }
-
-    /**
-     * The leader has denied an opening, and named the client's last number. If that is too low, the next message shows the loss. Otherwise
-     * nothing would, as a predecessor's messages have the lost numbers. The same may be so if it has been resumed, and its first fence is gone.
-     */
-    void onOpeningDenied(long lastSeq) {
-        if (isReopening && (opening.isNotResumed || (opening.firstSeq == BEYOND_ALL && !isInStream(lastSeq + 1)))) {
-            end(State.LOST);
-        }
+    /** Whether the cluster has accepted a loss since this publisher opened. */
+    boolean precedesLoss() {
+        return connection.history() != openedInHistory;
     }
 
     /** Whether an offer that the connection has room for would be taken, or turned down for good. */
     boolean isReady() {
-        return state == State.OPEN ? !numberWasRefused && !isReopening : state != State.OPENING;
+        return state == State.OPEN ? !numberWasRefused : state != State.OPENING;
     }
 
     boolean awaitsAnswer() {
@@ -329,14 +299,6 @@ public final class Publisher {
                 + (lastSeq + 1);
     }
 
-    /** A resumed publisher cannot know which of its client's messages were its own. */
-    String whyLost() {
-        return opening.isNotResumed
-                ? "the cluster has lost its record of this publisher, and with that any messages of it that it had acknowledged;"
-                        + " reconcile them, then open the client ID again and go on from its last number"
-                : Failure.LOST.reason();
-    }
-
     /** What to say of an opening that was told that another has the ID. */
     String whyFenced() {
         String loss = ", unless it is only the record of this one that the cluster has lost";
@@ -348,10 +310,25 @@ public final class Publisher {
         highestOffered = Math.max(highestOffered, seq);
     }
 
-    void end(State why) {
-        if (state == State.OPENING || state == State.OPEN) {
-            state = why;
+    void end(Failure why) {
+        end(why, why.reason());
+    }
+
+    /** @param obstacle what to tell whoever waits for the opening */
+    void end(Failure why, String obstacle) {
+        if (state != State.OPENING && state != State.OPEN) {
+            return;
         }
+        opening.obstacle = state == State.OPENING ? obstacle : null;
+        state = switch (why) {
+            case FENCED, SHUT_OUT -> State.FENCED;
+            case LOST -> State.LOST;
+            case CLOSED -> State.CLOSED;
+            default -> State.REFUSED;
+        };
+        token = Request.NO_TOKEN;
+        uncompared.removeThrough(Long.MAX_VALUE);
+        endedBy = why;
     }
 
     /** After a hole in the numbers, nothing more is taken until all that followed it has been answered. */

@@ -32,7 +32,7 @@ final class Requests {
             "the cluster has no room to hand the client ID over; ask the operator to free space, then try again";
     private static final String NOTHING_TO_RESUME =
             "nobody has this client ID, and the cluster has no record of a publisher to resume, as when a revocation has"
-                    + " freed an unused ID; unless another publisher is to have it, open it anew with the client ID";
+                    + " freed an unused ID, or it has lost part of the stream; unless another publisher is to have it, open it anew with the client ID";
 
     final Outbox outbox;
     final Credit credit;
@@ -45,7 +45,7 @@ final class Requests {
     private final Set<Publisher> attended = new LinkedHashSet<>();
 
     private final Queue<CompletableFuture<Void>> commands = new ArrayDeque<>();
-    private final LongPredicate isNeedless = this::isNeedless;
+    private final LongPredicate skipIfInStream = this::skipIfInStream;
 
     Requests(Host host, Grant grant, Connection.Options options, int maxPayloadBytes) {
         this.credit = new Credit(maxPayloadBytes);
@@ -106,6 +106,10 @@ final class Requests {
         ring.put(at + Request.HEADER_BYTES, buffer, offset, length);
         if (owner.isOnItsWay(seq)) {
             Request.markRepeat(ring, at);
+        } else if (seq > owner.uncompared.first()) {
+            holdBack(owner, at);
+        } else {
+            dropFromUncompared(owner, at);
         }
         return true;
     }
@@ -120,27 +124,14 @@ final class Requests {
         }
     }
 
-    void onLossAccepted() {
-        publishers.forEach(Publisher::onLossAccepted);
-    }
-
-    /** A notice of a take-over goes only to the sessions that a leader has at that moment. */
-    void onNewLeader() {
-        publishers.forEach(Publisher::onNewLeader);
-    }
-
-    void onTakenOver(int client, int generation) {
-        for (int i = 0; i < publishers.size(); i++) {
-            if (publishers.get(i).client() == client) {
-                publishers.get(i).onTakenOver(generation);
-            }
-        }
+    void endAll(Failure why) {
+        publishers.forEach(publisher -> publisher.end(why));
     }
 
     int sendInto(Pipe pipe) {
         int count = 0;
         do {
-            count += outbox.sendInto(pipe, isNeedless);
+            count += outbox.sendInto(pipe, skipIfInStream);
         } while (removeSkipped());
         return count;
     }
@@ -172,7 +163,14 @@ final class Requests {
     void onLookUp(long lastSeq) {
         outbox.awaitLookUp();
         if (outbox.awaitsAnswer() && Request.type(ring, outbox.first()) == Request.MESSAGE) {
-            publishers.get(outbox.owner(outbox.first())).onLeaderHas(lastSeq);
+            Publisher publisher = publishers.get(outbox.owner(outbox.first()));
+            publisher.onLeaderHas(lastSeq);
+            // A twin's probe has started the look-up, and need not hold up the connection until that is done.
+            if (publisher.uncompared.isStalled()
+                    && outbox.has(outbox.first(), Outbox.RESENT)
+                    && !outbox.firstWasGivenUp()) {
+                outbox.giveUp();
+            }
         }
     }
 
@@ -182,7 +180,7 @@ final class Requests {
 
     /** No poll follows, so it reports every outcome before it throws what a listener threw first. */
     void close() {
-        publishers.forEach(publisher -> publisher.end(Publisher.State.CLOSED));
+        endAll(Failure.CLOSED);
         commands.forEach(done -> done.cancel(false));
         try {
             giveUpBefore(Long.MAX_VALUE - 1, Failure.CLOSED);
@@ -209,30 +207,72 @@ final class Requests {
             }
             addOpen(publisher, Open.NO_TICKET);
         }
-        if (publisher.mustAskIfReplaced) {
-            if (outbox.roomBytes() < Open.PAYLOAD_BYTES) {
-                return false;
-            }
-            publisher.mustAskIfReplaced = false;
-            askIfReplaced(publisher, nowNs);
-        }
         publisher.resends.update(publisher, nowNs);
-        for (Map.Entry<Long, byte[]> due; (due = publisher.resends.due(publisher, nowNs)) != null; ) {
+        for (Map.Entry<Long, byte[]> due; (due = nextResend(publisher, nowNs)) != null; ) {
             UnsafeBuffer bytes = new UnsafeBuffer(due.getValue());
             if (!publisher.enqueue(due.getKey(), Outbox.RESENT, true, bytes, 0, bytes.capacity())) {
                 break;
             }
         }
-        return publisher.resends.isEmpty();
+        return publisher.resends.isEmpty() && publisher.uncompared.isEmpty();
+    }
+
+    private static Map.Entry<Long, byte[]> nextResend(Publisher publisher, long nowNs) {
+        Map.Entry<Long, byte[]> forComparison = publisher.uncompared.due(publisher, nowNs);
+        return forComparison != null ? forComparison : publisher.resends.due(publisher, nowNs);
     }
 
     /**
-     * A retry that has timed out can change nothing if its number is in the stream, and nobody waits for its answer.
-     * Sending it would only hold up all behind it for a look-up in the archive, which may be why it timed out.
+     * A message that has timed out is not sent if its number is in the stream, as nobody waits for its answer. Sending it would
+     * hold up all behind it for a look-up in the archive, which may be why it timed out. A twin's must still be compared,
+     * so that one goes to the back of the queue.
      */
-    private boolean isNeedless(long at) {
-        return Request.type(ring, at) == Request.MESSAGE
-                && publishers.get(outbox.owner(at)).isInStream(Request.seq(ring, at));
+    private boolean skipIfInStream(long at) {
+        if (Request.type(ring, at) != Request.MESSAGE) {
+            return false;
+        }
+        Publisher publisher = publishers.get(outbox.owner(at));
+        boolean skips = publisher.isInStream(Request.seq(ring, at));
+        if (skips && publisher.twin) {
+            keepForComparison(publisher, at);
+            publisher.uncompared.onStalled(host.clock().nanoTime());
+        }
+        return skips;
+    }
+
+    /** Notes that a twin's message was not compared, and sees to it that its later ones are only compared when they are next sent. */
+    private void keepForComparison(Publisher twin, long at) {
+        if (twin.state() != Publisher.State.OPEN) {
+            return;
+        }
+        long seq = Request.seq(ring, at);
+        if (!Request.isRepeat(ring, at)) {
+            for (long later = outbox.after(at); later >= 0; later = outbox.after(later)) {
+                if (outbox.owner(later) == twin.index && Request.seq(ring, later) > seq) {
+                    holdBack(twin, later);
+                }
+            }
+        }
+        byte[] bytes = payloadOf(at);
+        twin.uncompared.add(seq, bytes, false);
+        twin.keep(seq, bytes);
+    }
+
+    private void holdBack(Publisher twin, long at) {
+        Request.markRepeat(ring, at);
+        twin.uncompared.add(Request.seq(ring, at), payloadOf(at), true);
+    }
+
+    private void dropFromUncompared(Publisher publisher, long at) {
+        if (!publisher.uncompared.isEmpty()) {
+            publisher.uncompared.remove(Request.seq(ring, at), payloadOf(at));
+        }
+    }
+
+    private byte[] payloadOf(long at) {
+        byte[] bytes = new byte[Request.payloadBytes(ring, at)];
+        ring.get(at + Request.HEADER_BYTES, new UnsafeBuffer(bytes), 0, bytes.length);
+        return bytes;
     }
 
     private boolean removeSkipped() {
@@ -251,19 +291,23 @@ final class Requests {
         long seq = Request.seq(ring, at);
         boolean isNew = outbox.has(at, Outbox.NEW);
         boolean reported = outbox.firstWasGivenUp() || outbox.has(at, Outbox.RESENT);
-        // Until every twin has reopened after a loss, two may have one token. Only a message that was resent can meet
-        // its own copy.
-        boolean mayBeOwn =
-                !publisher.twin || (kind == Answer.OWN_COPY && !outbox.firstWasSentOnce() && !publisher.isReopening());
-        Failure failure = failureOf(publisher, at, kind, value);
-        if (failure != null) {
+        // Of a twin's messages, only one that was resent can meet its own copy.
+        boolean mayBeOwn = !publisher.twin || (kind == Answer.OWN_COPY && !outbox.firstWasSentOnce());
+        if (kind == Answer.LOST || publisher.precedesLoss()) {
+            publisher.end(Failure.LOST);
+        }
+        boolean isEnd = kind == Answer.FENCED || kind == Answer.LOST || kind == Answer.SHUT_OUT;
+        Failure failure = isEnd ? onEnded(publisher, at, kind, value) : failureOf(publisher, at, kind, value);
+        if (publisher.twin) {
+            onTwinAnswered(publisher, at, kind);
+        } else if (failure != null) {
             onFailure(publisher, at, failure, reported);
         }
         if (kind == Answer.GAP || kind == Answer.FULL) {
             long lastSeq = kind == Answer.GAP ? value : seq - 1;
             publisher.onSequencedThrough(lastSeq);
             if (publisher.twin) {
-                publisher.resends.limitAheadOf(lastSeq);
+                publisher.resends.limitAheadOf(lastSeq, publisher.uncompared);
             }
         }
         publisher.onAnswered(seq, outbox.has(at, Outbox.AHEAD), failure);
@@ -279,21 +323,46 @@ final class Requests {
         }
     }
 
+    private void onTwinAnswered(Publisher twin, long at, Answer kind) {
+        long seq = Request.seq(ring, at);
+        if (kind == Answer.CONFLICT) {
+            twin.end(Failure.SHUT_OUT);
+        } else if (kind == Answer.GAP || kind == Answer.FULL || kind == Answer.MISSING) {
+            keepForComparison(twin, at);
+            if (kind == Answer.MISSING || twin.isInStream(seq)) {
+                twin.uncompared.onStalled(host.clock().nanoTime());
+            }
+        } else {
+            dropFromUncompared(twin, at);
+            twin.uncompared.onCompared(seq);
+        }
+    }
+
+    /** Ends the publisher of the oldest request, a message, and returns what that message is told. */
+    private Failure onEnded(Publisher publisher, long at, Answer kind, long lastSeq) {
+        publisher.lastSeqAtDenial = lastSeq;
+        if (publisher.state() != Publisher.State.LOST) {
+            Failure why = kind == Answer.SHUT_OUT ? Failure.SHUT_OUT : Failure.FENCED;
+            publisher.end(why);
+            return why;
+        }
+        boolean isOnlySender = !publisher.twin && outbox.has(at, Outbox.NEW);
+        return isOnlySender && Request.seq(ring, at) > lastSeq ? Failure.LOST : Failure.INTERRUPTED;
+    }
+
     /** What that answer proves of the oldest request, a message. Null if it is in the stream. */
     private Failure failureOf(Publisher publisher, long at, Answer kind, long value) {
-        boolean namesLastSeq = kind == Answer.GAP || kind == Answer.FENCED;
-        if (namesLastSeq && Request.seq(ring, at) > value && publisher.isInStream(value + 1)) {
-            return Failure.LOST;
-        }
         // Only then has the leader seen the one copy that there is.
         boolean onlyCopy = !publisher.twin && outbox.has(at, Outbox.NEW) && outbox.firstWasSentOnce();
         return switch (kind) {
             case SEQUENCED, DUPLICATE, OWN_COPY -> null;
             case EXPIRED -> Failure.EXPIRED;
             case MISSING -> Failure.MISSING;
-            case CONFLICT -> Failure.CONFLICT;
-            case FENCED -> publisher.isReopening() ? Failure.INTERRUPTED : Failure.FENCED;
-            case FULL -> onlyCopy ? Failure.FULL : Failure.UNSETTLED;
+            case CONFLICT -> publisher.precedesLoss() ? Failure.LOST : Failure.CONFLICT;
+            case FULL -> {
+                boolean isHeldBack = publisher.twin && Request.isRepeat(ring, at);
+                yield onlyCopy ? Failure.FULL : isHeldBack ? Failure.HELD_BACK : Failure.UNSETTLED;
+            }
             case GAP -> {
                 boolean waitsForRoom =
                         !publisher.twin && !outbox.has(at, Outbox.BEYOND_RESENDS) && publisher.resends.has(value + 1);
@@ -306,22 +375,16 @@ final class Requests {
         };
     }
 
-    /** A message that the caller is told may yet get in is kept, unless it is a lone publisher's and skips ahead. */
+    /** A lone publisher's message is kept if the caller is told that it may yet get in, unless it skips ahead. */
     private void onFailure(Publisher publisher, long at, Failure failure, boolean reported) {
-        if (failure == Failure.LOST || failure == Failure.FENCED) {
-            publisher.end(failure == Failure.LOST ? Publisher.State.LOST : Publisher.State.FENCED);
-        }
         boolean isKept = switch (failure) {
-            case UNSETTLED, INTERRUPTED -> true;
-            case SKIPS_AHEAD -> publisher.twin;
+            case UNSETTLED -> true;
             case FULL -> reported;
             case AFTER_GAP -> reported && !outbox.has(at, Outbox.AHEAD);
             default -> false;
         };
         if (isKept && !outbox.has(at, Outbox.RESENT)) {
-            byte[] bytes = new byte[Request.payloadBytes(ring, at)];
-            ring.get(at + Request.HEADER_BYTES, new UnsafeBuffer(bytes), 0, bytes.length);
-            publisher.keep(Request.seq(ring, at), bytes);
+            publisher.keep(Request.seq(ring, at), payloadOf(at));
         }
     }
 
@@ -330,48 +393,29 @@ final class Requests {
         long ticket = Request.seq(ring, at);
         int generation = Open.generation(ticket) + 1;
         boolean wasResent = !outbox.firstWasSentOnce();
-        boolean onlyAsked = Open.has(ring, at, Open.ONLY_ASKS);
         outbox.removeFirst();
-        if (onlyAsked) {
-            publisher.onAsked(kind == Answer.FENCED);
-            return;
-        }
         publisher.opening.onAnswer(kind, ticket, value, wasResent);
-        if (kind == Answer.RACED && !publisher.twin && mayStillHold(publisher, value)) {
-            // Its fence has survived, or there has been another since.
-            publisher.onNotOpened(Publisher.State.FENCED, null);
-        } else if (kind == Answer.RACED && publisher.wantsToOpen(host.clock().nanoTime())) {
+        if (kind == Answer.RACED && publisher.wantsToOpen(host.clock().nanoTime())) {
             addOpen(publisher, value);
             return;
         }
         publisher.opening.isAsking = false;
-        if (kind == Answer.GAP || kind == Answer.FENCED) {
-            publisher.onOpeningDenied(value);
-        }
         switch (kind) {
             case RACED -> {}
-            case OPENED -> {
-                publisher.token = publisher.twin ? generation : publisher.token;
-                publisher.onOpened(value, generation);
-            }
+            case OPENED -> publisher.onOpened(value, generation);
             case FENCED -> {
                 // Nobody has an ID whose next fence is its first.
                 if (generation == 1 && publisher.opening.resumes()) {
-                    publisher.onNotOpened(Publisher.State.REFUSED, NOTHING_TO_RESUME);
+                    publisher.end(Failure.OPEN_AGAIN, NOTHING_TO_RESUME);
                 } else {
-                    publisher.onNotOpened(Publisher.State.FENCED, publisher.whyFenced());
+                    publisher.end(Failure.FENCED, publisher.whyFenced());
                 }
             }
-            case GAP -> publisher.onNotOpened(Publisher.State.REFUSED, publisher.whySkipsAhead(value));
-            case FULL -> publisher.onNotOpened(Publisher.State.REFUSED, ARCHIVE_FULL);
-            default ->
-                publisher.onNotOpened(Publisher.State.REFUSED, grant.isNarrow() ? TABLE_FULL : ONLY_RESERVE_LEFT);
+            case LOST -> publisher.end(Failure.LOST);
+            case GAP -> publisher.onOpeningRefused(publisher.whySkipsAhead(value));
+            case FULL -> publisher.onOpeningRefused(ARCHIVE_FULL);
+            default -> publisher.onOpeningRefused(grant.isNarrow() ? TABLE_FULL : ONLY_RESERVE_LEFT);
         }
-    }
-
-    /** After a loss: whether the client's fence, by that ticket, is no older than this publisher's own. */
-    private static boolean mayStillHold(Publisher publisher, long ticket) {
-        return publisher.isReopening() && Open.generation(ticket) >= publisher.opening.generation;
     }
 
     private void settleCommand(Answer kind) {
@@ -392,23 +436,11 @@ final class Requests {
         }
     }
 
-    /** A publisher with a message on its way learns it from that. */
-    private void askIfReplaced(Publisher publisher, long nowNs) {
-        if (publisher.believesItHoldsItsId() && !publisher.awaitsAnswer() && !publisher.isAskingIfReplaced) {
-            publisher.isAskingIfReplaced = true;
-            long at = outbox.add(publisher.index, 0, Open.PAYLOAD_BYTES, nowNs + timeoutNs);
-            Request.putHeader(
-                    ring, at, Request.OPEN, publisher.client(), Open.NO_TICKET, publisher.token, Open.PAYLOAD_BYTES);
-            Open.putTerms(ring, at, 0, 0, 0, Open.ONLY_ASKS);
-        }
-    }
-
     private void addOpen(Publisher publisher, long ticket) {
         long nowNs = host.clock().nanoTime();
         publisher.onTicket(ticket, nowNs);
-        // Generations are used again after a loss, so a twin needs a new token. With its old one it can only rejoin.
-        boolean isNewTwin = publisher.twin && ticket != Open.NO_TICKET && !mayStillHold(publisher, ticket);
-        long token = isNewTwin ? Open.generation(ticket) + 1L : publisher.token;
+        // Any positive token asks for a twin's, which the leader makes from the generation.
+        long token = publisher.twin ? 1 : publisher.token;
         long at = outbox.add(publisher.index, 0, Open.PAYLOAD_BYTES, nowNs + timeoutNs);
         Request.putHeader(ring, at, Request.OPEN, publisher.client(), ticket, token, Open.PAYLOAD_BYTES);
         publisher.opening.putTerms(ring, at, grant.isNarrow(), nowNs);

@@ -33,9 +33,10 @@ final class Resends {
         }
     }
 
-    /** For when another twin must first send the number after that one. */
-    void limitAheadOf(long lastSeq) {
-        while (weightBytes > MAX_AHEAD_BYTES && !has(lastSeq + 1)) {
+    /** For when another twin must first send the number after that one. What is dropped counts as never offered. */
+    void limitAheadOf(long lastSeq, UncomparedMessages uncompared) {
+        while (weightBytes > MAX_AHEAD_BYTES && bySeq.firstKey() > lastSeq + 1) {
+            uncompared.removeThrough(bySeq.firstKey());
             removeFirst();
         }
     }

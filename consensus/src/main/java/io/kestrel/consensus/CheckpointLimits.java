@@ -12,10 +12,14 @@ import io.kestrel.log.Geometry;
  * @param crowdedClients from so many on, a revocation frees unused client IDs
  * @param clientsBytes the room for the clients' lines and their opening times together
  */
-record CheckpointLimits(int epochs, int revokedKeys, int clients, int crowdedClients, int clientsBytes) {
+record CheckpointLimits(
+        int epochs, int revokedKeys, int shutOutTwins, int clients, int crowdedClients, int clientsBytes) {
     static final int MAX_EPOCHS = 1024;
 
     private static final int STRIDE_BYTES_PER_CLIENT = 32;
+
+    /** The shut-out twins take a quarter of the room for small sections. */
+    private static final int STRIDE_BYTES_PER_SHUT_OUT = 2048;
 
     /** One part in this many of a stride, 16 KiB by default, is for all sections' headers and the bodies of those not named here. */
     private static final int SMALL_SECTIONS_DIVISOR = 64;
@@ -34,7 +38,13 @@ record CheckpointLimits(int epochs, int revokedKeys, int clients, int crowdedCli
                 - (revokedKeys + revokedKeys / 2) * Long.BYTES;
         int nominalClients = strideBytes / STRIDE_BYTES_PER_CLIENT;
         int clients = Math.min(nominalClients, clientsBytes / (ClientTable.LINE_BYTES + OpeningTimes.ENTRY_BYTES));
-        return new CheckpointLimits(epochs, revokedKeys, clients, nominalClients / 8, clientsBytes);
+        return new CheckpointLimits(
+                epochs,
+                revokedKeys,
+                strideBytes / STRIDE_BYTES_PER_SHUT_OUT,
+                clients,
+                nominalClients / 8,
+                clientsBytes);
     }
 
     static int maxPayloadBytes(Geometry geometry) {

@@ -13,6 +13,9 @@ public final class Client {
     final int id;
     int generation;
     long token;
+    /** The ID of the history in which its holder opened. */
+    long history;
+
     long beganNs;
     /** False if {@code beganNs} was read from the log. */
     boolean beganIsByOwnClock;
@@ -35,7 +38,7 @@ public final class Client {
 
     long firstRecent = 1;
 
-    /** Beside {@code recent}, the token of the twin whose copy each message is, or 0. Null until a twin has published. */
+    /** Beside {@code recent}, the generation of the twin whose copy each message is, or 0. Null until a twin has published. */
     int[] recentTwins;
 
     /** The twin whose copies the log now takes, and the epoch and segment in which it said so; 0 for none. */
@@ -44,7 +47,7 @@ public final class Client {
     int twinEpoch;
     long twinSegment;
 
-    /** Of the ID, generation, token and last number. A bit that flips in one of those would double a message, or refuse one. */
+    /** Of the ID, generation, token, history and last number. A bit that flips in one of those would double a message, or refuse one. */
     private long parity;
 
     Client(int id) {
@@ -66,7 +69,7 @@ public final class Client {
     }
 
     private long computeParity() {
-        return ((long) id << Integer.SIZE) ^ generation ^ token ^ lastSeq;
+        return ((long) id << Integer.SIZE) ^ generation ^ token ^ history ^ lastSeq;
     }
 
     /** How many fences it has had. */
@@ -79,11 +82,18 @@ public final class Client {
     }
 
     /**
-     * Whether a publisher with that token holds the ID. A single publisher's token is random and negative. A twin's is the
-     * generation of its fence, and twins hold the ID under the first one's, so those that were fenced before stay so.
+     * Whether a publisher with that token holds the ID in that history. A single publisher's token is random and negative. A
+     * twin's is positive, and ends in the generation of its fence. Twins hold the ID under the first one's token, so those that
+     * were fenced before stay so.
      */
-    public boolean isHeldBy(long publisher) {
-        return publisher == token || (token > 0 && publisher > token);
+    public boolean isHeldBy(long publisher, long presentHistory) {
+        boolean isLaterTwin = token > 0 && publisher > token && publisher - token <= generation - (int) token;
+        return (publisher == token || isLaterTwin) && !isEndedByLoss(presentHistory);
+    }
+
+    /** Whether the cluster has accepted a loss since its last holder opened. */
+    public boolean isEndedByLoss(long presentHistory) {
+        return history != presentHistory || token == 0;
     }
 
     /**
@@ -118,13 +128,13 @@ public final class Client {
         return seq >= firstRecent && seq <= lastSeq ? recent[slot(seq)] : FORGOTTEN;
     }
 
-    /** For a number whose position is remembered: the token of the twin whose copy it is, or 0. */
+    /** For a number whose position is remembered: the generation of the twin whose copy it is, or 0. */
     public long twinOf(long seq) {
         return recentTwins == null ? 0 : recentTwins[slot(seq)];
     }
 
     Holder holder() {
-        return new Holder(token, beganNs, opener, 0);
+        return new Holder(token, beganNs, opener, history);
     }
 
     void setHolder(int newGeneration, Holder holder) {
@@ -132,6 +142,7 @@ public final class Client {
         token = holder.token();
         beganNs = holder.beganNs();
         opener = holder.opener();
+        history = holder.history();
         beganIsByOwnClock = false;
         fenceIsOwn = false;
         twin = 0;

@@ -106,10 +106,11 @@ public final class ClientTable implements LogState {
         }
     }
 
-    public Client appendFence(Appender appender, int id, long token, long beganNs, long keyId) {
+    /** @param history the ID of the leader's history, the only one in which the new holder counts */
+    public Client appendFence(Appender appender, int id, long token, long beganNs, long keyId, long history) {
         Client old = get(id);
         int generation = old == null ? 1 : old.generation + 1;
-        Holder holder = new Holder(token, beganNs, old == null || old.opener == keyId ? keyId : 0, 0);
+        Holder holder = new Holder(token, beganNs, old == null || old.opener == keyId ? keyId : 0, history);
         int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, generation, Ledger.FENCE_BYTES));
         holder.write(appender.buffer(), payload);
         (old == null ? Holder.NOBODY : old.holder()).write(appender.buffer(), payload + Holder.BYTES);
@@ -122,7 +123,7 @@ public final class ClientTable implements LogState {
     /** A fence for the same publisher, which stays exactly as old as it was. */
     public void appendResumption(Appender appender, Client client, long token, long keyId) {
         boolean isByOwnClock = client.beganIsByOwnClock;
-        appendFence(appender, client.id, token, client.beganNs, keyId).beganIsByOwnClock = isByOwnClock;
+        appendFence(appender, client.id, token, client.beganNs, keyId, client.history).beganIsByOwnClock = isByOwnClock;
     }
 
     int size() {
@@ -131,6 +132,14 @@ public final class ClientTable implements LogState {
 
     Client at(int index) {
         return clients.get(index);
+    }
+
+    long latestHistory() {
+        long latest = 0;
+        for (int i = 0; i < clients.size(); i++) {
+            latest = Math.max(latest, clients.get(i).history);
+        }
+        return latest;
     }
 
     boolean isCrowded() {
@@ -221,11 +230,12 @@ public final class ClientTable implements LogState {
 
     @Override
     public void writeSection(MutableDirectBuffer buffer, int offset) {
+        long history = latestHistory();
         for (int i = 0, at = offset; i < clients.size(); i++, at += LINE_BYTES) {
             Client client = clients.get(i).requireIntact();
             buffer.putInt(at, client.id);
             buffer.putInt(at + GENERATION, client.generation | (client.lastSeq == 0 ? UNUSED : 0));
-            buffer.putLong(at + TOKEN, client.token);
+            buffer.putLong(at + TOKEN, client.isEndedByLoss(history) ? 0 : client.token);
             buffer.putLong(at + LAST_SEQ, client.lastSeq == 0 ? client.opener : client.lastSeq);
         }
     }

@@ -22,6 +22,7 @@ public final class Ledger implements Appender.Checkpoints {
     private final Geometry geometry;
     private final CheckpointLimits limits;
     private final ClientTable clients;
+    private final ShutOutTwins shutOutTwins;
     private final Epochs epochs;
     private final RevokedKeys revokedKeys = new RevokedKeys();
     private final Revocations revocations = new Revocations(revokedKeys);
@@ -37,12 +38,19 @@ public final class Ledger implements Appender.Checkpoints {
         this.geometry = geometry;
         this.limits = CheckpointLimits.of(geometry);
         this.clients = new ClientTable(geometry, limits);
+        this.shutOutTwins = new ShutOutTwins(limits.shutOutTwins());
         this.epochs = new Epochs(limits.epochs());
-        this.states = new LogState[] {clients, new OpeningTimes(clients, limits), epochs, revocations};
+        this.states = new LogState[] {
+            clients, new OpeningTimes(clients, limits), new HolderHistory(clients), shutOutTwins, epochs, revocations
+        };
     }
 
     public ClientTable clients() {
         return clients;
+    }
+
+    public ShutOutTwins shutOutTwins() {
+        return shutOutTwins;
     }
 
     public Epochs epochs() {

@@ -65,7 +65,7 @@ class LaterFormatTest {
         Chain chain = new Chain(GEOMETRY);
         Appender appender = new Appender(GEOMETRY, terms, chain, withSection, () -> 0, 1);
         appender.claim(type, 1, 1, BODY_BYTES);
-        writer.clients().appendFence(appender, 1, -7, 0, 0);
+        writer.clients().appendFence(appender, 1, -7, 0, 0, 0);
         appender.flush();
         Ledger reader = new Ledger(42, GEOMETRY);
         reader.apply(chain.batch());

@@ -12,6 +12,8 @@ import io.kestrel.log.TermBuffers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -96,7 +98,7 @@ class LedgerTest {
         Chain chain = new Chain(GEOMETRY);
         Appender appender = new Appender(GEOMETRY, terms, chain, leader, () -> 0, 1);
         leader.appendMarker(appender, 1, (_, _) -> 0);
-        Client client = leader.clients().appendFence(appender, 1, 1, 0, 0);
+        Client client = leader.clients().appendFence(appender, 1, 1, 0, 0, 0);
         long position = 0;
         while (position < GEOMETRY.segmentBytes()) {
             leader.clients().appendTwin(appender, client, 1, 1, payloadBytes);
@@ -157,7 +159,7 @@ class LedgerTest {
         appender.claim(Frame.MESSAGE, 1, 1, 1);
         appender.flush();
         leader.apply(chain.batch());
-        leader.clients().appendFence(appender, 2, -1, 0, 5);
+        leader.clients().appendFence(appender, 2, -1, 0, 5, 0);
         crowd(leader, appender);
         while (appender.position() < GEOMETRY.segmentBytes()) {
             leader.appendMarker(appender, 1, (_, _) -> 0);
@@ -238,10 +240,36 @@ class LedgerTest {
                 .isEqualTo(ledger.epochs().checkpointEntries());
     }
 
+    @Test
+    void checkpointKeepsTheLatestShutOutsAndATruncationUndoesOne() {
+        Geometry geometry = Geometry.of(16 << 10);
+        TermBuffers terms =
+                TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(16 << 10, 4)]), 16 << 10);
+        Ledger leader = new Ledger(42, geometry);
+        Chain chain = new Chain(geometry);
+        Appender appender = new Appender(geometry, terms, chain, leader, () -> 0, 1);
+        IntStream.rangeClosed(1, 3).forEach(generation -> leader.shutOutTwins().append(appender, 7, generation));
+        while (appender.position() <= geometry.segmentBytes()) {
+            leader.appendMarker(appender, 1, (_, _) -> 0);
+        }
+        long tail = chain.position();
+        leader.shutOutTwins().append(appender, 7, 4);
+        appender.flush();
+        Ledger restored = new Ledger(42, geometry);
+        IntPredicate isShutOut = generation -> restored.shutOutTwins().contains(7, generation);
+
+        restored.apply(new Batch().wrap(terms.ring().buffer(), geometry.segmentBytes()));
+        restored.apply(new Batch().wrap(terms.ring().buffer(), (int) tail));
+        assertThat(IntStream.rangeClosed(1, 5).filter(isShutOut)).containsExactly(2, 3, 4);
+
+        restored.undo(new Batch().wrap(terms.ring().buffer(), (int) tail));
+        assertThat(IntStream.rangeClosed(1, 5).filter(isShutOut)).containsExactly(2, 3);
+    }
+
     /** With IDs that no revocation frees. */
     private static void crowd(Ledger leader, Appender appender) {
         for (int id = 100; !leader.clients().isCrowded(); id++) {
-            leader.clients().appendFence(appender, id, -1, 0, 0);
+            leader.clients().appendFence(appender, id, -1, 0, 0, 0);
         }
     }
 
@@ -316,7 +344,8 @@ class LedgerTest {
                 long seq = client.lastSeq() + 1;
                 leader.clients().onMessage(client, seq, appender.claim(Frame.MESSAGE, id, seq, 1));
             } else if (dice < 10 && !leader.clients().isBeingFreed(id)) {
-                leader.clients().appendFence(appender, id, random.nextLong(), 0, firstLiveKey + random.nextInt(8) / 7);
+                leader.clients()
+                        .appendFence(appender, id, random.nextLong(), 0, firstLiveKey + random.nextInt(8) / 7, 0);
             } else {
                 appender.claim(Frame.MARKER, 0, 0, 48);
             }
@@ -339,7 +368,7 @@ class LedgerTest {
                 leader.appendRevocation(appender, word);
                 everRevoked.add(word);
             } else if (dice < 30) {
-                leader.clients().appendFence(appender, id, word, 0, 1);
+                leader.clients().appendFence(appender, id, word, 0, 1, 0);
             } else if (client != null) {
                 long seq = client.lastSeq() + 1;
                 leader.clients().onMessage(client, seq, appender.claim(Frame.MESSAGE, id, seq, 1 + random.nextInt(40)));

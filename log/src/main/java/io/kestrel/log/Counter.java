@@ -92,5 +92,7 @@ public enum Counter {
     /** Copies that a cold store lacked or had damaged, and that the scrub has put there. */
     COLD_COPIES_MENDED,
     /** Read from the cold stores to find damage, by the scrub and before recycling. */
-    COLD_SCRUBBED_BYTES
+    COLD_SCRUBBED_BYTES,
+    /** Twins that this node, as leader, has shut out for sending other bytes than the stream has. */
+    TWINS_SHUT_OUT
 }

@@ -28,6 +28,9 @@ public final class Frame {
     /** Its client's next messages are the copies of the twin whose token is in the sequence number's place. */
     public static final int TWIN = 6;
 
+    /** Nothing more is taken from its client's twin whose generation is in the sequence number's place. */
+    public static final int SHUT_OUT = 7;
+
     /** Allotted: a message whose payload starts with 8 bytes for its topic. A message without a topic pays nothing for it. */
     public static final int TOPIC_MESSAGE = 16;
 
@@ -61,7 +64,7 @@ public final class Frame {
      */
     public static void requireReadable(Batch frame) {
         switch (frame.type()) {
-            case MESSAGE, MARKER, FENCE, REVOCATION, TWIN -> {}
+            case MESSAGE, MARKER, FENCE, REVOCATION, TWIN, SHUT_OUT -> {}
             case CHECKPOINT -> Checkpoint.requireReadable(frame);
             default -> {
                 if (frame.type() < FIRST_OPTIONAL) {

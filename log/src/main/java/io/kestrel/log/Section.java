@@ -16,6 +16,8 @@ import org.agrona.MutableDirectBuffer;
  */
 public enum Section {
     CLIENTS("CLNT"),
+    HOLDER_HISTORY("HIST"),
+    SHUT_OUT_TWINS("SHUT"),
     EPOCHS("EPOC"),
     REVOKED_KEYS("RVOK"),
     OPENING_TIMES("open");

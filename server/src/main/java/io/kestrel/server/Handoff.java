@@ -24,9 +24,6 @@ final class Handoff {
     private static final int RULED_NS = HOLD + Long.BYTES;
     static final int REPLY_BYTES = RULED_NS + Long.BYTES;
 
-    /** In the slot's place in a reply that is {@link Answer#TAKEN_OVER}. */
-    static final int EVERY_SLOT = -1;
-
     /** The lane's end. */
     final Pipe lane;
     /** The sequencer's end. */

@@ -223,17 +223,6 @@ final class Intake {
         return true;
     }
 
-    /** Passes on a {@link Answer#TAKEN_OVER}, if this session's key may have held that client ID and its pipe is mostly free. */
-    boolean onTakeOver(Ring replies, long answer) {
-        if (!session.grant().mayPublishAs(Answer.count(replies, answer))
-                || pipe.writable() < pipe.out().capacity() / 2) {
-            return false;
-        }
-        pipe.out().put(pipe.written(), replies, answer, Answer.BYTES);
-        pipe.write(Answer.BYTES);
-        return true;
-    }
-
     /** How many more requests may be forwarded. The pipe's last place is kept for {@link Answer#AGAIN}. */
     private int answerRoom() {
         return (pipe.writable() / Answer.BYTES - 1) * REQUESTS_PER_ANSWER - unanswered;

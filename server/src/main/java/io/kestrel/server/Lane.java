@@ -10,7 +10,6 @@ import io.kestrel.transport.Network;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Socket;
-import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.ByeDecoder;
@@ -25,9 +24,6 @@ import org.agrona.DirectBuffer;
  * sessions turns at the sequencer, and sends each its answers once they are committed.
  */
 final class Lane implements Worker, AutoCloseable {
-    /** Any publisher can take an ID over again and again, and each time every session is looked at. This bounds those looks. */
-    private static final long NOTICES_PER_SECOND = 20_000;
-
     private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
     /** A receive that brings this many has probably left more behind. */
     private static final int DEEP_QUEUE_DATAGRAMS = 32;
@@ -47,7 +43,6 @@ final class Lane implements Worker, AutoCloseable {
     private final Intakes intakes;
     private final Gate gate;
     private final Pace pace;
-    private final TokenBucket notices;
     private final Socket.Listener receiver = this::onDatagram;
     private final ArrayDeque<Intake> ready = new ArrayDeque<>();
     private final ArrayDeque<Intake> dirty = new ArrayDeque<>();
@@ -77,7 +72,6 @@ final class Lane implements Worker, AutoCloseable {
                 intakes);
         this.nowNs = node.nowNs();
         this.sweepDueNs = nowNs;
-        this.notices = new TokenBucket(NOTICES_PER_SECOND, 10 * NOTICES_PER_SECOND, nowNs);
         this.pace = new Pace(node.counters(), nowNs);
     }
 
@@ -231,28 +225,14 @@ final class Lane implements Worker, AutoCloseable {
                     break;
                 }
                 int slot = Envelope.slot(replies, reply);
-                Intake intake = slot == Handoff.EVERY_SLOT ? null : intakes.slots.get(slot);
-                if (slot == Handoff.EVERY_SLOT) {
-                    tellOfTakeOver(replies, Handoff.answer(reply));
-                } else if (intake != null && intake.onReply(replies, reply)) {
+                Intake intake = intakes.slots.get(slot);
+                if (intake != null && intake.onReply(replies, reply)) {
                     markDirty(intake);
                 }
             }
             pipe.consume(Handoff.REPLY_BYTES);
         }
         return released;
-    }
-
-    private void tellOfTakeOver(Ring replies, long answer) {
-        if (notices.available(nowNs) > 0) {
-            notices.spend(intakes.slots.size());
-            for (int slot = 0; slot < intakes.slots.size(); slot++) {
-                Intake intake = intakes.slots.get(slot);
-                if (intake != null && intake.onTakeOver(replies, answer)) {
-                    markDirty(intake);
-                }
-            }
-        }
     }
 
     private void flush() {

@@ -18,7 +18,6 @@ import io.kestrel.transport.Request;
 import io.kestrel.transport.TokenBucket;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -59,8 +58,10 @@ final class Registrar {
     /** For each token that has met a full archive, when it first did. */
     private final Long2LongHashMap turnedAwayNs = new Long2LongHashMap(Long.MIN_VALUE);
 
-    /** The client IDs that have been taken from their holders in this batch, each above its fence's generation. */
-    private final LongArrayList takenOver = new LongArrayList();
+    private final TwinGuard twins;
+
+    /** The ID of the history in which this node leads. Publishers that opened in an earlier one hold nothing. */
+    private final long history;
 
     private final Geometry geometry;
     private final TokenBucket checks;
@@ -98,6 +99,8 @@ final class Registrar {
         this.monotonic = node.host().clock();
         this.terms = appender.buffer();
         this.epoch = epoch;
+        this.history = replica.history().id();
+        this.twins = new TwinGuard(ledger.shutOutTwins(), appender, counters, node.nowNs());
         this.geometry = node.geometry();
         this.checks = new TokenBucket(CHECKED_BYTES_PER_SECOND, geometry.segmentBytes() / 16, node.nowNs());
         this.fenceReserveBytes = node.geometry().segmentBytes() / 4;
@@ -107,7 +110,6 @@ final class Registrar {
     long beginBatch(long atNs) {
         nowNs = atNs;
         sequenced = 0;
-        takenOver.clear();
         checkedStride = -1;
         roomMeasuredNs = retention.measuredNs();
         Retention.Room room = retention.room();
@@ -125,8 +127,8 @@ final class Registrar {
         return sequenced;
     }
 
-    LongArrayList takenOver() {
-        return takenOver;
+    void onCommit(long commit, long atNs) {
+        twins.reportCommitted(commit, atNs);
     }
 
     /** What goes with the last {@link #answer}. */
@@ -145,28 +147,65 @@ final class Registrar {
         }
         Client client = clients.get(id);
         long token = Request.token(in, at);
-        if (client == null || !client.isHeldBy(token)) {
-            value = client == null ? 0 : client.lastSeq();
-            counters.increment(Counter.PUBLISHERS_FENCED);
-            return Answer.FENCED;
+        if (client == null || !client.isHeldBy(token, history)) {
+            return fromNonHolder(client, id, seq, keyId, session, in, at);
         }
+        if (token > 0 && twins.isShutOut(id, token)) {
+            value = client.lastSeq();
+            return Answer.SHUT_OUT;
+        }
+        Answer answer;
         if (seq != client.lastSeq() + 1) {
             value = client.lastSeq();
-            return seq > client.lastSeq() ? Answer.GAP : retry(client, id, seq, keyId, session, in, at);
+            answer = seq > client.lastSeq() ? Answer.GAP : retry(client, id, seq, keyId, session, in, at);
+        } else if (appender.position() >= roomEnd || Request.isRepeat(in, at)) {
+            // The copy before a repeat was turned down, and its client may have promised to resend that one.
+            counters.add(Counter.REFUSED_FOR_ROOM, appender.position() >= roomEnd ? 1 : 0);
+            answer = Answer.FULL;
+        } else if (token > 0 && twins.takeOrderToBeginAgain(session)) {
+            value = client.lastSeq();
+            return Answer.AGAIN;
+        } else {
+            if (token > 0) {
+                clients.appendTwin(appender, client, token, epoch, payloadBytes);
+            }
+            value = appender.claim(Frame.MESSAGE, id, seq, payloadBytes);
+            in.get(at + Request.HEADER_BYTES, terms, appender.payloadOffset(value), payloadBytes);
+            clients.onMessage(client, seq, value);
+            sequenced++;
+            return Answer.SEQUENCED;
         }
-        // The copy before a repeat was turned down, and its client may have promised to resend that one.
-        if (appender.position() >= roomEnd || Request.isRepeat(in, at)) {
-            counters.increment(Counter.REFUSED_FOR_ROOM);
-            return Answer.FULL;
+        return token > 0 ? answerTwin(answer, session, in, at) : answer;
+    }
+
+    /** A conflict is told only together with the record that shuts the twin out, so it waits if there is no room for that. */
+    private Answer answerTwin(Answer answer, int session, Ring in, long at) {
+        if (!Request.isRepeat(in, at)) {
+            twins.onAnswer(session, answer);
         }
-        if (token > 0) {
-            clients.appendTwin(appender, client, token, epoch, payloadBytes);
+        if (answer == Answer.CONFLICT) {
+            if (!hasRoomForRecord()) {
+                return Answer.FULL;
+            }
+            twins.shutOut(Request.client(in, at), Request.token(in, at), Request.seq(in, at));
         }
-        value = appender.claim(Frame.MESSAGE, id, seq, payloadBytes);
-        in.get(at + Request.HEADER_BYTES, terms, appender.payloadOffset(value), payloadBytes);
-        clients.onMessage(client, seq, value);
-        sequenced++;
-        return Answer.SEQUENCED;
+        return answer;
+    }
+
+    /** A publisher that has ended may still learn what became of a message. One that is fenced is first told so. */
+    private Answer fromNonHolder(Client client, int id, long seq, long keyId, int session, Ring in, long at) {
+        value = client == null ? 0 : client.lastSeq();
+        boolean onlyAsks = Request.token(in, at) == Request.NO_TOKEN;
+        boolean isLost = client != null && client.isEndedByLoss(history);
+        if ((onlyAsks || isLost) && seq <= value) {
+            return retry(client, id, seq, keyId, session, in, at);
+        }
+        counters.add(Counter.PUBLISHERS_FENCED, onlyAsks ? 0 : 1);
+        return isLost ? Answer.LOST : Answer.FENCED;
+    }
+
+    private boolean hasRoomForRecord() {
+        return appender.position() - fenceReserveBytes < roomEnd;
     }
 
     private Answer retry(Client client, int id, long seq, long keyId, int session, Ring in, long at) {
@@ -205,7 +244,9 @@ final class Registrar {
         if (!same) {
             return Answer.CONFLICT;
         }
-        return twin == Request.token(in, at) ? Answer.OWN_COPY : Answer.DUPLICATE;
+        return twin != 0 && Open.generation(twin) == Open.generation(Request.token(in, at))
+                ? Answer.OWN_COPY
+                : Answer.DUPLICATE;
     }
 
     /** A flipped bit in the first copy must not be blamed on the client. Returns false if there is no time to check now. */
@@ -231,10 +272,7 @@ final class Registrar {
     private Answer open(int id, long ticket, long keyId, Ring in, long at) {
         Client client = clients.get(id);
         int generation = client == null ? 0 : client.generation();
-        long token = Request.token(in, at);
-        if (Open.has(in, at, Open.ONLY_ASKS)) {
-            return client != null && client.isHeldBy(token) ? Answer.DONE : Answer.FENCED;
-        }
+        long token = Request.token(in, at) > 0 ? Open.twinToken(generation + 1, history) : Request.token(in, at);
         // The monotonic clock is read on both sides, so that a pause can only make a holder look older.
         long beforeNs = monotonic.nanoTime();
         long timeNs = stamps.nanoTime();
@@ -246,7 +284,13 @@ final class Registrar {
             return Answer.RACED;
         }
         value = client == null ? 0 : client.lastSeq();
-        boolean holds = client != null && client.isHeldBy(token);
+        boolean isEnded = client != null && client.isEndedByLoss(history);
+        if (isEnded && Open.has(in, at, Open.RESUMES)) {
+            return Answer.LOST;
+        }
+        // A twin joins the twins that hold the ID, and a repeated request finds its own token there.
+        boolean isAkin = client != null && (client.token() == token || (token > 0 && client.token() > 0));
+        boolean holds = isAkin && !isEnded;
         // A time that is yet to come was from a wrong clock, and shows nothing.
         long holderBeganNs = client == null || client.beganNs(offsetNs) > timeNs ? 0 : client.beganNs(offsetNs);
         // To all others a resumed publisher is as old as ever. Only its own sessions are ordered by when they began.
@@ -258,8 +302,7 @@ final class Registrar {
         long ownNs = Open.resumedNs(token, timeNs);
         boolean beganTogether = isResumed && ownNs != 0 && ownNs == Open.resumedNs(client.token(), timeNs);
         boolean isOlder = !beganTogether && rivalBeganNs > 0 && timeNs - waitedNs - Open.doubtNs(in, at) < rivalBeganNs;
-        boolean onlyRejoins = token > 0 && token <= generation;
-        if (!holds && (isOlder || onlyRejoins)) {
+        if (!isAkin && isOlder) {
             return Answer.FENCED;
         }
         if (Open.firstSeq(in, at) > value + 1) {
@@ -276,7 +319,7 @@ final class Registrar {
         if (generation == Integer.MAX_VALUE || (client == null && !clients.hasRoom(isNarrow))) {
             return Answer.TABLE_FULL;
         }
-        if (appender.position() - fenceReserveBytes >= roomEnd) {
+        if (!hasRoomForRecord()) {
             return roomWasMeasuredFor(token) ? Answer.FULL : Answer.AGAIN;
         }
         // Even a repeated request appends a fence, because only its commit shows that the last number is final.
@@ -284,12 +327,9 @@ final class Registrar {
             clients.appendResumption(appender, client, token, keyId);
         } else {
             long beganNs = Math.max(issuedNs - waitedNs, holds ? holderBeganNs : 0);
-            clients.appendFence(appender, id, holds ? client.token() : token, beganNs, keyId);
+            clients.appendFence(appender, id, holds ? client.token() : token, beganNs, keyId, history);
         }
         clients.get(id).onOwnFence(timeNs - beforeNs, isResumed);
-        if (client != null && !holds) {
-            takenOver.addLong((long) id << Integer.SIZE | client.generation());
-        }
         counters.increment(Counter.FENCES);
         return Answer.OPENED;
     }

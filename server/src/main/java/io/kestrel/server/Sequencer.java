@@ -220,6 +220,7 @@ final class Sequencer {
 
     /** Wakes the lanes that hold answers beyond the commit position that they last saw. */
     void onCommit(long previousCommit, long commit, long nowNs) {
+        registrar.onCommit(commit, nowNs);
         long commitNs = window.onCommitted(commit, link.isFull(nowNs), nowNs);
         if (commitNs >= 0) {
             counters.increment(Counter.COMMITS_TIMED);
@@ -331,7 +332,6 @@ final class Sequencer {
 
     private void flushLanes() {
         for (int lane = 0; lane < handoffs.length; lane++) {
-            tellOfTakeOvers(lane);
             handoffs[lane].sequencer.flush(0);
             if (hasReplied[lane]) {
                 hasReplied[lane] = false;
@@ -339,25 +339,6 @@ final class Sequencer {
                     handoffs[lane].laneNetwork.wake();
                 }
             }
-        }
-    }
-
-    /**
-     * A replaced publisher that is idle would otherwise not know, and an accepted loss may take the fence away. Its session
-     * could be with any lane.
-     */
-    private void tellOfTakeOvers(int lane) {
-        Pipe pipe = handoffs[lane].sequencer;
-        for (int i = 0; i < registrar.takenOver().size() && pipe.writable() >= Handoff.REPLY_BYTES; i++) {
-            long fence = registrar.takenOver().getLong(i);
-            long at = pipe.written();
-            Envelope.putAddress(pipe.out(), at, Handoff.EVERY_SLOT, 0, epoch);
-            Answer.TAKEN_OVER.put(
-                    pipe.out(), Handoff.answer(at), (int) (fence >>> Integer.SIZE), fence & Integer.MAX_VALUE);
-            Handoff.putHold(pipe.out(), at, appender.position());
-            pipe.write(Handoff.REPLY_BYTES);
-            holds[lane] = appender.position();
-            hasReplied[lane] = true;
         }
     }
 

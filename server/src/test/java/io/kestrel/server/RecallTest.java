@@ -121,7 +121,7 @@ class RecallTest {
         Ledger ledger = new Ledger(42, GEOMETRY);
         Appender appender = new Appender(GEOMETRY, terms, chain, ledger, () -> 0, 1);
         ledger.appendMarker(appender, 1, (_, _) -> 0);
-        Client client = ledger.clients().appendFence(appender, CLIENT, -1, 0, 0);
+        Client client = ledger.clients().appendFence(appender, CLIENT, -1, 0, 0, 0);
         for (long seq = 1; chain.position() < end; seq++) {
             positions.add(appender.claim(Frame.MESSAGE, CLIENT, seq, 100));
             ledger.clients().onMessage(client, seq, positions.getLast());

@@ -1,6 +1,7 @@
 package io.kestrel.sim;
 
 import io.kestrel.client.Connection;
+import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
 import io.kestrel.sim.check.Publishing;
 import io.kestrel.sim.world.Mark;
@@ -55,11 +56,20 @@ final class Desk {
     void publish() {
         long seq = publisher.nextSeq();
         boolean again = offered.containsKey(seq) && random.chance(0.5);
-        offer(seq, again ? offered.get(seq) : twin ? payload(publisher.client() + (seq << 20)) : freshPayload());
+        offer(seq, again ? offered.get(seq) : twin ? resultOf(seq) : freshPayload());
     }
 
-    /** Offers a used number again: an unanswered, a recent or an old one. */
+    boolean isShutOut() {
+        return publisher.endedBy().orElse(null) == Failure.SHUT_OUT;
+    }
+
+    /** Offers a used number again: an unanswered, a recent or an old one. A twin may instead run ahead, or work out a wrong result. */
     void retry() {
+        if (twin && random.chance(0.5)) {
+            long seq = publisher.nextSeq() + random.nextInt(RECENT);
+            offer(seq, random.chance(0.3) ? freshPayload() : resultOf(seq));
+            return;
+        }
         long used = publisher.nextSeq() - 1;
         if (used < 1) {
             return;
@@ -113,6 +123,11 @@ final class Desk {
         } else if (result == Publisher.Offer.BACK_PRESSURED) {
             world.mark(Mark.PUBLISHER_BACK_PRESSURED);
         }
+    }
+
+    /** What every twin works out for that number. */
+    private byte[] resultOf(long seq) {
+        return payload(publisher.client() + (seq << 20));
     }
 
     private byte[] freshPayload() {

@@ -4,6 +4,7 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 
 import io.kestrel.client.Connection;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.Via;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
@@ -20,6 +21,9 @@ final class Gateway extends Actor {
     final List<Desk> desks = new ArrayList<>();
 
     private final Connection connection;
+    /** What was acknowledged to twins that have been shut out and replaced. */
+    private long formerlyAcknowledged;
+
     private long burstDueNs;
     private boolean finishing;
 
@@ -58,7 +62,7 @@ final class Gateway extends Actor {
     }
 
     long acknowledged() {
-        long sum = 0;
+        long sum = formerlyAcknowledged;
         for (Desk desk : desks) {
             sum += desk.check.acknowledged();
         }
@@ -117,7 +121,23 @@ final class Gateway extends Actor {
         return Math.min(connection.patienceNs(), burstDueNs - world.nowNs());
     }
 
+    /** A twin that is shut out rejoins as a new one, once it has all its outcomes. */
+    private void rejoin() {
+        for (int i = 0; i < desks.size(); i++) {
+            Desk old = desks.get(i);
+            if (old.isShutOut() && old.isFinished()) {
+                try {
+                    desks.set(i, new Desk(venue, connection, load.firstClient + i, true));
+                    formerlyAcknowledged += old.check.acknowledged();
+                } catch (KestrelException outboxIsFull) {
+                    return;
+                }
+            }
+        }
+    }
+
     private void burst() {
+        rejoin();
         if (finishing) {
             desks.forEach(Desk::sayLastWord);
             burstDueNs = isFinished() ? Long.MAX_VALUE : world.nowNs() + LAST_WORD_GAP_NS;

@@ -44,8 +44,10 @@ public enum Answer {
     TABLE_FULL(16),
     /** As {@link #DUPLICATE}, to the twin whose copies they are. */
     OWN_COPY(17),
-    /** Unasked, and not always sent: a fence of the generation in the value has taken over the client ID in the count. */
-    TAKEN_OVER(18),
+    /** The twin has been shut out, since an earlier message of it was answered {@link #CONFLICT}. The value is the client's last number. */
+    SHUT_OUT(19),
+    /** The cluster has accepted a loss since the client ID was last opened, which ended its holder. The value is the client's last number. */
+    LOST(20),
     /** Never sent: stands for a later version's kind that answers no request, and is skipped. */
     UNKNOWN_OPTIONAL(-1),
     /** Never sent: stands for a later version's kind without which no further answer can be matched with its request. */
@@ -98,7 +100,7 @@ public enum Answer {
 
     /** Whether it rests on what the log lacks, which only a leader that has not been replaced can know. So does a ticket. */
     public boolean isDenial() {
-        return this == GAP || this == FULL || this == FENCED || this == TABLE_FULL || this == RACED;
+        return this == GAP || this == FULL || this == FENCED || this == LOST || this == TABLE_FULL || this == RACED;
     }
 
     public void put(Ring ring, long at, int count, long value) {

@@ -24,9 +24,6 @@ public final class Open {
     /** An option: a new client ID may take a place in the table's reserve. The key's grant must be {@link Grant#isNarrow}. */
     public static final int USES_RESERVE = 2;
 
-    /** An option: the request takes nothing over, and is answered {@link Answer#DONE} if its token still holds the ID. */
-    public static final int ONLY_ASKS = 4;
-
     /** As many as fit in a SoupBinTCP session's name, beside the client ID. */
     public static final int RESUME_CODE_BITS = 19;
 
@@ -48,6 +45,7 @@ public final class Open {
         return (timeNs / MILLISECOND_NS) << Integer.SIZE | generation;
     }
 
+    /** Of a ticket, or of a twin's token. */
     public static int generation(long ticket) {
         return (int) ticket;
     }
@@ -77,6 +75,11 @@ public final class Open {
 
     public static boolean has(Ring ring, long request, int option) {
         return (ring.getLong(request + OPTIONS) & option) != 0;
+    }
+
+    /** A twin's token. Generations are used again after an accepted loss, so a hash of the history's ID stands above the generation. */
+    public static long twinToken(int generation, long history) {
+        return (long) (Long.hashCode(history) & Integer.MAX_VALUE) << Integer.SIZE | generation;
     }
 
     /** A single publisher's token, which says nothing of when it began. */

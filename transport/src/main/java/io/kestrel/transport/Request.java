@@ -26,6 +26,9 @@ public final class Request {
     /** In a revocation's {@code client}: it may use the reserve, which only a key with the nodes' ID can. */
     public static final int FROM_RESERVE = 1;
 
+    /** The token of a message whose publisher has ended. The leader compares it with the stream, and never appends it. */
+    public static final long NO_TOKEN = 0;
+
     /** How much a connection may have unanswered until a leader has told it its {@link Answer#CREDIT}. */
     public static final int FIRST_CREDIT_BYTES = 256 << 10;
 
@@ -60,7 +63,8 @@ public final class Request {
 
     /**
      * Marks a message that follows an unanswered one under the same number. The leader only compares it, and never appends
-     * it: if there was no room for the first, room that returns a moment later must not go to other bytes.
+     * it: if there was no room for the first, room that returns a moment later must not go to other bytes. A twin also
+     * marks the messages that follow one which has yet to be compared.
      */
     public static void markRepeat(Ring ring, long at) {
         ring.putInt(at, ring.getInt(at) | REPEAT);

@@ -4,7 +4,6 @@ import io.kestrel.client.Failure;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
-import io.kestrel.transport.Rejection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -27,9 +26,7 @@ record Pending(Gateway gateway, long seq, byte[] bytes, CompletableFuture<Outcom
         Outcome latest = outcome.join();
         String printed = null;
         while (latest instanceof Outcome.Unknown(long _, String reason) && !reason.equals(Failure.EXPIRED.reason())) {
-            if (reason.equals(Failure.FENCED.reason())
-                    || reason.equals(Failure.LOST.reason())
-                    || reason.endsWith(Rejection.REVOKED.advice())) {
+            if (gateway.hasEnded()) {
                 throw cannotGoOn(latest);
             }
             LockSupport.parkNanos(PAUSE_NS);

@@ -25,6 +25,7 @@ public final class Chronicle {
     private final List<StoredBatch> batches = new ArrayList<>();
     private final List<Entry> entries = new ArrayList<>();
     private final Int2ObjectHashMap<List<Entry>> byClient = new Int2ObjectHashMap<>();
+    private final ShutOuts shutOuts = new ShutOuts();
     private final Fences fences = new Fences(this);
     private Consumer<Entry> listener = entry -> {};
 
@@ -68,6 +69,13 @@ public final class Chronicle {
             extend(who);
         }
         return entries(client).get((int) seq - 1);
+    }
+
+    /** So many of that client's twins have been told that they are shut out, which must be committed. */
+    void claimShutOuts(int client, long count, Object who) {
+        while (shutOuts.count(client) < count) {
+            extend(who);
+        }
     }
 
     /** Checks that the newest batch, and one other that must be kept, are still on a majority. */
@@ -236,6 +244,7 @@ public final class Chronicle {
         }
         batches.add(batch);
         for (StoredBatch.Frame frame : batch.frames()) {
+            shutOuts.onFrame(frame);
             if (frame.isMessage()) {
                 long number = entries.size() + 1L;
                 append(new Entry(

@@ -28,10 +28,14 @@ public final class History {
         final byte[] payload;
         final long atNs;
         final boolean wasSequencedBefore;
+        /** Its place among its publisher's offers. */
+        final long turn;
+
         boolean refused;
 
         Offer(Publishing by, long seq, byte[] payload, long atNs, boolean wasSequencedBefore) {
             this.by = by;
+            this.turn = by.offers++;
             this.seq = seq;
             this.payload = payload;
             this.atNs = atNs;
@@ -42,7 +46,7 @@ public final class History {
     public History(World world, Chronicle chronicle) {
         this.world = world;
         this.chronicle = chronicle;
-        chronicle.onEntry(this::requireOffered);
+        chronicle.onEntry(this::onEntry);
     }
 
     /** To be called just before a publisher is made. */
@@ -63,6 +67,9 @@ public final class History {
 
     void add(int client, Offer offer) {
         offers(client, offer.seq).add(offer);
+        if (offer.wasSequencedBefore) {
+            offer.by.compare(offer, chronicle.claim(client, offer.seq, offer.by));
+        }
     }
 
     /** A refusal speaks for every earlier copy of the message too. */
@@ -84,14 +91,24 @@ public final class History {
         }
     }
 
+    private void onEntry(Entry entry) {
+        offers(entry.client(), entry.seq()).forEach(offer -> offer.by.compare(offer, entry));
+        requireOffered(entry);
+    }
+
     private void requireOffered(Entry entry) {
         String objection = "nobody offered it";
         for (Offer offer : offers(entry.client(), entry.seq())) {
             if (Arrays.equals(offer.payload, entry.payload())) {
-                if (!offer.refused && entry.seq() <= offer.by.lastAllowedSeq) {
+                if (offer.refused) {
+                    objection = "it was refused";
+                } else if (entry.seq() > offer.by.lastAllowedSeq) {
+                    objection = "its publisher had been fenced";
+                } else if (offer.by.hadDivergedBefore(offer)) {
+                    objection = "its twin had sent other bytes than the stream has under an earlier number";
+                } else {
                     return;
                 }
-                objection = offer.refused ? "it was refused" : "its publisher had been fenced";
             }
         }
         if (!scribbled.contains(entry.client())) {

@@ -6,7 +6,9 @@ import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 
 /** Checks all that one publisher is told. */
@@ -16,6 +18,8 @@ public final class Publishing implements Publisher.Listener {
     /** Once a successor has opened: the last number that it was told of. */
     long lastAllowedSeq = Long.MAX_VALUE;
 
+    long offers;
+
     private final History history;
     private final World world;
     private final Chronicle chronicle;
@@ -24,6 +28,10 @@ public final class Publishing implements Publisher.Listener {
     private final long createdNs;
     private final long sequencedAtCreation;
     private final Queue<History.Offer> unanswered = new ArrayDeque<>();
+    /** A twin's offers whose numbers the stream has with other bytes. */
+    private final List<History.Offer> divergent = new ArrayList<>();
+
+    private boolean isShutOut;
     private long openedNs = NOT_YET;
     private long goneNs = NOT_YET;
     private long acknowledged;
@@ -129,6 +137,9 @@ public final class Publishing implements Publisher.Listener {
         if (failure == Failure.FENCED && history.publishers(client).stream().noneMatch(this::mayBeFencedBy)) {
             throw new Violation("%s was fenced, but has no successor", this);
         }
+        if (failure == Failure.SHUT_OUT || (twin && failure == Failure.CONFLICT)) {
+            onShutOut();
+        }
         if (failure.isRefusal()) {
             history.refuse(client, offer);
         }
@@ -137,9 +148,38 @@ public final class Publishing implements Publisher.Listener {
                     case CONFLICT -> Mark.REFUSED_AS_CONFLICT;
                     case FULL, AFTER_GAP -> Mark.REFUSED_AS_FULL;
                     case FENCED -> Mark.PUBLISHER_TOLD_FENCED;
+                    case SHUT_OUT -> Mark.TWIN_TOLD_SHUT_OUT;
                     case EXPIRED -> Mark.RETRY_TOLD_EXPIRED;
                     default -> Mark.OUTCOME_UNKNOWN;
                 });
+    }
+
+    /** Takes one of this publisher's offers, and the stream's message of that number. */
+    void compare(History.Offer offer, Entry entry) {
+        if (twin && !Arrays.equals(offer.payload, entry.payload())) {
+            divergent.add(offer);
+        }
+    }
+
+    /** A message that may have expired does not count, as no leader can compare it. */
+    boolean hadDivergedBefore(History.Offer offer) {
+        return divergent.stream()
+                .anyMatch(earlier -> earlier.turn < offer.turn
+                        && earlier.seq < offer.seq
+                        && chronicle.claim(client, earlier.seq, this).position() >= chronicle.keptFrom());
+    }
+
+    private void onShutOut() {
+        isShutOut = true;
+        chronicle.claimShutOuts(
+                client,
+                history.publishers(client).stream()
+                        .filter(other -> other.isShutOut)
+                        .count(),
+                this);
+        if (divergent.isEmpty()) {
+            throw new Violation("%s was shut out, but all that it sent agrees with the stream", this);
+        }
     }
 
     private boolean mayBeFencedBy(Publishing other) {
