@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes the term buffers durable, as fast as the disk allows: each write takes all that has come since the last. One
- * thread drives {@link #doWork}; the log's thread calls the rest. A failed write or sync is thrown, and stops the node.
+ * thread drives {@link #doWork}; the log's thread calls the rest. A failed write or sync, of the log or of its {@link TailCopy},
+ * is thrown, and stops the node.
  * A full disk is no failure: the writer waits for the next segment's file, or takes a refused step again from its beginning,
  * and nothing more becomes durable meanwhile.
  */
@@ -163,6 +164,11 @@ public final class DiskWriter implements AutoCloseable {
         }
         if (tail.isBusy()) {
             return 0;
+        }
+        UncheckedIOException copyFailure = tail.takeFailure();
+        if (copyFailure != null) {
+            copied = NOTHING;
+            throw copyFailure;
         }
         Runnable order = orders.peek();
         if (order != null) {

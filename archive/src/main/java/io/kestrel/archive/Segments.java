@@ -43,6 +43,7 @@ public final class Segments implements Shelf {
     private final Expiry expiry;
     private final CommitRecord commitRecord;
     private final SetAside aside;
+    private final UnsafeBuffer blankTail;
     private final Bookmark<Long> givenUp;
     /** Only for the names of its files. */
     private final Catalog seals;
@@ -82,6 +83,7 @@ public final class Segments implements Shelf {
         this.expiry = new Expiry(smallFiles);
         this.commitRecord = new CommitRecord(smallFiles);
         this.aside = new SetAside(disk, geometry);
+        this.blankTail = smallFiles.memory().allocate(TailCopy.SLOTS * disk.blockBytes());
         this.givenUp = bookmark(GIVEN_UP);
         this.seals = catalog(smallFiles.memory());
         List<String> names = disk.list();
@@ -151,7 +153,7 @@ public final class Segments implements Shelf {
     }
 
     public TailCopy tailCopy(Memory memory, Runnable wake, Runnable onDone) {
-        return new TailCopy(disk, memory, wake, onDone);
+        return new TailCopy(this, memory, wake, onDone);
     }
 
     public Expiry expiry() {
@@ -410,12 +412,12 @@ public final class Segments implements Shelf {
 
     /** Sets the log aside, so that it can be copied afresh from that segment on. */
     public synchronized void reset(long segment) {
-        disk.delete(TailCopy.FILE);
         commitRecord.clear();
         resets++;
         while (!files.isEmpty() && files.first() < oldest) {
             disk.delete(name(files.pollFirst()));
         }
+        TailCopy.erase(disk, blankTail);
         noteGivenUp(segment, files.isEmpty() ? oldest : Math.max(oldest, files.last()));
         // The start moves before the older files do, so that a crash leaves no log with holes in it. That takes a note.
         boolean hasRoomForNote = disk.canCreate(2L * disk.blockBytes());
@@ -540,14 +542,31 @@ public final class Segments implements Shelf {
     synchronized void handOver(String name, UnsafeBuffer start) {
         owesFile = !disk.canCreate(0) && !disk.has(name);
         if (owesFile && hasExpiredFile()) {
-            try (Disk.File file = disk.open(name(files.first()))) {
-                file.write(0, start, 0, start.capacity());
-                file.sync();
-            }
-            disk.rename(name(files.first()), name);
-            files.pollFirst();
+            renameExpiredFile(name, start);
             owesFile = false;
         }
+    }
+
+    /**
+     * Opens the {@link TailCopy}'s file, or makes it. The log cannot grow without it, so on a full disk it takes an expired file.
+     * The caller syncs the folder.
+     */
+    synchronized Disk.File openTail() {
+        boolean needsFile = !disk.canCreate(blankTail.capacity()) && !disk.has(TailCopy.FILE);
+        if (needsFile && hasExpiredFile() && !isKeptForSeals(files.first())) {
+            renameExpiredFile(TailCopy.FILE, blankTail);
+        }
+        Disk.File file = disk.open(TailCopy.FILE);
+        return file != null ? file : disk.create(TailCopy.FILE, blankTail.capacity());
+    }
+
+    private void renameExpiredFile(String name, UnsafeBuffer start) {
+        try (Disk.File file = disk.open(name(files.first()))) {
+            file.write(0, start, 0, start.capacity());
+            file.sync();
+        }
+        disk.rename(name(files.first()), name);
+        files.pollFirst();
     }
 
     /** Whether that is the last file that can be {@linkplain #handOver handed over}, as the seals need a new one before any other can expire. */

@@ -4,8 +4,6 @@ import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import java.io.UncheckedIOException;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A doublewrite buffer for the block in which the log ends. The next write of the log covers that block again, with the
@@ -15,13 +13,15 @@ import org.slf4j.LoggerFactory;
  * <p>The copy is made on a thread of its own, beside the write that first stores those bytes, so no acknowledgment waits for
  * it. That write relies on the copy before, so two slots are written in turn. A slot is the block's bytes up to the log's end,
  * with that end in its last word. It needs no checksum, as it is believed only if its batches join the log.
+ *
+ * <p>The file is made at a node's first start and is never deleted, so a disk that fills later cannot leave the node without it.
+ * A copy that fails all the same counts as a failed write of the log.
  */
 public final class TailCopy implements AutoCloseable {
     public static final String FILE = "tail";
     static final int SLOTS = 2;
 
-    private static final Logger LOG = LoggerFactory.getLogger(TailCopy.class);
-
+    private final Segments segments;
     private final Disk disk;
     private final int blockBytes;
     private final UnsafeBuffer block;
@@ -36,15 +36,22 @@ public final class TailCopy implements AutoCloseable {
     private int slot = 1;
 
     private boolean isWritten;
-    private boolean hasWarned;
+    private UncheckedIOException failure;
 
     /** @param wake has {@link #doWork} called soon */
-    TailCopy(Disk disk, Memory memory, Runnable wake, Runnable onDone) {
-        this.disk = disk;
+    TailCopy(Segments segments, Memory memory, Runnable wake, Runnable onDone) {
+        this.segments = segments;
+        this.disk = segments.disk();
         this.blockBytes = disk.blockBytes();
         this.block = memory.allocate(blockBytes);
         this.wake = wake;
         this.onDone = onDone;
+        try {
+            open();
+        } catch (Disk.NoRoom e) {
+            // Only a running node frees room. The first copy tries again.
+            failure = e;
+        }
     }
 
     /** Reads that slot into the buffer's start, and returns where the log ended then; 0 if the slot holds nothing. */
@@ -53,6 +60,16 @@ public final class TailCopy implements AutoCloseable {
         try (Disk.File file = disk.open(FILE)) {
             boolean isWhole = file != null && BadSectors.readBlock(disk, file, (long) slot * bytes, into, 0) == bytes;
             return isWhole ? into.getLong(bytes - Long.BYTES) : 0;
+        }
+    }
+
+    /** Before the log is set aside, so that no block of it is put back into the next one. */
+    static void erase(Disk disk, UnsafeBuffer zeros) {
+        try (Disk.File file = disk.open(FILE)) {
+            if (file != null) {
+                file.write(0, zeros, 0, zeros.capacity());
+                file.sync();
+            }
         }
     }
 
@@ -72,7 +89,15 @@ public final class TailCopy implements AutoCloseable {
         return isBusy;
     }
 
-    /** A copy that fails stops nothing: the log is as sound as before, and the other nodes have copies of their own. */
+    /** For the log's writer, unless {@link #isBusy}: why the last copy failed, once; otherwise null. */
+    UncheckedIOException takeFailure() {
+        UncheckedIOException taken = failure;
+        if (taken != null) {
+            failure = null;
+        }
+        return taken;
+    }
+
     public int doWork() {
         if (!isBusy) {
             return 0;
@@ -81,16 +106,14 @@ public final class TailCopy implements AutoCloseable {
             if (isWritten) {
                 file.sync();
                 slot = (slot + 1) % SLOTS;
-            } else if (open()) {
+            } else {
+                open();
                 file.write((long) slot * blockBytes, block, 0, blockBytes);
                 isWritten = true;
                 return 1;
             }
         } catch (UncheckedIOException e) {
-            if (!hasWarned) {
-                LOG.warn("Going on without the file {} for as long as it cannot be written: {}", FILE, e.getMessage());
-            }
-            hasWarned = true;
+            failure = e;
             close();
         }
         isWritten = false;
@@ -107,18 +130,11 @@ public final class TailCopy implements AutoCloseable {
         }
     }
 
-    /** Returns false if there is no file, and no space for one. */
-    private boolean open() {
+    private void open() {
         if (file == null || !file.hasItsName()) {
             close();
-            file = disk.open(FILE);
-            if (file == null && disk.canCreate((long) SLOTS * blockBytes)) {
-                file = disk.create(FILE, (long) SLOTS * blockBytes);
-            }
-            if (file != null) {
-                disk.syncFolder();
-            }
+            file = segments.openTail();
+            disk.syncFolder();
         }
-        return file != null;
     }
 }

@@ -3,9 +3,11 @@ package io.kestrel.checks;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.TailCopy;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.From;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -21,20 +23,64 @@ class TornSectorTest extends LossScenario {
         begin(seed, false);
         for (int round = 0; round < 10; round++) {
             writer.publish(1 + cluster.world.random().nextInt(20));
-            // Slow writes make it likely that all are in the middle of one.
-            long delayNs = round % 2 * SECOND / 1000;
-            cluster.sites.forEach(site -> site.drive.delayWritesBy(delayNs));
-            for (int left = cluster.world.random().nextInt(10, 100); left > 0; left--) {
-                writer.send(1, cluster.world.random().nextInt(200));
-                cluster.world.runFor(cluster.world.random().nextLong(SECOND / 5000));
-            }
-
-            cluster.sites.forEach(site -> site.host.losePower());
-            cluster.sites.forEach(site -> site.drive.folder().losePowerAndGarbleSectors());
-            cluster.sites.forEach(Site::start);
-            cluster.awaitHealthy();
+            losePowerWhileWriting(
+                    round % 2 * SECOND / 1000, cluster.world.random().nextInt(10, 100));
         }
 
+        requireEverythingAcknowledged();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void nothingAcknowledgedIsLostIfTheCopyOfTheLastBlockCouldNotBeMade(long seed) {
+        begin(seed, false);
+        cluster.sites.forEach(Site::kill);
+        cluster.sites.forEach(site -> site.drive.folder().lose(TailCopy.FILE));
+        cluster.sites.forEach(site -> site.drive.takeInodes());
+        cluster.sites.forEach(Site::start);
+        writer.send(3, 0);
+        cluster.world.runFor(SECOND);
+
+        losePowerWhileWriting(SECOND / 1000, cluster.world.random().nextInt(10, 20));
+
+        requireEverythingAcknowledged();
+    }
+
+    @Test
+    void nodeThatCopiesAfreshKeepsTheFileForTheCopyOfItsLastBlock() {
+        cluster = new Disaster(1, 3, false, SECOND);
+        writer = cluster.writer(1).publish(100);
+        site(2).kill();
+        writer.publish(300);
+        cluster.world.runFor(5 * SECOND);
+        writer.publish(200);
+        cluster.await("its log has expired", () -> site(0).state().oldest() > 6L * Disaster.SEGMENT_BYTES);
+        site(2).drive.watchLast(_ -> {
+            assertThat(site(2).drive.folder().names()).contains(TailCopy.FILE);
+            return true;
+        });
+
+        site(2).start();
+
+        cluster.awaitHealthy();
+        assertThat(cluster.trace).anyMatch(line -> line.contains(".aside"));
+    }
+
+    /** Slow writes make it likely that all are in the middle of one. The disks come back with room. */
+    private void losePowerWhileWriting(long writeDelayNs, int messages) {
+        cluster.sites.forEach(site -> site.drive.delayWritesBy(writeDelayNs));
+        for (int left = messages; left > 0; left--) {
+            writer.send(1, cluster.world.random().nextInt(200));
+            cluster.world.runFor(cluster.world.random().nextLong(SECOND / 5000));
+        }
+        cluster.sites.forEach(site -> site.host.losePower());
+        cluster.sites.forEach(site -> site.drive.folder().losePowerAndGarbleSectors());
+        cluster.sites.forEach(site -> site.drive.makeRoom());
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+    }
+
+    private void requireEverythingAcknowledged() {
         writer.publish(1);
         assertThat(writer.failures).isEmpty();
         assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).delivered)
