@@ -57,6 +57,9 @@
   <sbe:message name="Bye" id="5">
     <field name="session" id="1" type="int64"/>
   </sbe:message>
+  <sbe:message name="Versions" id="11" description="Answers a version probe; its header has the range. Not sealed, and the same in every version">
+    <field name="nonce" id="1" type="int64"/>
+  </sbe:message>
 
   <!-- How a reader gets in at a relay. Relays forward all but the first unchanged, and route answers by the session. -->
   <sbe:message name="Referral" id="6" description="Not sealed: the Hello lacks a ticket for this relay, or has one though this is a node">

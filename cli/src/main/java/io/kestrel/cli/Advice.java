@@ -5,8 +5,10 @@ import io.kestrel.client.NodeState;
 import io.kestrel.client.Setting;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
+import io.kestrel.transport.VersionRange;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,6 +22,19 @@ record Advice(Cluster cluster, Operator.Answers answers) {
                 .filter(id -> answers.nodes().get(id).isEmpty())
                 .boxed()
                 .toList();
+    }
+
+    /** Nothing is known of such nodes but their version. They may be serving, so no advice that could lose messages may be given. */
+    private Optional<String> onVersions() {
+        SortedMap<Integer, VersionRange> others = answers.otherVersions();
+        if (others.isEmpty()) {
+            return Optional.empty();
+        }
+        String each = others.entrySet().stream()
+                .map(other -> "node " + other.getKey() + " speaks " + other.getValue())
+                .collect(Collectors.joining(", "));
+        return Optional.of("This program speaks " + VersionRange.CURRENT + ", but " + each + "; "
+                + others.firstEntry().getValue().remedy() + ".");
     }
 
     /** Present if nodes refuse each other for their cluster files, which matters even while there is a leader. */
@@ -62,7 +77,7 @@ record Advice(Cluster cluster, Operator.Answers answers) {
 
     /** What the operator should know although there is a leader. */
     Optional<String> withLeader() {
-        return onColdCheck().or(this::onFiles).or(this::onVouching);
+        return onColdCheck().or(this::onVersions).or(this::onFiles).or(this::onVouching);
     }
 
     private Optional<String> onColdCheck() {
@@ -86,7 +101,7 @@ record Advice(Cluster cluster, Operator.Answers answers) {
 
     /** Service needs a majority in good standing; or every node, and a majority of disks that are not known to be lost. */
     String withoutLeader() {
-        return onFiles().or(this::onLoss).orElseGet(this::onWaiting);
+        return onVersions().or(this::onFiles).or(this::onLoss).orElseGet(this::onWaiting);
     }
 
     private Optional<String> onLoss() {

@@ -9,9 +9,12 @@ import io.kestrel.client.os.Hosts;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
+import io.kestrel.transport.VersionRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -23,8 +26,25 @@ final class Operator {
     private final Key key;
     private final Host host;
 
-    /** What the nodes said to one inquiry. */
-    record Answers(List<Optional<NodeState>> nodes, Optional<NodeState> leader) {
+    /**
+     * What the nodes said to one inquiry.
+     *
+     * @param otherVersions by node ID, the wire versions of the nodes that this program cannot talk to
+     */
+    record Answers(
+            List<Optional<NodeState>> nodes,
+            Optional<NodeState> leader,
+            SortedMap<Integer, VersionRange> otherVersions) {
+        Answers(List<Optional<NodeState>> nodes, Optional<NodeState> leader) {
+            this(nodes, leader, new TreeMap<>());
+        }
+
+        /** A sentence that names the first node of another wire version, if there is one. */
+        Optional<String> versionMismatch() {
+            return Optional.ofNullable(otherVersions.firstEntry())
+                    .map(first -> first.getValue().describeMismatch("Node " + first.getKey()) + ".");
+        }
+
         /** There is a leader, and every node is in good standing. */
         boolean isHealthy() {
             return leader.isPresent() && inGoodStanding().size() == nodes.size();
@@ -33,7 +53,9 @@ final class Operator {
         void requireAny() {
             if (nodes.stream().allMatch(Optional::isEmpty)) {
                 throw new KestrelException(
-                        "No node answered; check that the cluster runs, that this cluster file is its own, and that this key is still valid.");
+                        versionMismatch()
+                                .orElse(
+                                        "No node answered; check that the cluster runs, that this cluster file is its own, and that this key is still valid."));
             }
         }
 
@@ -59,11 +81,16 @@ final class Operator {
             for (Deadline deadline = new Deadline(limit); ; network.await(Survey.PATIENCE_NS)) {
                 boolean last = deadline.hasPassed();
                 survey.poll();
+                SortedMap<Integer, VersionRange> otherVersions = new TreeMap<>();
+                IntStream.range(0, cluster.size())
+                        .filter(id -> survey.state(id).isEmpty())
+                        .forEach(id -> survey.otherVersions(id).ifPresent(theirs -> otherVersions.put(id, theirs)));
                 Answers answers = new Answers(
                         IntStream.range(0, cluster.size())
                                 .mapToObj(survey::state)
                                 .toList(),
-                        survey.confirmedLeader());
+                        survey.confirmedLeader(),
+                        otherVersions);
                 if (last || enough.test(answers)) {
                     return answers;
                 }
@@ -81,8 +108,8 @@ final class Operator {
         Answers answers = survey(some -> some.leader().isPresent(), limit);
         answers.requireAny();
         return answers.leader()
-                .orElseThrow(() -> new KestrelException(
-                        "The cluster has no leader that a majority confirms; see `kestrel status`."));
+                .orElseThrow(() -> new KestrelException(answers.versionMismatch()
+                        .orElse("The cluster has no leader that a majority confirms; see `kestrel status`.")));
     }
 
     /** Sends one of {@link Connection}'s commands, and waits until the leader has done it. */
@@ -100,6 +127,10 @@ final class Operator {
                         connection
                                 .rejection()
                                 .map(why -> "A node turned this away, as " + why.advice() + ".")
+                                .or(() -> connection
+                                        .versionMismatch()
+                                        .map(why -> "No leader confirmed that, though it may yet take effect: " + why
+                                                + "."))
                                 .orElse(
                                         "No majority confirmed that in time, though it may yet take effect; check `kestrel status`, then try again."));
             }

@@ -33,6 +33,8 @@ record Status(Cluster cluster, Operator.Answers answers) {
                     .put("metrics", "http://" + address(id) + "/metrics")
                     .put("address", address(id))
                     .put("resolves", resolves(id));
+            Optional.ofNullable(answers.otherVersions().get(id))
+                    .ifPresent(theirs -> node.put("other_wire_version", theirs.newest()));
             state.ifPresent(known -> node.put("epoch", known.epoch())
                     .put("commit", known.commit())
                     .put("oldest", known.oldest())
@@ -59,7 +61,10 @@ record Status(Cluster cluster, Operator.Answers answers) {
                 .map(it -> "Node %d leads in epoch %d, and has committed up to position %d."
                                 .formatted(it.node(), it.epoch(), it.commit())
                         + advice().withLeader().map(" "::concat).orElse(""))
-                .orElseGet(() -> "There is no leader. " + advice().withoutLeader());
+                .orElseGet(() -> (answers.otherVersions().isEmpty()
+                                ? "There is no leader. "
+                                : "Cannot tell which node leads, if any. ")
+                        + advice().withoutLeader());
     }
 
     String text() {
@@ -76,7 +81,7 @@ record Status(Cluster cluster, Operator.Answers answers) {
                             address(id),
                             role(id),
                             durable,
-                            state.map(this::progress).orElse(resolves(id) ? "" : "its name does not resolve"))
+                            state.map(this::progress).orElse(whySilent(id)))
                     .stripTrailing());
         }
         return String.join("\n", lines);
@@ -92,6 +97,13 @@ record Status(Cluster cluster, Operator.Answers answers) {
 
     private String address(int id) {
         return cluster.members().get(id);
+    }
+
+    private String whySilent(int id) {
+        if (answers.otherVersions().containsKey(id)) {
+            return "speaks " + answers.otherVersions().get(id);
+        }
+        return resolves(id) ? "" : "its name does not resolve";
     }
 
     private boolean resolves(int id) {

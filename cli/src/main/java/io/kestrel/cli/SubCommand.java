@@ -84,6 +84,7 @@ final class SubCommand implements Runnable {
     Output output;
 
     private boolean wasTurnedAway;
+    private boolean hadOtherVersion;
     /** Null once it has warned. */
     private Deadline sharesMemoryBy = new Deadline(LEADER_PATIENCE);
 
@@ -195,9 +196,15 @@ final class SubCommand implements Runnable {
             Errors.say("Waiting for a source: one turned this subscriber away, as " + rejection.advice() + ".");
         }
         wasTurnedAway = isTurnedAway;
-        if (hopeless) {
+        boolean hasOtherVersion = startIsOverdue && subscriber.versionMismatch().isPresent();
+        if (hasOtherVersion && !hadOtherVersion && subscriber.isLocated() && !hopeless) {
+            subscriber.versionMismatch().ifPresent(Errors::say);
+        }
+        hadOtherVersion = hasOtherVersion;
+        if (hopeless || (hasOtherVersion && !subscriber.isLocated())) {
             throw new KestrelException(subscriber
-                    .whyNoSharedMemory()
+                    .versionMismatch()
+                    .or(subscriber::whyNoSharedMemory)
                     .orElse("No node or relay supplied the stream in time; check `kestrel status`."));
         }
     }

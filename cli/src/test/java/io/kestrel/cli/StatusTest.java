@@ -10,11 +10,13 @@ import io.kestrel.client.Settings;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
 import io.kestrel.transport.Address;
+import io.kestrel.transport.VersionRange;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class StatusTest {
@@ -140,6 +142,23 @@ class StatusTest {
         }
 
         assertThat(status(null, nodes).text()).contains("--accept-loss=77");
+    }
+
+    @Test
+    void nodesOfAnotherVersionAreNamedAndNotTakenForLost() {
+        VersionRange six = new VersionRange(6, 6);
+        NodeState upgraded = state(0, NodeState.Role.RECOVERING, 2, 0, 0, 0);
+        Status status = new Status(
+                CLUSTER,
+                new Operator.Answers(
+                        List.of(Optional.of(upgraded), Optional.empty(), Optional.empty()),
+                        Optional.empty(),
+                        new TreeMap<>(Map.of(1, six, 2, six))));
+
+        assertThat(status.text())
+                .contains("node 1 speaks wire version 6")
+                .doesNotContain("no leader", "Restart", "--accept-loss");
+        assertThat(status.json().at("/nodes/2/other_wire_version").asInt()).isEqualTo(6);
     }
 
     private static NodeState follower(long behindBytes, long history) {

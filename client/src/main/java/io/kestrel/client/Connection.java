@@ -191,6 +191,18 @@ public final class Connection implements AutoCloseable {
                 .min(Comparator.comparing(why -> why != Rejection.REVOKED));
     }
 
+    /** A clause for an error message, if this connection knows of no leader that it can talk to, and some node speaks another wire version. */
+    public Optional<String> versionMismatch() {
+        boolean hasLeader = leader != null && !leader.handshake.isRunning();
+        for (int node = 0; node < lines.length && !hasLeader; node++) {
+            Optional<VersionRange> theirs = lines[node].handshake.versionProbe().otherVersions();
+            if (theirs.isPresent()) {
+                return Optional.of(theirs.get().describeMismatch("node " + node));
+            }
+        }
+        return Optional.empty();
+    }
+
     public int maxPayloadBytes() {
         return maxPayloadBytes;
     }
@@ -230,7 +242,7 @@ public final class Connection implements AutoCloseable {
         }
         String why = leaderWithoutPipe == null ? null : leaderWithoutPipe.whyNoPipe(nowNs);
         return why == null
-                ? null
+                ? versionMismatch().orElse(null)
                 : "this client insists on shared memory, and has none with the leader, node "
                         + Arrays.asList(lines).indexOf(leaderWithoutPipe) + " (" + why
                         + "); allow UDP, or mend that, then retry";
@@ -292,7 +304,9 @@ public final class Connection implements AutoCloseable {
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
         for (Line line : lines) {
-            if (type != Wire.MALFORMED && line.handshake.id() == wire.session()) {
+            if (type == Wire.MALFORMED) {
+                line.handshake.versionProbe().onRefused(buffer, offset, length);
+            } else if (line.handshake.id() == wire.session()) {
                 line.onDatagram(type, nowNs);
             }
         }

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.client.Source.Fitness;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Rejection;
 import java.util.Arrays;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
 
 /** Which of an {@link Upstream}'s sources to read from, which others to keep in touch with, and when all is lost. */
 final class Scout {
@@ -202,6 +204,20 @@ final class Scout {
                 .filter(why -> why != Rejection.BAD_KEY
                         || Arrays.stream(sources).allMatch(it -> fitness(it) == Fitness.SILENT))
                 .min(Comparator.comparing(why -> why != Rejection.REVOKED));
+    }
+
+    /** Takes a datagram that the wire has refused to open, as it may answer a version probe. */
+    void onRefused(DirectBuffer datagram, int offset, int length) {
+        for (Source source : sources) {
+            source.handshake.versionProbe().onRefused(datagram, offset, length);
+        }
+    }
+
+    Optional<String> versionMismatch() {
+        return Arrays.stream(sources)
+                .flatMap(source -> source.handshake.versionProbe().otherVersions().stream()
+                        .map(theirs -> theirs.describeMismatch("the source at " + Address.toString(source.address))))
+                .findFirst();
     }
 
     private void moveTo(Source next) {

@@ -288,6 +288,14 @@ public final class Subscriber implements AutoCloseable {
         return upstream == null ? Optional.empty() : upstream.rejection();
     }
 
+    /** A sentence for an error message, if no source serves this subscriber and one speaks another wire version. */
+    public Optional<String> versionMismatch() {
+        return Optional.ofNullable(upstream)
+                .filter(_ -> !hasSource())
+                .flatMap(Upstream::versionMismatch)
+                .map(why -> "Cannot read the stream: " + why + ".");
+    }
+
     /** A sentence for an error message, if it has not started only because it insists on shared memory. */
     public Optional<String> whyNoSharedMemory() {
         return located || via != Via.SHM || from.kind() != From.Kind.LIVE

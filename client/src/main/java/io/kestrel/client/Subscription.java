@@ -247,8 +247,10 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     }
 
     private KestrelException unanswered() {
-        return new KestrelException(
-                subscriber.whyNoSharedMemory().orElse("No node or relay answered; check `kestrel status`."));
+        return new KestrelException(subscriber
+                .versionMismatch()
+                .or(subscriber::whyNoSharedMemory)
+                .orElse("No node or relay answered; check `kestrel status`."));
     }
 
     private static KestrelException turnedAway(Rejection why) {

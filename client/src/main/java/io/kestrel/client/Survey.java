@@ -8,9 +8,12 @@ import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Seal;
 import io.kestrel.transport.Socket;
+import io.kestrel.transport.VersionProbe;
+import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.InquiryEncoder;
 import io.kestrel.transport.wire.StateDecoder;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +36,7 @@ public final class Survey implements AutoCloseable {
     private final long nonce;
     private final StateDecoder decoder = new StateDecoder();
     private final NodeState[] states;
+    private final VersionProbe[] probes;
 
     private long dueNs = Long.MIN_VALUE;
     private NodeState confirmed;
@@ -48,6 +52,8 @@ public final class Survey implements AutoCloseable {
         this.wire = new Wire(cluster.settings().datagramBytes());
         this.nonce = host.random().nextLong();
         this.states = new NodeState[cluster.size()];
+        this.probes = new VersionProbe[cluster.size()];
+        Arrays.setAll(probes, node -> new VersionProbe(cluster.laneAddress(node, 0), nonce + node, socket));
     }
 
     public int poll() {
@@ -68,6 +74,9 @@ public final class Survey implements AutoCloseable {
             int padding = Math.clamp(answerBytes - InquiryEncoder.BLOCK_LENGTH, 0, wire.room());
             wire.out().setMemory(wire.extend(padding), padding, (byte) 0);
             cluster.nodes().forEach(node -> wire.send(socket, node, seal));
+            for (VersionProbe probe : probes) {
+                probe.onRequest(wire, nowNs);
+            }
             socket.flush();
         }
         return work;
@@ -88,6 +97,11 @@ public final class Survey implements AutoCloseable {
         return Optional.ofNullable(states[node]);
     }
 
+    /** The wire versions that a node speaks, if it has not answered because this program speaks none of them. */
+    public Optional<VersionRange> otherVersions(int node) {
+        return probes[node].otherVersions();
+    }
+
     /** The answer of a leader that a majority confirmed after this survey began. */
     public Optional<NodeState> confirmedLeader() {
         return Optional.ofNullable(confirmed);
@@ -99,10 +113,13 @@ public final class Survey implements AutoCloseable {
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
-        if (wire.open(buffer, offset, length) != StateDecoder.TEMPLATE_ID
-                || !wire.read(decoder)
-                || decoder.nonce() != nonce
-                || !wire.bears(seal)) {
+        int type = wire.open(buffer, offset, length);
+        if (type == Wire.MALFORMED) {
+            for (VersionProbe probe : probes) {
+                probe.onRefused(buffer, offset, length);
+            }
+        }
+        if (type != StateDecoder.TEMPLATE_ID || !wire.read(decoder) || decoder.nonce() != nonce || !wire.bears(seal)) {
             return;
         }
         boolean knownRole = decoder.role() >= 0 && decoder.role() < NodeState.Role.values().length;
@@ -133,6 +150,7 @@ public final class Survey implements AutoCloseable {
                 NodeState.differences(states.length, decoder::differences),
                 counters);
         states[state.node()] = state;
+        probes[state.node()].onUnderstood();
         stampedEnd = Math.max(stampedEnd, decoder.stampedEnd());
         if (state.confirmed() && (confirmed == null || state.epoch() >= confirmed.epoch())) {
             confirmed = state;

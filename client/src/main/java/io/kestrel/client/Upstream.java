@@ -325,6 +325,11 @@ public final class Upstream implements AutoCloseable {
         return judge().rejection();
     }
 
+    /** A clause for an error message, if no source serves this reader and one speaks another wire version. */
+    public Optional<String> versionMismatch() {
+        return isServed() ? Optional.empty() : scout.versionMismatch();
+    }
+
     /** The ring is free up to {@code newLimit}, which never goes back within a flow. */
     public int poll(long newLimit, long atNs) {
         nowNs = atNs;
@@ -443,7 +448,11 @@ public final class Upstream implements AutoCloseable {
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
-        Source source = type == Wire.MALFORMED ? null : scout.find(wire.session());
+        if (type == Wire.MALFORMED) {
+            scout.onRefused(buffer, offset, length);
+            return;
+        }
+        Source source = scout.find(wire.session());
         if (source == null) {
             return;
         }

@@ -11,7 +11,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class TermBuffers {
     private static final int HEADER_BYTES = 4096;
-    private static final long MAGIC_AND_VERSION = 0x4B45_5354_5452_0002L;
+    private static final long MAGIC_AND_VERSION = 0x4B45_5354_5452_0003L;
     private static final int MAGIC = 0;
     private static final int TERM_BYTES = 8;
     private static final int FLOOR = 128;

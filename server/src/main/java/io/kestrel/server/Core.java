@@ -330,6 +330,9 @@ final class Core implements Worker, Election.Member {
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
+        if (type == Wire.MALFORMED) {
+            peers.mismatches.onRefused(from, buffer, offset, length, nowNs);
+        }
         boolean understood = stopping != null
                 || switch (type) {
                     case Wire.MALFORMED, WantDecoder.TEMPLATE_ID -> false;

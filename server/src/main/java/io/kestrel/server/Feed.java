@@ -98,6 +98,7 @@ final class Feed implements Worker {
     private final Station station;
     private final ArchiveReader archive;
     private final Gate gate;
+    private final VersionMismatchLog mismatches = new VersionMismatchLog();
     private final Searches searches;
 
     private final Socket.Listener receiver = this::onDatagram;
@@ -233,6 +234,12 @@ final class Feed implements Worker {
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
+        if (type == Wire.MALFORMED) {
+            if (gate.answerProbe(from, buffer, offset, length)) {
+                return;
+            }
+            mismatches.onRefused(from, buffer, offset, length, nowNs);
+        }
         boolean understood = switch (type) {
             case Wire.MALFORMED -> false;
             case HelloDecoder.TEMPLATE_ID -> gate.onHello(from, nowNs);

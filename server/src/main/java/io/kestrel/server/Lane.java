@@ -42,6 +42,7 @@ final class Lane implements Worker, AutoCloseable {
     private final Network coreNetwork;
     private final Intakes intakes;
     private final Gate gate;
+    private final VersionMismatchLog mismatches = new VersionMismatchLog();
     private final Pace pace;
     private final Socket.Listener receiver = this::onDatagram;
     private final ArrayDeque<Intake> ready = new ArrayDeque<>();
@@ -146,6 +147,12 @@ final class Lane implements Worker, AutoCloseable {
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
+        if (type == Wire.MALFORMED) {
+            if (gate.answerProbe(from, buffer, offset, length)) {
+                return;
+            }
+            mismatches.onRefused(from, buffer, offset, length, nowNs);
+        }
         boolean understood = type == HelloDecoder.TEMPLATE_ID
                 ? gate.onHello(from, nowNs)
                 : type != Wire.MALFORMED && onSessionDatagram(type, intakes.get(wire.session()));

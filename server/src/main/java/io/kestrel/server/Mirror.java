@@ -148,6 +148,7 @@ final class Mirror implements Worker {
             warningDueNs = nowNs + WARNING_GAP_NS;
             if (!upstream.isServed()) {
                 upstream.rejection().ifPresent(why -> LOG.warn("A source turned this relay away, as {}", why.advice()));
+                upstream.versionMismatch().ifPresent(why -> LOG.warn("This relay has no source: {}", why));
                 if (upstream.hearsOfOtherHistory() && upstream.latestHistory().id() == historyAtLastLook) {
                     LOG.warn(
                             "This relay's sources serve a stream from before a loss that has been accepted. If the cluster"

@@ -27,6 +27,7 @@ final class Peers {
     final Wire wire;
     final Challenges challenges;
     final Seal announcementSeal;
+    final VersionMismatchLog mismatches;
     /** Changes with the history. */
     Seal seal;
 
@@ -50,6 +51,7 @@ final class Peers {
         this.wire = new Wire(node.settings().datagramBytes());
         this.challenges = new Challenges(node);
         this.announcementSeal = seal(node, "announcements", 0);
+        this.mismatches = new VersionMismatchLog(cluster.nodes(), node.host()::current);
         this.fromCores = new ReplayWindow[addresses.length];
         this.fromReplicators = new ReplayWindow[addresses.length];
         Arrays.setAll(fromCores, _ -> new ReplayWindow());

@@ -93,6 +93,10 @@ public enum Answer {
         return ring.getLong(at + 8);
     }
 
+    public int code() {
+        return code;
+    }
+
     /** Whether the value is the position of the first of adjacent frames. */
     public boolean isPositioned() {
         return this == SEQUENCED || this == DUPLICATE || this == OWN_COPY;

@@ -3,10 +3,12 @@ package io.kestrel.transport;
 import io.kestrel.transport.wire.ChallengeEncoder;
 import io.kestrel.transport.wire.HelloDecoder;
 import io.kestrel.transport.wire.RejectEncoder;
+import io.kestrel.transport.wire.VersionsEncoder;
 import io.kestrel.transport.wire.WelcomeEncoder;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
 
 /**
  * The server's half of the handshake. It keeps nothing until a client has shown both its key and, by returning a
@@ -62,6 +64,9 @@ public final class Gate {
     private final Socket socket;
     private final Sessions sessions;
     private final HelloDecoder hello = new HelloDecoder();
+    private final VersionsEncoder versions = new VersionsEncoder();
+    /** Its tags mean nothing: one made with a claimed grant's secret would hand a stranger a sample. */
+    private final Seal hintSeal;
 
     /** {@code proofs} is asked while the Hello's trailing bytes are next in the wire, and may return null. {@code cookies} is a secret of this process, shared by the gates that hand clients to each other. */
     public Gate(
@@ -79,6 +84,7 @@ public final class Gate {
         this.wire = wire;
         this.socket = socket;
         this.sessions = sessions;
+        this.hintSeal = new Seal(cookies.derive("reject"));
     }
 
     /** Takes the open datagram. Returns false if it is malformed or forged. */
@@ -115,6 +121,16 @@ public final class Gate {
             wire.send(socket, from, seal);
         }
         return true;
+    }
+
+    /** Takes a datagram that the wire has refused to open. If that is a {@link VersionProbe}, answers it and returns true. */
+    public boolean answerProbe(long from, DirectBuffer datagram, int offset, int length) {
+        boolean isProbe = VersionProbe.isProbe(datagram, offset, length);
+        if (isProbe) {
+            wire.begin(versions).nonce(VersionProbe.nonceOf(datagram, offset));
+            wire.send(socket, from, hintSeal);
+        }
+        return isProbe;
     }
 
     private void welcome(long from, Grant grant, Secret proof, Seal seal, long nowNs) {
@@ -157,9 +173,8 @@ public final class Gate {
                 .firstWord();
     }
 
-    /** Its tag means nothing: one made with the claimed grant's secret would hand a stranger a sample. */
     private void reject(long from, Rejection rejection) {
-        reject(from, rejection, new Seal(cookies.derive("reject")));
+        reject(from, rejection, hintSeal);
     }
 
     private void reject(long from, Rejection rejection, Seal seal) {

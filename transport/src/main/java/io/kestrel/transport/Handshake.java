@@ -20,6 +20,7 @@ public final class Handshake {
     private final long server;
     private final Wire wire;
     private final Socket socket;
+    private final VersionProbe probe;
     private final HelloEncoder hello = new HelloEncoder();
     private final ChallengeDecoder challenge = new ChallengeDecoder();
     private final WelcomeDecoder welcome = new WelcomeDecoder();
@@ -48,6 +49,7 @@ public final class Handshake {
         this.server = server;
         this.wire = wire;
         this.socket = socket;
+        this.probe = new VersionProbe(server, id, socket);
     }
 
     public long id() {
@@ -97,6 +99,11 @@ public final class Handshake {
     /** The old session has spoken after all. Once a cookie has gone back it is too late: the server replaces it. */
     public void abandon() {
         running &= cookie != 0;
+        probe.onUnderstood();
+    }
+
+    public boolean isRunning() {
+        return running;
     }
 
     /** Whether the server has answered, and the next Hello will open the session. */
@@ -111,6 +118,11 @@ public final class Handshake {
     /** What the server last claimed to be wrong, or null. Anyone could have sent it, unless it is REVOKED. */
     public Rejection rejection() {
         return rejection;
+    }
+
+    /** Tells whether the server is silent because it speaks another version. It must be given the datagrams that the wire refuses. */
+    public VersionProbe versionProbe() {
+        return probe;
     }
 
     public void poll(boolean offersSharedMemory, long nowNs) {
@@ -136,6 +148,7 @@ public final class Handshake {
                 .pass(pass);
         wire.out().putBytes(wire.extend(ticket.length), ticket);
         wire.send(socket, target, seal);
+        probe.onRequest(wire, nowNs);
         dueNs = nowNs + Math.min(MAX_RETRY_NS, FIRST_RETRY_NS << Math.min(tries++, TRIES_PER_COOKIE));
     }
 
@@ -144,6 +157,7 @@ public final class Handshake {
         if (!running) {
             return null;
         }
+        probe.onUnderstood();
         if (type == RejectDecoder.TEMPLATE_ID && wire.read(reject)) {
             Rejection claimed = Rejection.of(reject.reason());
             boolean counts = claimed == Rejection.REVOKED ? wire.bears(seal) : rejection != Rejection.REVOKED;
