@@ -32,7 +32,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <argLine>
       --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --add-opens=java.base/java.util.zip=ALL-UNNAMED
-      --enable-native-access=ALL-UNNAMED ${tests.memory}
+      --enable-native-access=ALL-UNNAMED ${tests.memory} -Dsim.allSeeds=${sim.allSeeds}
     </argLine>
     <tests.memory>-Xmx2g -XX:MaxDirectMemorySize=8g</tests.memory>
     <!-- Modules whose tests run in the simulator set this, as such tests share no clock, port or file. -->
@@ -41,6 +41,8 @@
     <errorprone.off>-Xep:EnumOrdinal:OFF -Xep:OperatorPrecedence:OFF -Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF -Xep:ReferenceEquality:OFF -Xep:StringSplitter:OFF -Xep:InlineMeSuggester:OFF -Xep:AddressSelection:OFF -Xep:ThreadPriorityCheck:OFF</errorprone.off>
     <tests.excluded>no-such-tag</tests.excluded>
     <assembly.skipAssembly>false</assembly.skipAssembly>
+    <!-- Whether a test that is @OnManySeeds runs all of them, even if the first is fast enough. -->
+    <sim.allSeeds>true</sim.allSeeds>
     <format.goal>check</format.goal>
     <format.phase>verify</format.phase>
   </properties>
@@ -319,6 +321,7 @@
       <id>quick-tests</id>
       <properties>
         <tests.excluded>slow</tests.excluded>
+        <sim.allSeeds>false</sim.allSeeds>
       </properties>
       <build>
         <defaultGoal>test</defaultGoal>

@@ -2,6 +2,8 @@ package io.kestrel.checks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static io.kestrel.sim.seeds.Seeds.speed;
+import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
@@ -16,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A crowd replays from the leader, over the slow link that also carries a publisher's acknowledgments. */
+@OnManySeeds
 class CrowdTest {
     private static final int CROWD = 60;
     private static final int HISTORY = 600;
@@ -30,13 +33,13 @@ class CrowdTest {
     void theirReplaysNeverFillTheQueueThatAcknowledgmentsWaitIn() {
         List<Replay> crowd = gather(192 << 10);
         publishUntilAllHaveTheHistory(crowd);
-        assertThat(rig.world.count(Mark.LINK_QUEUE_OVERFLOWED)).isZero();
+        speed(() -> assertThat(rig.world.count(Mark.LINK_QUEUE_OVERFLOWED)).isZero());
     }
 
     @Test
     void theyBackOffFromAQueueThatIsTooShortToDelayThem() {
         publishUntilAllHaveTheHistory(gather(24 << 10));
-        assertThat(counted(Counter.REPAIR_BYTES_SENT)).isLessThan(counted(Counter.FEED_BYTES_SENT) / 8);
+        speed(() -> assertThat(counted(Counter.REPAIR_BYTES_SENT)).isLessThan(counted(Counter.FEED_BYTES_SENT) / 8));
     }
 
     @Test
@@ -44,7 +47,7 @@ class CrowdTest {
         List<Replay> crowd = gather(192 << 10);
         rig.await("all have begun", () -> crowd.stream().noneMatch(it -> it.positions.isEmpty()));
         List<Replay> dead = crowd.subList(1, CROWD);
-        assertThat(crowd.getFirst().positions).hasSizeLessThan(HISTORY);
+        speed(() -> assertThat(crowd.getFirst().positions).hasSizeLessThan(HISTORY));
         dead.forEach(replay -> replay.program.kill());
 
         publishUntilAllHaveTheHistory(crowd.subList(0, 1));
@@ -68,7 +71,7 @@ class CrowdTest {
 
         rig.world.runFor(8 * World.SECOND);
 
-        assertThat(healthy.positions).hasSameSizeAs(sender.positions.values());
+        speed(() -> assertThat(healthy.positions).hasSameSizeAs(sender.positions.values()));
     }
 
     private List<Replay> gather(long queueBytes) {

@@ -2,6 +2,8 @@ package io.kestrel.checks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static io.kestrel.sim.seeds.Seeds.speed;
+import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
@@ -21,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Live readers of a follower whose link is busy. A message is 1 kB, and all times are virtual. */
+@OnManySeeds
 class CrowdedFollowerTest {
     private static final int CROWD = 40;
 
@@ -92,7 +95,7 @@ class CrowdedFollowerTest {
 
         publishFor(2000, 12);
 
-        assertThat(rig.world.count(Mark.LINK_QUEUE_OVERFLOWED)).isEqualTo(overflowed);
+        speed(() -> assertThat(rig.world.count(Mark.LINK_QUEUE_OVERFLOWED)).isEqualTo(overflowed));
     }
 
     @Test
@@ -104,7 +107,7 @@ class CrowdedFollowerTest {
         publishFor(2000, 4);
 
         assertIsWithinATenthOfASecond(subscriber.position(), 4);
-        assertThat(readers(second)).isOne();
+        speed(() -> assertThat(readers(second)).isOne());
     }
 
     @Test
@@ -130,7 +133,7 @@ class CrowdedFollowerTest {
 
         publishFor(200, 1);
 
-        assertThat(subscriber.position()).isGreaterThan(sender.positions.get(150L));
+        speed(() -> assertThat(subscriber.position()).isGreaterThan(sender.positions.get(150L)));
     }
 
     @Test
@@ -142,7 +145,7 @@ class CrowdedFollowerTest {
 
         publishFor(1000, 1);
 
-        assertThat(readers(second)).isOne();
+        speed(() -> assertThat(readers(second)).isOne());
     }
 
     @Test
@@ -174,8 +177,8 @@ class CrowdedFollowerTest {
 
         publishFor(6000, 4);
 
-        assertThat(sender.positions.get(sender.positions.size() - 1600L)).isGreaterThan(subscriber.position());
-        assertThat(rig.nodes[second].counters().get(Counter.FEED_BYTES_SENT)).isZero();
+        speed(() -> assertThat(sender.positions.get(sender.positions.size() - 1600L)).isGreaterThan(subscriber.position()));
+        speed(() -> assertThat(rig.nodes[second].counters().get(Counter.FEED_BYTES_SENT)).isZero());
     }
 
     @Test
@@ -186,7 +189,7 @@ class CrowdedFollowerTest {
 
         publishFor(1500, 4);
 
-        assertThat(rig.nodes[second].counters().get(Counter.FEED_BYTES_SENT)).isZero();
+        speed(() -> assertThat(rig.nodes[second].counters().get(Counter.FEED_BYTES_SENT)).isZero());
     }
 
     @Test
@@ -200,8 +203,8 @@ class CrowdedFollowerTest {
 
         publishFor(20_000, 1);
 
-        assertThat(moves).isLessThan(7 * CROWD);
-        assertThat(subscriber.position()).isGreaterThan(sender.positions.get(600L));
+        speed(() -> assertThat(moves).isLessThan(7 * CROWD));
+        speed(() -> assertThat(subscriber.position()).isGreaterThan(sender.positions.get(600L)));
         assertThat(sender.failures).isEmpty();
     }
 
@@ -213,7 +216,7 @@ class CrowdedFollowerTest {
 
         rig.world.runFor(World.SECOND);
 
-        assertThat(List.of(readers(first), readers(second))).allMatch(count -> count >= CROWD / 4);
+        speed(() -> assertThat(List.of(readers(first), readers(second))).allMatch(count -> count >= CROWD / 4));
     }
 
     /** A reader has moved when the stream comes to it from another host. */
@@ -260,12 +263,12 @@ class CrowdedFollowerTest {
     }
 
     private void assertIsWithinATenthOfASecond(long position, int perMs) {
-        assertThat(sender.positions).hasSizeGreaterThan(1000 * perMs);
-        assertThat(sender.positions.values().stream()
+        speed(() -> assertThat(sender.positions).hasSizeGreaterThan(1000 * perMs));
+        speed(() -> assertThat(sender.positions.values().stream()
                         .filter(it -> it > position)
                         .count())
                 .as("messages behind")
-                .isLessThan(100L * perMs);
+                .isLessThan(100L * perMs));
     }
 
     private Subscriber subscribe(List<Long> feeds) {

@@ -4,6 +4,8 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static io.kestrel.sim.seeds.Seeds.speed;
+import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every node's link is capped, and its readers want more than publishers leave of it. All times are virtual. */
+@OnManySeeds(seeds = 8, fastOn = 7)
 class FullLinkTest {
     private static final int PAYLOAD_BYTES = 1_000;
 
@@ -42,6 +45,7 @@ class FullLinkTest {
         assertReadersSparePublishers(live, replays, 10);
     }
 
+    @OnManySeeds(seeds = 8, fastOn = 7, expectsSlow = true)
     @KnownIssue("slow-1")
     @ParameterizedTest(name = "{0} live readers and {1} replays on each node")
     @CsvSource({"6, 0", "0, 4", "1, 3", "20, 20"})
@@ -61,7 +65,7 @@ class FullLinkTest {
         IntStream.range(0, Rig.NODES).forEach(node -> subscribe(node, 4, 4));
         measure(runaway);
 
-        assertThat(runaway.bytes()).isGreaterThan(aloneBytes * 95 / 100);
+        speed(() -> assertThat(runaway.bytes()).isGreaterThan(aloneBytes * 95 / 100));
         assertThat(readBytes).allMatch(bytes -> bytes.get() > 0);
     }
 
@@ -85,17 +89,18 @@ class FullLinkTest {
         IntStream.range(0, Rig.NODES).forEach(node -> subscribe(node, live, replays));
         steady.startMeasuring();
         rig.world.runFor(2 * SECOND);
-        assertThat(steady.p99Ns())
+        speed(() -> assertThat(steady.p99Ns())
                 .as("while the nodes find what their links carry")
-                .isLessThan(startUpFactor * aloneNs);
+                .isLessThan(startUpFactor * aloneNs));
         long[] crowded = measure(steady);
 
         assertThat(steady.failures).isEmpty();
-        assertThat(steady.p99Ns()).isLessThan(aloneNs * 3 / 2);
+        speed(() -> assertThat(steady.p99Ns()).isLessThan(aloneNs * 3 / 2));
         assertThat(readBytes).allMatch(bytes -> bytes.get() > 0);
         for (int node = 0; node < Rig.NODES; node++) {
             long leftBytes = linkBytesPerSecond * spanSeconds - alone[node];
-            assertThat(crowded[node] - alone[node]).isGreaterThan(leftBytes * 8 / 10);
+            long usedBytes = crowded[node] - alone[node];
+            speed(() -> assertThat(usedBytes).isGreaterThan(leftBytes * 8 / 10));
         }
     }
 
@@ -117,7 +122,7 @@ class FullLinkTest {
         });
         measure(runaway);
 
-        assertThat(runaway.bytes()).isGreaterThan(aloneBytes * 95 / 100);
+        speed(() -> assertThat(runaway.bytes()).isGreaterThan(aloneBytes * 95 / 100));
         assertThat(served).as("readers that have not stopped").hasSameSizeAs(readBytes);
     }
 
@@ -140,7 +145,7 @@ class FullLinkTest {
         subscribe(rig.leader(), live, 0);
         measure(runaway);
 
-        assertThat(runaway.bytes()).isGreaterThan(aloneBytes * 95 / 100);
+        speed(() -> assertThat(runaway.bytes()).isGreaterThan(aloneBytes * 95 / 100));
     }
 
     @Test
@@ -154,7 +159,7 @@ class FullLinkTest {
         long before = readBytes.getFirst().get();
         measure(steady);
 
-        assertThat(readBytes.getFirst().get() - before).isGreaterThan(steady.bytes() * 99 / 100);
+        speed(() -> assertThat(readBytes.getFirst().get() - before).isGreaterThan(steady.bytes() * 99 / 100));
     }
 
     /** Returns what each node sent meanwhile. */

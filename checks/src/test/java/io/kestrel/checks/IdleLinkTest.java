@@ -4,6 +4,8 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static io.kestrel.sim.seeds.Seeds.speed;
+import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
@@ -24,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No node's link is full, so no delay that arises elsewhere may starve a reader. The stream is 1 MB/s, and all times are virtual. */
+@OnManySeeds
 class IdleLinkTest implements Subscriber.Handler {
     private final Rig rig = new Rig(Rig.realisticSettings(Map.of()));
     private final Machine audience = rig.fabric.addMachine();
@@ -47,8 +50,8 @@ class IdleLinkTest implements Subscriber.Handler {
 
         requireAllKeepUp(8);
 
-        assertThat(rig.nodes[follower].counters().get(Counter.LINK_BYTES_PER_SECOND))
-                .isZero();
+        speed(() -> assertThat(rig.nodes[follower].counters().get(Counter.LINK_BYTES_PER_SECOND))
+                .isZero());
     }
 
     @Test
@@ -59,8 +62,8 @@ class IdleLinkTest implements Subscriber.Handler {
 
         subscribeInBatches(From.START, 5, 1);
 
-        assertThat(rig.world.runUntil(() -> subscribers.getFirst().position() >= end, 3 * SECOND))
-                .isTrue();
+        speed(() -> assertThat(rig.world.runUntil(() -> subscribers.getFirst().position() >= end, 3 * SECOND))
+                .isTrue());
     }
 
     @Test
@@ -89,7 +92,7 @@ class IdleLinkTest implements Subscriber.Handler {
 
         rig.world.runFor(8 * SECOND);
 
-        assertThat(timesBehind).isZero();
+        speed(() -> assertThat(timesBehind).isZero());
     }
 
     @Test
@@ -117,6 +120,7 @@ class IdleLinkTest implements Subscriber.Handler {
         requireAllKeepUpThroughLoss(0.4);
     }
 
+    @OnManySeeds(expectsSlow = true)
     @KnownIssue("hang-4")
     @Test
     void orEveryOtherOne() {
@@ -135,8 +139,8 @@ class IdleLinkTest implements Subscriber.Handler {
 
         rig.world.runFor(10 * SECOND);
 
-        assertThat(subscribers.stream().map(subscriber -> end() - subscriber.position()))
-                .allMatch(bytes -> bytes < 1_000_000);
+        speed(() -> assertThat(subscribers.stream().map(subscriber -> end() - subscriber.position()))
+                .allMatch(bytes -> bytes < 1_000_000));
     }
 
     @Test
@@ -171,8 +175,8 @@ class IdleLinkTest implements Subscriber.Handler {
 
         rig.start(follower);
 
-        assertThat(rig.world.runUntil(() -> rig.nodes[follower].state().commit() > end() - 200_000, 15 * SECOND))
-                .isTrue();
+        speed(() -> assertThat(rig.world.runUntil(() -> rig.nodes[follower].state().commit() > end() - 200_000, 15 * SECOND))
+                .isTrue());
     }
 
     @Test
@@ -201,10 +205,10 @@ class IdleLinkTest implements Subscriber.Handler {
         long before = end();
         rig.world.runFor(seconds * SECOND);
 
-        assertThat(end() - before).isGreaterThan(seconds * 900_000L);
-        assertThat(subscribers.stream().map(subscriber -> end() - subscriber.position()))
-                .allMatch(bytes -> bytes < 1_000_000);
-        assertThat(timesBehind).isZero();
+        speed(() -> assertThat(end() - before).isGreaterThan(seconds * 900_000L));
+        speed(() -> assertThat(subscribers.stream().map(subscriber -> end() - subscriber.position()))
+                .allMatch(bytes -> bytes < 1_000_000));
+        speed(() -> assertThat(timesBehind).isZero());
     }
 
     private long end() {

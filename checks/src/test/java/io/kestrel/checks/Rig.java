@@ -2,6 +2,7 @@ package io.kestrel.checks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.sim.seeds.Seeds;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.NodeState;
@@ -39,7 +40,7 @@ final class Rig {
     private static final long PATIENCE_NS = 20 * World.SECOND;
 
     final World world =
-            new World(Long.getLong("rig.seed", 1), Boolean.getBoolean("sim.trace") ? System.err::println : null);
+            Seeds.newWorld(1);
     final Fabric fabric = new Fabric(world, 50 * World.US);
     final Key nodeKey = Key.found(42, world.random());
     final List<Machine> hosts =

@@ -4,6 +4,8 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static io.kestrel.sim.seeds.Seeds.speed;
+import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Drive;
@@ -18,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Three nodes whose disks have a bandwidth, under a steady stream. It is a model of the peak at a hundredth of the rate and
  * with slower syncs. All times are virtual.
  */
+@OnManySeeds
 class BusyDiskScenarioTest {
     private static final long STREAM = 2_000_000;
     /** Room for the stream and for a copy at twice its rate, twice over. */
@@ -38,8 +41,8 @@ class BusyDiskScenarioTest {
         Copy copy = copy(behind, 20 * SECOND);
 
         assertThat(isLevel(behind)).isTrue();
-        assertThat(copy.copiedBytes).isGreaterThanOrEqualTo(2 * copy.committedBytes);
-        assertThat(copy.p99Ns).isLessThan(2 * usualP99Ns);
+        speed(() -> assertThat(copy.copiedBytes).isGreaterThanOrEqualTo(2 * copy.committedBytes));
+        speed(() -> assertThat(copy.p99Ns).isLessThan(2 * usualP99Ns));
         finish();
     }
 
@@ -52,10 +55,10 @@ class BusyDiskScenarioTest {
         Copy copy = copy(behind, 20 * SECOND);
 
         assertThat(isLevel(behind)).isTrue();
-        assertThat(copy.copiedBytes).isGreaterThanOrEqualTo(2 * copy.committedBytes);
-        assertThat(copy.perSecond(copy.committedBytes)).isGreaterThan(TIGHT / 5);
-        assertThat(copy.perSecond(copy.committedBytes + copy.copiedBytes)).isGreaterThan(TIGHT * 8 / 10);
-        assertThat(stage.venue.count(Counter.DISK_LIMITED_NS)).isGreaterThan(copy.durationNs / 2);
+        speed(() -> assertThat(copy.copiedBytes).isGreaterThanOrEqualTo(2 * copy.committedBytes));
+        speed(() -> assertThat(copy.perSecond(copy.committedBytes)).isGreaterThan(TIGHT / 5));
+        speed(() -> assertThat(copy.perSecond(copy.committedBytes + copy.copiedBytes)).isGreaterThan(TIGHT * 8 / 10));
+        speed(() -> assertThat(stage.venue.count(Counter.DISK_LIMITED_NS)).isGreaterThan(copy.durationNs / 2));
         finish();
     }
 
@@ -67,8 +70,8 @@ class BusyDiskScenarioTest {
         Copy copy = copy(behind, 5 * SECOND);
 
         assertThat(isLevel(behind)).isFalse();
-        assertThat(copy.p99Ns).isLessThan(3 * usualP99Ns);
-        assertThat(copy.perSecond(copy.copiedBytes)).isGreaterThan((TIGHT - STREAM) / 4);
+        speed(() -> assertThat(copy.p99Ns).isLessThan(3 * usualP99Ns));
+        speed(() -> assertThat(copy.perSecond(copy.copiedBytes)).isGreaterThan((TIGHT - STREAM) / 4));
         publisher.stop();
         stage.await("it is level", () -> isLevel(behind));
         finish();
@@ -86,7 +89,7 @@ class BusyDiskScenarioTest {
 
         Copy copy = copy(behind, 20 * SECOND);
 
-        assertThat(copy.perSecond(copy.copiedBytes)).isGreaterThan(TIGHT * 8 / 10);
+        speed(() -> assertThat(copy.perSecond(copy.copiedBytes)).isGreaterThan(TIGHT * 8 / 10));
         long end = stage.venue.chronicle.end();
         stage.await("the stream goes on", () -> stage.venue.chronicle.end() > end + STREAM);
         finish();
@@ -119,9 +122,9 @@ class BusyDiskScenarioTest {
                 .map(reader -> reader.position() - starts.get(readers.indexOf(reader)))
                 .sorted()
                 .toList();
-        assertThat(publisher.takeP99Ns()).isLessThan(2 * usualP99Ns);
-        assertThat(gains.getFirst()).isGreaterThan(gains.getLast() * 3 / 4);
-        assertThat(gains.stream().mapToLong(it -> it).sum() / 2).isGreaterThan((AMPLE / 2 - STREAM) / 4);
+        speed(() -> assertThat(publisher.takeP99Ns()).isLessThan(2 * usualP99Ns));
+        speed(() -> assertThat(gains.getFirst()).isGreaterThan(gains.getLast() * 3 / 4));
+        speed(() -> assertThat(gains.stream().mapToLong(it -> it).sum() / 2).isGreaterThan((AMPLE / 2 - STREAM) / 4));
         finish();
     }
 
@@ -139,10 +142,10 @@ class BusyDiskScenarioTest {
 
         long bytes = stage.committedDuring(3 * SECOND) / 3;
 
-        assertThat(bytes).isGreaterThan(unreadBytes * 9 / 10);
-        assertThat(unreadBytes).isGreaterThan(bandwidth * 9 / 10);
+        speed(() -> assertThat(bytes).isGreaterThan(unreadBytes * 9 / 10));
+        speed(() -> assertThat(unreadBytes).isGreaterThan(bandwidth * 9 / 10));
         assertThat(readers).allMatch(reader -> reader.position() > 0);
-        assertThat(stage.leader().count(Counter.DISK_LIMITED_NS) - limitedNs).isGreaterThan(2 * SECOND);
+        speed(() -> assertThat(stage.leader().count(Counter.DISK_LIMITED_NS) - limitedNs).isGreaterThan(2 * SECOND));
         finish();
     }
 
@@ -155,7 +158,7 @@ class BusyDiskScenarioTest {
         long end = wiped.state().durable();
         stage.await("it has sealed its copy", () -> wiped.state().counters().get(Counter.SEALED_END) >= end);
 
-        assertThat(wiped.count(Counter.RECLAIM_BYTES_READ)).isLessThan(copy.copiedBytes / 2);
+        speed(() -> assertThat(wiped.count(Counter.RECLAIM_BYTES_READ)).isLessThan(copy.copiedBytes / 2));
         finish();
     }
 
@@ -170,7 +173,7 @@ class BusyDiskScenarioTest {
         behind.start();
 
         for (int quarter = 0; quarter < 40; quarter++) {
-            assertThat(4 * stage.committedDuring(SECOND / 4)).isGreaterThan(STREAM / 4);
+            speed(() -> assertThat(4 * stage.committedDuring(SECOND / 4)).isGreaterThan(STREAM / 4));
         }
         finish();
     }

@@ -4,6 +4,8 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static io.kestrel.sim.seeds.Seeds.speed;
+import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.log.Counter;
 import io.kestrel.server.tiering.UploadTrial;
 import io.kestrel.sim.world.Bucket.Sharing;
@@ -51,6 +53,7 @@ class SlowStoreScenarioTest {
         "EACH_CALL, 0.25, 0.5",
         "EACH_CALL, 1, 2"
     })
+    @OnManySeeds(seeds = 8, fastOn = 7)
     void streamGoesOnSmoothlyAtNineTenthsOfTheStoresSpeed(
             Sharing sharing, double bandwidthSegments, double segmentsPerSecond) {
         fillDisks(sharing, bandwidthSegments);
@@ -59,11 +62,11 @@ class SlowStoreScenarioTest {
 
         Watched watched = watch(80);
 
-        assertThat(watched.committedBytes).isGreaterThan(80 * storeBytes * 9 / 10);
+        speed(() -> assertThat(watched.committedBytes).isGreaterThan(80 * storeBytes * 9 / 10));
         // A large message is committed whole, with nearly as much padding, and the next second pays for both.
         // Only on the slowest store is that more than a third of a second's bytes.
         int debtBytes = 2 * stage.venue.plan.settings().geometry().maxPayloadBytes();
-        assertThat(watched.slowestSecondBytes).isGreaterThan(Math.min(storeBytes * 2 / 3, storeBytes - debtBytes));
+        speed(() -> assertThat(watched.slowestSecondBytes).isGreaterThan(Math.min(storeBytes * 2 / 3, storeBytes - debtBytes)));
         assertThat(watched.longestSilenceNs).isLessThan(SECOND);
         assertThat(stage.venue.count(Counter.ROOM_LIMITED_NS) - limitedNs).isBetween(72 * SECOND, 81 * SECOND);
         finish();
@@ -71,6 +74,7 @@ class SlowStoreScenarioTest {
 
     /** Uploads that began together would all write, and then all read back, and each direction would be idle for half the time. */
     @Test
+    @OnManySeeds(seeds = 8, fastOn = 7)
     void uploaderThatBeginsWithABacklogKeepsBothDirectionsBusy() {
         fillDisks(Sharing.EACH_DIRECTION, 1);
         leaseHolder().kill();
@@ -78,7 +82,7 @@ class SlowStoreScenarioTest {
 
         Watched watched = watch(60);
 
-        assertThat(watched.committedBytes).isGreaterThan((long) (0.9 * 60 * compressionRatio() * SEGMENT));
+        speed(() -> assertThat(watched.committedBytes).isGreaterThan((long) (0.9 * 60 * compressionRatio() * SEGMENT)));
         finish();
     }
 

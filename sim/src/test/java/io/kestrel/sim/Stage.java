@@ -2,6 +2,7 @@ package io.kestrel.sim;
 
 import static io.kestrel.sim.world.World.MS;
 
+import io.kestrel.sim.seeds.Seeds;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
@@ -23,8 +24,7 @@ final class Stage {
     }
 
     Stage(Plan plan) {
-        world = new World(
-                Long.getLong("rig.seed", plan.nodes()), Boolean.getBoolean("sim.trace") ? System.err::println : null);
+        world = Seeds.newWorld(plan.nodes());
         venue = new Venue(world, plan);
         faults = new Faults(venue);
         damage = new Damage(venue);

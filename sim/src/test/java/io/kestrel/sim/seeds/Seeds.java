@@ -1,0 +1,43 @@
+package io.kestrel.sim.seeds;
+
+import io.kestrel.sim.world.Violation;
+import io.kestrel.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gives a scripted test its world, and takes note of the limits of speed that the test misses on that world's seed. */
+public final class Seeds {
+    static final String SEED_PROPERTY = "rig.seed";
+    static final ScopedValue<Run> RUN = ScopedValue.newInstance();
+
+    /** One seed of a test that is {@link OnManySeeds}. */
+    record Run(long seed, List<AssertionError> missedLimits) {
+        Run(long seed) {
+            this(seed, new ArrayList<>());
+        }
+
+        boolean isSlow() {
+            return !missedLimits.isEmpty();
+        }
+    }
+
+    private Seeds() {}
+
+    /** The default seed applies unless the test is {@link OnManySeeds} or {@code -Drig.seed} is set. {@code -Dsim.trace=true} prints the trace. */
+    public static World newWorld(long defaultSeed) {
+        long seed = RUN.isBound() ? RUN.get().seed : Long.getLong(SEED_PROPERTY, defaultSeed);
+        return new World(seed, Boolean.getBoolean("sim.trace") ? System.err::println : null);
+    }
+
+    /** Checks a limit of speed. Under {@link OnManySeeds} the test goes on after a miss, so that its later checks of safety still run. */
+    public static void speed(Runnable assertion) {
+        try {
+            assertion.run();
+        } catch (AssertionError missed) {
+            if (missed instanceof Violation || !RUN.isBound()) {
+                throw missed;
+            }
+            RUN.get().missedLimits.add(missed);
+        }
+    }
+}
