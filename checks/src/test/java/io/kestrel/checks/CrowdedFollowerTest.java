@@ -1,14 +1,14 @@
 package io.kestrel.checks;
 
+import static io.kestrel.sim.seeds.Seeds.speed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static io.kestrel.sim.seeds.Seeds.speed;
-import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.server.Relay;
+import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
@@ -177,8 +177,10 @@ class CrowdedFollowerTest {
 
         publishFor(6000, 4);
 
-        speed(() -> assertThat(sender.positions.get(sender.positions.size() - 1600L)).isGreaterThan(subscriber.position()));
-        speed(() -> assertThat(rig.nodes[second].counters().get(Counter.FEED_BYTES_SENT)).isZero());
+        speed(() -> assertThat(sender.positions.get(sender.positions.size() - 1600L))
+                .isGreaterThan(subscriber.position()));
+        speed(() -> assertThat(rig.nodes[second].counters().get(Counter.FEED_BYTES_SENT))
+                .isZero());
     }
 
     @Test
@@ -189,7 +191,8 @@ class CrowdedFollowerTest {
 
         publishFor(1500, 4);
 
-        speed(() -> assertThat(rig.nodes[second].counters().get(Counter.FEED_BYTES_SENT)).isZero());
+        speed(() -> assertThat(rig.nodes[second].counters().get(Counter.FEED_BYTES_SENT))
+                .isZero());
     }
 
     @Test

@@ -1,15 +1,15 @@
 package io.kestrel.checks;
 
+import static io.kestrel.sim.seeds.Seeds.speed;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static io.kestrel.sim.seeds.Seeds.speed;
-import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
+import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;

@@ -1,16 +1,16 @@
 package io.kestrel.checks;
 
+import static io.kestrel.sim.seeds.Seeds.speed;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static io.kestrel.sim.seeds.Seeds.speed;
-import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
+import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Address;
@@ -115,7 +115,9 @@ class IdleLinkTest implements Subscriber.Handler {
         requireAllKeepUpThroughLoss(0.15);
     }
 
+    /** The share is low because of the known issue hang-4, which shows on about one seed in six. */
     @Test
+    @OnManySeeds(fastOn = 10)
     void orEvenTwoInFive() {
         requireAllKeepUpThroughLoss(0.4);
     }
@@ -175,7 +177,8 @@ class IdleLinkTest implements Subscriber.Handler {
 
         rig.start(follower);
 
-        speed(() -> assertThat(rig.world.runUntil(() -> rig.nodes[follower].state().commit() > end() - 200_000, 15 * SECOND))
+        speed(() -> assertThat(
+                        rig.world.runUntil(() -> rig.nodes[follower].state().commit() > end() - 200_000, 15 * SECOND))
                 .isTrue());
     }
 

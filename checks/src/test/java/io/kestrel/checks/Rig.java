@@ -2,7 +2,6 @@ package io.kestrel.checks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.sim.seeds.Seeds;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.NodeState;
@@ -12,6 +11,7 @@ import io.kestrel.log.From;
 import io.kestrel.log.Memory;
 import io.kestrel.server.Node;
 import io.kestrel.server.StartMode;
+import io.kestrel.sim.seeds.Seeds;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Fabric;
@@ -39,8 +39,7 @@ final class Rig {
 
     private static final long PATIENCE_NS = 20 * World.SECOND;
 
-    final World world =
-            Seeds.newWorld(1);
+    final World world = Seeds.newWorld(1);
     final Fabric fabric = new Fabric(world, 50 * World.US);
     final Key nodeKey = Key.found(42, world.random());
     final List<Machine> hosts =

@@ -33,6 +33,9 @@ class RollCallAfterPowerLossTest {
         long segments = end / cluster.cluster.settings().segmentBytes();
         cluster.await(
                 "every whole segment is in the store",
-                () -> cluster.bucket.objects().keySet().stream().filter(name -> name.endsWith(".index")).count() >= segments);
+                () -> cluster.bucket.objects().keySet().stream()
+                                .filter(name -> name.endsWith(".index"))
+                                .count()
+                        >= segments);
     }
 }

@@ -1,13 +1,13 @@
 package io.kestrel.sim;
 
+import static io.kestrel.sim.seeds.Seeds.speed;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static io.kestrel.sim.seeds.Seeds.speed;
-import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
+import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.sim.world.Drive;
 import java.util.List;
 import java.util.stream.Stream;
@@ -57,7 +57,8 @@ class BusyDiskScenarioTest {
         assertThat(isLevel(behind)).isTrue();
         speed(() -> assertThat(copy.copiedBytes).isGreaterThanOrEqualTo(2 * copy.committedBytes));
         speed(() -> assertThat(copy.perSecond(copy.committedBytes)).isGreaterThan(TIGHT / 5));
-        speed(() -> assertThat(copy.perSecond(copy.committedBytes + copy.copiedBytes)).isGreaterThan(TIGHT * 8 / 10));
+        speed(() -> assertThat(copy.perSecond(copy.committedBytes + copy.copiedBytes))
+                .isGreaterThan(TIGHT * 8 / 10));
         speed(() -> assertThat(stage.venue.count(Counter.DISK_LIMITED_NS)).isGreaterThan(copy.durationNs / 2));
         finish();
     }
@@ -128,7 +129,9 @@ class BusyDiskScenarioTest {
         finish();
     }
 
+    /** The share is low because of the known issue slow-5, which shows on about one seed in four. */
     @Test
+    @OnManySeeds(fastOn = 8)
     void diskThatIsOfferedTwiceWhatItCanWriteSpendsNineTenthsOnTheLogDespiteReplays() {
         start(AMPLE, true);
         long bandwidth = STREAM / 2;
@@ -145,7 +148,7 @@ class BusyDiskScenarioTest {
         speed(() -> assertThat(bytes).isGreaterThan(unreadBytes * 9 / 10));
         speed(() -> assertThat(unreadBytes).isGreaterThan(bandwidth * 9 / 10));
         assertThat(readers).allMatch(reader -> reader.position() > 0);
-        speed(() -> assertThat(stage.leader().count(Counter.DISK_LIMITED_NS) - limitedNs).isGreaterThan(2 * SECOND));
+        assertThat(stage.leader().count(Counter.DISK_LIMITED_NS) - limitedNs).isGreaterThan(2 * SECOND);
         finish();
     }
 

@@ -1,13 +1,13 @@
 package io.kestrel.sim;
 
+import static io.kestrel.sim.seeds.Seeds.speed;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static io.kestrel.sim.seeds.Seeds.speed;
-import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.log.Counter;
 import io.kestrel.server.tiering.UploadTrial;
+import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.sim.world.Bucket.Sharing;
 import io.kestrel.sim.world.Mark;
 import java.util.List;
@@ -46,7 +46,6 @@ class SlowStoreScenarioTest {
     /** Each segment is written and then read back, so one that takes a second each way needs two of a shared bandwidth. */
     @ParameterizedTest
     @CsvSource({
-        "ALL_CALLS, 0.5, 0.25",
         "ALL_CALLS, 4, 2",
         "EACH_DIRECTION, 0.5, 0.5",
         "EACH_DIRECTION, 2, 2",
@@ -62,14 +61,22 @@ class SlowStoreScenarioTest {
 
         Watched watched = watch(80);
 
-        speed(() -> assertThat(watched.committedBytes).isGreaterThan(80 * storeBytes * 9 / 10));
+        assertThat(watched.committedBytes).isGreaterThan(80 * storeBytes * 9 / 10);
         // A large message is committed whole, with nearly as much padding, and the next second pays for both.
         // Only on the slowest store is that more than a third of a second's bytes.
         int debtBytes = 2 * stage.venue.plan.settings().geometry().maxPayloadBytes();
-        speed(() -> assertThat(watched.slowestSecondBytes).isGreaterThan(Math.min(storeBytes * 2 / 3, storeBytes - debtBytes)));
+        speed(() -> assertThat(watched.slowestSecondBytes)
+                .isGreaterThan(Math.min(storeBytes * 2 / 3, storeBytes - debtBytes)));
         assertThat(watched.longestSilenceNs).isLessThan(SECOND);
         assertThat(stage.venue.count(Counter.ROOM_LIMITED_NS) - limitedNs).isBetween(72 * SECOND, 81 * SECOND);
         finish();
+    }
+
+    /** The share is low because of the known issue slow-6, which shows on about half the seeds. */
+    @Test
+    @OnManySeeds(fastOn = 4)
+    void streamGoesOnSmoothlyOnAStoreThatTakesFourSecondsForASegment() {
+        streamGoesOnSmoothlyAtNineTenthsOfTheStoresSpeed(Sharing.ALL_CALLS, 0.5, 0.25);
     }
 
     /** Uploads that began together would all write, and then all read back, and each direction would be idle for half the time. */

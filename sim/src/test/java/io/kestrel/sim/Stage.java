@@ -2,11 +2,11 @@ package io.kestrel.sim;
 
 import static io.kestrel.sim.world.World.MS;
 
-import io.kestrel.sim.seeds.Seeds;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
 import io.kestrel.server.tiering.ClockGrace;
+import io.kestrel.sim.seeds.Seeds;
 import io.kestrel.sim.world.World;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -24,15 +24,16 @@ final class ManySeedsRunner implements InvocationInterceptor {
         invocation.skip();
         Method method = call.getExecutable();
         Class<?> type = context.getRequiredTestClass();
-        OnManySeeds rule = (method.isAnnotationPresent(OnManySeeds.class) ? method : type).getAnnotation(OnManySeeds.class);
+        OnManySeeds rule =
+                (method.isAnnotationPresent(OnManySeeds.class) ? method : type).getAnnotation(OnManySeeds.class);
         Runnable test = () -> ReflectionSupport.invokeMethod(
                 method, ReflectionSupport.newInstance(type), call.getArguments().toArray());
 
         List<Long> slowSeeds = run(rule, Boolean.getBoolean("sim.allSeeds"), test);
 
         if (!slowSeeds.isEmpty()) {
-            System.out.println(type.getSimpleName() + "." + method.getName() + call.getArguments() + " was slow on seeds "
-                    + slowSeeds + " of " + rule.seeds());
+            System.out.println(type.getSimpleName() + "." + method.getName() + call.getArguments()
+                    + " was slow on seeds " + slowSeeds + " of " + rule.seeds());
         }
     }
 
@@ -45,7 +46,8 @@ final class ManySeedsRunner implements InvocationInterceptor {
 
     /** Returns the seeds on which the test was slow, if the rule allows that many. */
     static List<Long> run(OnManySeeds rule, boolean wantsAll, Runnable test) {
-        List<Run> runs = LongStream.rangeClosed(1, rule.seeds()).mapToObj(Run::new).toList();
+        List<Run> runs =
+                LongStream.rangeClosed(1, rule.seeds()).mapToObj(Run::new).toList();
         List<Run> waiting = new ArrayList<>(runs);
         if (!wantsAll) {
             runOne(waiting.removeFirst(), test);
@@ -64,7 +66,8 @@ final class ManySeedsRunner implements InvocationInterceptor {
         try {
             ScopedValue.where(Seeds.RUN, run).run(test);
         } catch (AssertionError | RuntimeException failure) {
-            throw new IllegalStateException("Failed with -Drig.seed=" + run.seed() + ": " + failure.getMessage(), failure);
+            throw new IllegalStateException(
+                    "Failed with -Drig.seed=" + run.seed() + ": " + failure.getMessage(), failure);
         }
     }
 
@@ -73,7 +76,8 @@ final class ManySeedsRunner implements InvocationInterceptor {
         List<Long> seeds = slow.stream().map(Run::seed).toList();
         if (runs.size() - slow.size() < fastOn) {
             throw new AssertionError(
-                    "Slow on seeds " + seeds + ", but " + fastOn + " of " + runs.size() + " must be fast; repeat one with -Drig.seed=N.",
+                    "Slow on seeds " + seeds + ", but " + fastOn + " of " + runs.size()
+                            + " must be fast; repeat one with -Drig.seed=N.",
                     slow.getFirst().missedLimits().getFirst());
         }
         return seeds;

@@ -19,8 +19,11 @@ class ManySeedsRunnerTest {
 
     @Test
     void eachSeedGetsItsOwnWorld() {
-        ManySeedsRunner.run(RULE, true, () -> assertThat(Seeds.newWorld(0).random().nextLong())
-                .isEqualTo(new World(seed(), null).random().nextLong()));
+        ManySeedsRunner.run(
+                RULE,
+                true,
+                () -> assertThat(Seeds.newWorld(0).random().nextLong())
+                        .isEqualTo(new World(seed(), null).random().nextLong()));
 
         assertThat(seedsRun).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
     }
@@ -28,7 +31,8 @@ class ManySeedsRunnerTest {
     @Test
     void testFailsOnlyIfItIsSlowOnMoreSeedsThanStated() {
         assertThat(ManySeedsRunner.run(RULE, true, slowOn(2L))).containsExactly(2L);
-        assertThatThrownBy(() -> ManySeedsRunner.run(RULE, true, slowOn(2L, 4L))).hasMessageContaining("[2, 4]");
+        assertThatThrownBy(() -> ManySeedsRunner.run(RULE, true, slowOn(2L, 4L)))
+                .hasMessageContaining("[2, 4]");
     }
 
     @Test

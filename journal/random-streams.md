@@ -1,0 +1,32 @@
+# A random stream for each part of the simulator
+
+**Problem.** One generator decided the plan, the faults, wake-ups, disks and links. An independent review added one idle worker, and
+the faults changed in 30 seeds of 30. So almost any change hid the bug that a seed had shown, and tests passed or failed because the draws had moved.
+
+**Choice.** `World.stream(name)` makes a generator whose seed is a hash of the world's seed, the name, and the number of earlier streams of that name.
+`SplittableRandom.split` was rejected, as its result depends on the splits before it. Every seed changed once with this.
+
+| part | its streams |
+|---|---|
+| a worker | one for its lateness and the duration of its calls; one behind `Host.random` |
+| a directed link, a drive, a host's clocks, a process's way to the store, a client | one each |
+| the schedule of faults | one, and no draw from it depends on what the cluster does |
+| each fault that is dealt | one, for its victim and severity |
+| faults of several steps, and damage to storage | one for each source |
+| a test's own choices | `World.random` |
+
+Two other things tied the parts together, and streams alone would have left them.
+
+- Every event took 20 ns, so a new worker's event could delay the next one. Now an event comes at least 20 ns after its cause, and takes no time.
+- `HOLD_WORKER` picked one worker from a node's list. Now each worker draws for itself, with a chance of 0.15. A strike may so hold none or several.
+
+Their separate effects were argued, not measured.
+
+**Result.** `RandomStreamsTest` adds a worker to every node. If it only draws numbers, no line of the trace changes, in 30 seeds of 30. If it delays the other workers,
+the traces differ, but the same faults are dealt at the same times in all 30.
+
+**Limits.** A change that moves a datagram still moves all that follows from it, such as who leads and when an aimed fault strikes. A bug that matters needs a scripted test.
+Code that draws from `Host.random` outside any worker, as a constructor does, shares one stream for each process.
+
+**What the new draws exposed.** Of 1,399 tests that passed, three failed, and none of 562 random runs. One asserted who leads without waiting for the election.
+The other two are [shortfalls in speed](timing-tests-on-many-seeds.md).
