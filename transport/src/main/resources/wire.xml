@@ -301,6 +301,8 @@
     <field name="hasRemains" id="21" type="int8" description="Whether batches follow the break"/>
     <field name="storedEnd" id="22" type="int64" description="Where the cold tier ends, if the sender may accept a loss and its log lacks some of that; or 0"/>
     <field name="storedEpoch" id="23" type="int32"/>
+    <field name="owesForkCheck" id="24" type="int8"/>
+    <field name="highestHistory" id="25" type="int64"/>
   </sbe:message>
   <sbe:message name="Revocations" id="42" description="Under the same key as an Announcement. Followed by IDs of revoked keys">
     <field name="sender" id="1" type="int32"/>
@@ -362,12 +364,12 @@
     <field name="node" id="13" type="int32"/>
     <field name="leads" id="14" type="int8"/>
     <field name="fitToUpload" id="15" type="int8"/>
-    <field name="expectsStoreIdentity" id="20" type="int8"/>
+    <field name="isClearedToWrite" id="20" type="int8"/>
     <field name="graceNs" id="21" type="int64"/>
     <field name="storeProbe" id="22" type="int64"/>
     <field name="sizeLimits" id="23" type="perNode"/>
     <field name="imprint" id="24" type="imprint" description="Zeros if the node has none"/>
-    <field name="storeClaimNs" id="25" type="int64"/>
+    <field name="storeGeneration" id="25" type="int64"/>
     <field name="latelyReadFrom" id="26" type="int64"/>
     <field name="latelyReadEnd" id="27" type="int64"/>
     <field name="retentionNs" id="28" type="int64"/>

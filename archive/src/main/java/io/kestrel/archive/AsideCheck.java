@@ -11,9 +11,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds files that were set aside against the stream's bytes, in the store or in the log. A tail that was never committed differs from the stream, but is of another
- * epoch. Two batches of one epoch at one position differ only if old copies have used that epoch again, and then the files may be
- * all that is left of acknowledged messages.
+ * Compares files that were set aside with the stream's bytes, in the store or in the log. A file that differs may go only if all
+ * its differing messages are in a tail that was never committed. Such a tail lies beyond what its node knew to be committed, and is
+ * of another epoch than the stream is there. Any other difference is a fork, as old copies make when they go on by themselves, and the
+ * files may then be all that is left of acknowledged messages.
  */
 public final class AsideCheck {
     private static final Logger LOG = LoggerFactory.getLogger(AsideCheck.class);
@@ -74,7 +75,7 @@ public final class AsideCheck {
     private boolean judge(String name, Finding finding) {
         if (finding == Finding.OTHER_STREAM && ofOtherStream.add(name) && ofOtherStream.size() == 1) {
             LOG.error(
-                    "The file {} holds another stream than the cluster's, which may have gone on from old copies. It and the like are"
+                    "The file {} holds another stream than the cluster's, which has gone on from old copies or past a loss. It and the like are"
                             + " kept until the retention has passed; copy this folder aside if their messages matter",
                     name);
         }
@@ -88,6 +89,7 @@ public final class AsideCheck {
         }
         Shelf file = aside.shelf(name);
         theirs = theirs == null ? memory.allocate(geometry.strideBytes()) : theirs;
+        long tailStart = aside.tailStart(name);
         Finding finding = Finding.SAME;
         boolean hasMet = false;
         for (long at = file.oldest() + geometry.segmentBytes(); at > file.oldest() && !hasMet; ) {
@@ -107,14 +109,22 @@ public final class AsideCheck {
                 }
                 if (stored.position() == own.position() && stored.crc() == own.crc()) {
                     hasMet = true;
-                } else if (stored.epoch() == own.epoch()) {
+                } else if (stored.epoch() == own.epoch() || (own.position() < tailStart && own.skipToMessage())) {
                     return Finding.OTHER_STREAM;
                 } else {
                     finding = Finding.OTHER_EPOCH;
                 }
             } while (nextOfOurs(at));
         }
-        return finding;
+        return finding == Finding.OTHER_EPOCH && !hasMet && followsAFork(file.oldest())
+                ? Finding.OTHER_STREAM
+                : finding;
+    }
+
+    /** What follows a committed fork may have been acknowledged too, a moment before the disk could record that. */
+    private boolean followsAFork(long segment) {
+        String before = segment == 0 ? null : aside.firstFrom(segment - geometry.segmentBytes());
+        return before != null && SetAside.segmentOf(before) < segment && compare(before) == Finding.OTHER_STREAM;
     }
 
     private boolean nextOfOurs(long stride) {

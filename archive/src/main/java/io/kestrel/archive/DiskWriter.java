@@ -122,11 +122,11 @@ public final class DiskWriter implements AutoCloseable {
         order(() -> durable.set(Math.min(durable.get(), end)));
     }
 
-    public void resetTo(long segment) {
+    public void resetTo(long segment, long tailStart) {
         target.set(NOTHING);
         order(() -> {
             close();
-            segments.reset(segment);
+            segments.reset(segment, tailStart);
             durable.set(segment);
         });
     }

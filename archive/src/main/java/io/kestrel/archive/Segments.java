@@ -101,7 +101,7 @@ public final class Segments implements Shelf {
             dropEarlier();
         }
         if (names.contains(SETTING_ASIDE)) {
-            finishSettingAside();
+            finishSettingAside(Long.MAX_VALUE);
         }
     }
 
@@ -366,7 +366,7 @@ public final class Segments implements Shelf {
     /** Takes the first segment out of the log, but keeps its file. After a crash in between, that file is merely missing from the start. */
     synchronized void setFirstAside(long segment, int expectedResets) {
         if (resets == expectedResets && segment == oldest) {
-            setAside(files.subSet(segment, true, segment, true));
+            setAside(files.subSet(segment, true, segment, true), Long.MAX_VALUE);
             expireBefore(segment + geometry.segmentBytes(), expectedResets);
         }
     }
@@ -378,7 +378,7 @@ public final class Segments implements Shelf {
     public synchronized void setUnexpiredAside() {
         NavigableSet<Long> unexpired = files.subSet(Math.min(expiry.end(), oldest), true, oldest, false);
         if (expiry.hasFile() && !unexpired.isEmpty()) {
-            setAside(unexpired);
+            setAside(unexpired, Long.MAX_VALUE);
         }
     }
 
@@ -410,8 +410,13 @@ public final class Segments implements Shelf {
         oldest = segment;
     }
 
-    /** Sets the log aside, so that it can be copied afresh from that segment on. */
-    public synchronized void reset(long segment) {
+    /** Sets the log aside, so that it can be copied afresh from that segment on. Any of it may have been committed. */
+    public void reset(long segment) {
+        reset(segment, Long.MAX_VALUE);
+    }
+
+    /** As the other {@link #reset}, for a log whose tail from that position on is dispensable unless the stream has it too. */
+    public synchronized void reset(long segment, long tailStart) {
         commitRecord.clear();
         resets++;
         while (!files.isEmpty() && files.first() < oldest) {
@@ -421,7 +426,7 @@ public final class Segments implements Shelf {
         noteGivenUp(segment, files.isEmpty() ? oldest : Math.max(oldest, files.last()));
         // The start moves before the older files do, so that a crash leaves no log with holes in it. That takes a note.
         boolean hasRoomForNote = disk.canCreate(2L * disk.blockBytes());
-        setAside(files.tailSet(hasRoomForNote ? segment : 0, true));
+        setAside(files.tailSet(hasRoomForNote ? segment : 0, true), tailStart);
         if (!files.isEmpty()) {
             disk.create(SETTING_ASIDE, disk.blockBytes()).close();
             disk.syncFolder();
@@ -429,7 +434,7 @@ public final class Segments implements Shelf {
         startFile.write(segment);
         oldest = segment;
         if (!files.isEmpty()) {
-            finishSettingAside();
+            finishSettingAside(tailStart);
         }
         damaged.clear();
         forged.clear();
@@ -459,17 +464,17 @@ public final class Segments implements Shelf {
         }
     }
 
-    private void finishSettingAside() {
-        setAside(files.headSet(oldest, false));
+    private void finishSettingAside(long tailStart) {
+        setAside(files.headSet(oldest, false), tailStart);
         disk.delete(SETTING_ASIDE);
         disk.syncFolder();
     }
 
     /** Newest first, so that what is left after a crash is a shorter log. */
-    private void setAside(NavigableSet<Long> segments) {
+    private void setAside(NavigableSet<Long> segments, long tailStart) {
         for (Long segment; (segment = segments.pollLast()) != null; ) {
             if (isOnDisk(segment)) {
-                aside.add(segment);
+                aside.add(segment, tailStart);
             }
         }
         disk.syncFolder();

@@ -91,7 +91,7 @@ class DiskWriterTest {
     void resetDeletesTheLogAndStartsAtTheNewSegment() {
         archive.commitUntil(Archive.SEGMENT + 100);
 
-        writer.resetTo(8L * Archive.SEGMENT);
+        writer.resetTo(8L * Archive.SEGMENT, Long.MAX_VALUE);
         archive.sync();
 
         assertThat(writer.durable()).isEqualTo(8L * Archive.SEGMENT);

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.ColdImport;
 import io.kestrel.archive.cold.ColdReader;
-import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
@@ -266,9 +265,9 @@ class AcceptLossKeepsTest extends LossScenario {
         cluster.writer(2).publish(400);
         cluster.world.runFor(SECOND);
 
-        cluster.bucket.objects().remove(HistoryStore.HISTORY);
+        cluster.bucket.objects().remove(cluster.historyRecord());
 
-        cluster.await("it is back", () -> cluster.bucket.objects().containsKey(HistoryStore.HISTORY));
+        cluster.await("it is back", () -> cluster.bucket.objects().containsKey(cluster.historyRecord()));
     }
 
     @Test
@@ -278,12 +277,12 @@ class AcceptLossKeepsTest extends LossScenario {
         Writer later = cluster.writer(2).publish(400);
         cluster.world.runFor(SECOND);
         cluster.sites.forEach(Site::wipe);
-        byte[] history = cluster.bucket.objects().remove(HistoryStore.HISTORY);
+        byte[] history = cluster.bucket.objects().remove(cluster.historyRecord());
 
         flag(0);
         assertThat(site(0).lastWords).contains("later history");
 
-        cluster.bucket.objects().put(HistoryStore.HISTORY, history);
+        cluster.bucket.objects().put(cluster.historyRecord(), history);
         acceptTheLossOfEveryDisk();
         requireKept(later.acknowledged.headMap(later.acknowledged.firstKey() + 4 * SEGMENT_BYTES));
     }

@@ -382,6 +382,7 @@ class ClockGraceTest {
                 site -> site.start(cluster.cluster, site.id == 0 ? StartMode.acceptLossIn(0) : StartMode.NORMAL));
         cluster.awaitHealthy();
         cluster.world.runFor(2 * SECOND);
+        cluster.handStoreOver();
 
         restartAllAfter(false, () -> touch(RetentionGrace.CONFIRMATION));
 

@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.SmallFiles;
+import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
@@ -18,6 +19,7 @@ import io.kestrel.server.ImportNeeded;
 import io.kestrel.server.Node;
 import io.kestrel.server.Relay;
 import io.kestrel.server.StartMode;
+import io.kestrel.server.tiering.StoreClaims;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Fabric;
@@ -323,6 +325,31 @@ final class Disaster {
     void forgetStream() {
         byPosition.clear();
         byNumber.clear();
+    }
+
+    /** What an operator's commands do to the store. */
+    StoreClaims storeCommands() {
+        return storeCommands(cluster);
+    }
+
+    StoreClaims storeCommands(Cluster file) {
+        Program tool = outside.start("claim-store");
+        return new StoreClaims(file, bucket.connect(tool), tool.host());
+    }
+
+    /** As {@code claim-store} does while the cluster runs. */
+    void handStoreOver() {
+        storeCommands().claim(false, new StoreClaims.Heir(historyId(), false));
+    }
+
+    /** The latest that any node has, or had when it stopped. */
+    long historyId() {
+        return sites.stream().mapToLong(site -> site.state().history()).max().orElseThrow();
+    }
+
+    /** The name of the store's record of that history. */
+    String historyRecord() {
+        return StoredHistories.recordName(historyId());
     }
 
     Writer writer(int client) {

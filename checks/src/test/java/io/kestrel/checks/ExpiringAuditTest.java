@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Settings;
-import io.kestrel.server.Node;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.ClusterAudit;
 import io.kestrel.sim.world.Bucket;
@@ -223,7 +222,7 @@ class ExpiringAuditTest {
         Bucket givenUp = new Bucket(cold.world, 0);
         givenUp.objects().putAll(cold.bucket.objects());
         Program verify = cold.outside.start("verify");
-        Node.claimStore(cold.cluster, cold.bucket.connect(verify), verify.host(), false, 0);
+        cold.handStoreOver();
         cold.world.runFor(11 * World.SECOND);
 
         try (ClusterAudit audit =

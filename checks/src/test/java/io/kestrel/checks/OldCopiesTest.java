@@ -4,10 +4,12 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
 import io.kestrel.client.PlainClient;
 import io.kestrel.log.From;
+import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
@@ -127,10 +129,43 @@ class OldCopiesTest extends LossScenario {
         requireFilesOutlastAnAcceptanceElsewhere(true);
     }
 
-    @KnownIssue("loss-141")
     @Test
-    void orIfTheOldCopiesUsedAnotherEpoch() {
+    void filesOfACurrentFolderOutlastAnAcceptanceElsewhereThoughTheOldCopiesUsedAnotherEpoch() {
         requireFilesOutlastAnAcceptanceElsewhere(false);
+    }
+
+    @Test
+    void committedFilesThatAreSetAsideDoNotPassForATailThoughTheOldCopiesUsedAnotherEpoch() {
+        fork(true, false, true, 150);
+        cluster.world.runFor(5 * SECOND);
+        List.of(site(0), site(1)).forEach(Site::wipe);
+        // Node 2 sees a copy of the store that lacks the old copies' segments, so its own comparison finds nothing.
+        site(2).mounted = new Bucket(cluster.world, 0);
+        site(2).mounted
+                .objects()
+                .put(StoreIdentity.NAME, cluster.bucket.objects().get(StoreIdentity.NAME));
+
+        acceptTheLossOn(0);
+        cluster.world.runFor(20 * SECOND);
+
+        assertThat(site(2).state().history()).isPositive();
+        site(2).kill();
+        assertThat(textOf(site(2))).contains(writer.acknowledged.values());
+        assertThat(cluster.trace).anyMatch(line -> line.contains("holds another stream"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noHistoryIsFoundedOnTheOldCopiesObjectsBesideACurrentFolderWithoutTheFlag(boolean isSameEpoch) {
+        fork(true, isSameEpoch, true, 150);
+        cluster.world.runFor(5 * SECOND);
+        List.of(site(0), site(1)).forEach(Site::wipe);
+
+        acceptTheLossOn(0);
+        cluster.world.runFor(30 * SECOND);
+
+        assertThat(cluster.trace).anyMatch(line -> line.contains("Node 2 and the cold tier hold different streams"));
+        assertThat(cluster.hasLeader()).as(describe()).isFalse();
     }
 
     private void requireFilesOutlastAnAcceptanceElsewhere(boolean isSameEpoch) {

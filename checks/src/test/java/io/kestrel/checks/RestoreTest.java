@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
-import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.checks.Disaster.Site;
+import io.kestrel.log.Counter;
 import io.kestrel.log.From;
+import io.kestrel.log.History;
 import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Program;
@@ -273,7 +277,7 @@ class RestoreTest extends LossScenario {
     void recordOfAnEarlierBuildIsRead() {
         SortedMap<Long, String> stored = beginALaterHistory();
         cluster.sites.forEach(Site::kill);
-        cluster.bucket.objects().put(HistoryStore.HISTORY, Arrays.copyOf(record(), WORDS_BYTES));
+        makeRecordBare();
 
         acceptTheLossOfEveryDisk();
 
@@ -285,9 +289,9 @@ class RestoreTest extends LossScenario {
         beginALaterHistory();
         byte[] sound = record();
 
-        cluster.bucket.objects().put(HistoryStore.HISTORY, Arrays.copyOf(sound, WORDS_BYTES));
+        makeRecordBare();
 
-        cluster.await("it is written again", () -> record().length > WORDS_BYTES && Arrays.equals(record(), sound));
+        cluster.await("it is written again", () -> Arrays.equals(record(), sound));
     }
 
     @ParameterizedTest
@@ -296,8 +300,8 @@ class RestoreTest extends LossScenario {
         beginALaterHistory();
         byte[] sound = record();
         cluster.sites.forEach(site -> site.comeBackWith(site.backUp()));
-        cluster.bucket.objects().put(HistoryStore.HISTORY, Arrays.copyOf(sound, WORDS_BYTES));
-        record()[damagedByte] |= (byte) Integer.lowestOneBit(~record()[damagedByte]);
+        byte[] bare = makeRecordBare();
+        bare[damagedByte] |= (byte) Integer.lowestOneBit(~bare[damagedByte]);
 
         cluster.sites.forEach(Site::start);
 
@@ -311,17 +315,74 @@ class RestoreTest extends LossScenario {
         requireNoRestoreFromABareRecordWithDamageIn(BYTE_OF_OFFSET);
     }
 
-    @KnownIssue("wrong-71")
     @Test
-    void norIsOneWithOtherDamage() {
+    void bareRecordWhoseJumpHasMovedByWholeSegmentsIsNotRestoredFrom() {
         requireNoRestoreFromABareRecordWithDamageIn(BYTE_OF_OFFSET + 1);
+    }
+
+    @Test
+    void segmentsConfirmABareRecordButNoneWithAFlippedBit() {
+        beginALaterHistory();
+        cluster.sites.forEach(Site::kill);
+        byte[] bare = makeRecordBare();
+        Program tool = cluster.outside.start("restore");
+        StoredHistories histories = new StoredHistories(
+                cluster.bucket.connect(tool),
+                cluster.cluster.settings().geometry(),
+                tool.host().memory());
+        assertThat(histories.readFormat1(History.ORIGINAL).checked().id()).isEqualTo(cluster.historyId());
+
+        for (int bit = 0; bit < Byte.SIZE * bare.length; bit++) {
+            bare[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            assertThat(histories.readFormat1(History.ORIGINAL).checked())
+                    .as("bit %d", bit)
+                    .isNull();
+            bare[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+        }
+    }
+
+    @Test
+    void bareRecordWhoseJumpHasExpiredIsUsedOnlyOnTheOperatorsWord() {
+        SortedMap<Long, String> stored = beginALaterHistory();
+        cluster.sites.forEach(Site::wipe);
+        long jump =
+                History.read(new UnsafeBuffer(makeRecordBare()), 0, WORDS_BYTES).start();
+        String firstKept = Index.name(jump + SEGMENT_BYTES).replace(".index", "");
+        cluster.bucket.objects().keySet().removeIf(name -> name.compareTo(firstKept) < 0);
+        site(1).start();
+        site(2).start();
+
+        flag(0);
+        assertThat(site(0).lastWords).contains("--trust-history");
+        site(0).start(cluster.cluster, StartMode.ACCEPT_LOSS.withRecords(true, History.ORIGINAL));
+
+        cluster.awaitHealthy();
+        SortedMap<Long, String> kept = stored.tailMap(stored.firstKey() + SEGMENT_BYTES);
+        assertThat(cluster.reader(From.position(kept.firstKey())).awaitOrError(kept.lastKey()).delivered)
+                .containsAllEntriesOf(kept);
+    }
+
+    @Test
+    void historyOfAnEarlierBuildOwnsItsStoreWithNoOperator() {
+        beginALaterHistory();
+        cluster.sites.forEach(Site::kill);
+        makeRecordBare();
+
+        cluster.sites.forEach(Site::start);
+        cluster.world.runFor(11 * SECOND);
+
+        Program tool = cluster.outside.start("tool");
+        assertThat(StoreIdentity.readFrom(
+                                cluster.bucket.connect(tool), tool.host().memory())
+                        .owner())
+                .isEqualTo(cluster.historyId());
+        assertThat(leader().state().counters()).containsEntry(Counter.COLD_STORE_AWAITS_CLAIM, 0L);
     }
 
     private void requireNoRestoreFromABareRecordWithDamageIn(int damagedByte) {
         beginALaterHistory();
         cluster.sites.forEach(Site::kill);
-        cluster.bucket.objects().put(HistoryStore.HISTORY, Arrays.copyOf(record(), WORDS_BYTES));
-        record()[damagedByte] ^= 4;
+        makeRecordBare()[damagedByte] ^= 4;
 
         assertThatThrownBy(this::acceptTheLossOfEveryDisk).hasStackTraceContaining("history is damaged");
     }
@@ -338,7 +399,19 @@ class RestoreTest extends LossScenario {
     }
 
     private byte[] record() {
-        return cluster.bucket.objects().get(HistoryStore.HISTORY);
+        return cluster.bucket.objects().get(cluster.historyRecord());
+    }
+
+    /** Leaves the store as an early release would: one record without a checksum, and no owner in the identity. */
+    private byte[] makeRecordBare() {
+        byte[] bare = Arrays.copyOf(cluster.bucket.objects().remove(cluster.historyRecord()), WORDS_BYTES);
+        cluster.bucket.objects().put(StoredHistories.FORMAT_1_RECORD, bare);
+        Program release = cluster.outside.start("early release");
+        Store store = cluster.bucket.connect(release);
+        StoreIdentity.readFrom(store, release.host().memory())
+                .ownedBy(StoreIdentity.UNSTATED, 0)
+                .writeTo(store, release.host().memory());
+        return bare;
     }
 
     private void requireKept(SortedMap<Long, String> messages) {

@@ -8,7 +8,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a loss of power on every host, one node passes the cold store's roll call first, and then answers its peers' calls. */
 class RollCallAfterPowerLossTest {
-    @KnownIssue("hang-141")
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void nodeThatIsUnfitToUploadStillClearsItsPeersToWrite(long seed) {

@@ -7,21 +7,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Expiry;
 import io.kestrel.archive.RecordType;
-import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoreProbe;
+import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.log.From;
-import io.kestrel.server.Node;
 import io.kestrel.server.StartMode;
 import io.kestrel.server.tiering.RollCall;
+import io.kestrel.server.tiering.StoreClaims;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.TraceLogging;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -169,7 +170,7 @@ class StoreIdentityTest {
     void norDoesItIfThePresentStoresRecordOfItsHistoryIsDamaged() {
         Map<String, byte[]> present = new TreeMap<>(acceptTheLossOnAGivenUpStore());
         cluster.awaitHealthy();
-        present.put(HistoryStore.HISTORY, new byte[] {1, 2, 3});
+        present.put(StoredHistories.FORMAT_1_RECORD, new byte[] {1, 2, 3});
 
         mount(present);
 
@@ -190,7 +191,7 @@ class StoreIdentityTest {
 
         cluster.await("all stop", () -> cluster.sites.stream().noneMatch(Site::runs));
         assertThat(cluster.sites).allMatch(site -> site.lastWords.contains("holds more of the stream"));
-        assertThat(visible).doesNotContainKey(HistoryStore.HISTORY);
+        assertThat(visible).doesNotContainKey(cluster.historyRecord());
     }
 
     @ParameterizedTest
@@ -207,36 +208,42 @@ class StoreIdentityTest {
         publish(500);
         cluster.sites.forEach(Site::kill);
 
-        visible.remove(HistoryStore.HISTORY);
+        visible.remove(cluster.historyRecord());
         cluster.sites.forEach(Site::start);
 
-        cluster.await("it is told", () -> visible.containsKey(HistoryStore.HISTORY));
+        cluster.await("it is told", () -> visible.containsKey(cluster.historyRecord()));
         assertThat(cluster.sites).allMatch(Site::runs);
     }
 
-    /** Only the lost disks knew of the move. */
-    @KnownIssue("loss-45")
     @Test
     void lossIsNotAcceptedOnAGivenUpStore() {
-        acceptTheLossOnAGivenUpStore();
+        cluster.storeCommands().leave();
+        Map<String, byte[]> present = acceptTheLossOnAGivenUpStore();
 
         assertThat(cluster.world.runUntil(cluster::hasLeader, 20 * SECOND)).isFalse();
+        assertThat(cluster.sites.getFirst().lastWords).contains("leave-store");
+
+        mount(present);
+        acceptTheLossOfEveryDisk();
+        cluster.awaitHealthy();
+        long stored = acknowledged.lowerKey(acknowledged.lastKey() - 2 * Disaster.SEGMENT_BYTES);
+        assertThat(cluster.reader(From.START).awaitOrError(stored).delivered)
+                .containsAllEntriesOf(acknowledged.headMap(stored));
     }
 
     @Test
-    void claimFromAFastClockIsOutrankedAsTheLogSays() {
+    void claimThatAnEarlierBuildMadeByAFastClockIsOutrankedByTheNext() {
         Program fast = cluster.outside.start("claim-store a year ahead");
         long aheadNs = fast.host().wallClock().nanoTime() + TimeUnit.DAYS.toNanos(365);
-        new StoreIdentity(cluster.cluster.id(), cluster.cluster.membersChecksum(), aheadNs, true)
-                .writeTo(cluster.bucket.connect(fast), fast.host().memory().allocate(StoreIdentity.BYTES));
+        StoreIdentity own =
+                StoreIdentity.readFrom(cluster.bucket.connect(fast), fast.host().memory());
+        new StoreIdentity(own.clusterId(), own.members(), own.streamId(), 0, 0, aheadNs, aheadNs, false)
+                .writeTo(cluster.bucket.connect(fast), fast.host().memory());
         publish(200);
         cluster.world.runFor(11 * SECOND);
         Map<String, byte[]> givenUp = unmount();
-        claim(cluster.cluster, true);
-        cluster.world.runFor(11 * SECOND);
-        assertThat(cluster.trace).anyMatch(line -> line.contains("claim-store --after " + aheadNs));
 
-        claim(cluster.cluster, false, aheadNs);
+        claim(cluster.cluster, true);
 
         requireWholeStream();
         mount(givenUp);
@@ -331,18 +338,56 @@ class StoreIdentityTest {
     }
 
     /** Every host sees the same empty store, and no record of the earlier cluster is left anywhere else. */
-    @KnownIssue("loss-1")
     @Test
-    void clusterThatWasFormattedWithoutItsStoreUsesNoPositionAgain() {
-        publish(3000);
+    void clusterThatWasFormattedWithoutItsStoreChangesNothingInItHoweverFarItHasGot() {
+        publish(300);
         wipeAll();
-        unmount();
+        Map<String, byte[]> real = unmount();
         cluster.sites.forEach(Site::format);
         cluster.sites.forEach(Site::start);
         cluster.awaitHealthy();
+        cluster.forgetStream();
+        publish(3000);
 
-        assertThat(cluster.writer(2).publish(1).acknowledged.headMap(acknowledged.lastKey()))
-                .isEmpty();
+        mount(real);
+        cluster.writer(++clients).send(100, 500);
+        cluster.world.runFor(15 * SECOND);
+
+        assertThat(visible).isEqualTo(real);
+        assertThat(cluster.sites).allMatch(site -> !site.runs() && site.lastWords.contains("founds a new one"));
+    }
+
+    @Test
+    void newStreamUsesTheStoreOfAnEarlierOneWithoutSegmentsOnlyOnceThatIsClaimed() {
+        publish(10);
+        wipeAll();
+        Map<String, byte[]> before = Map.copyOf(visible);
+        assertThatThrownBy(() -> cluster.storeCommands().requireUnused(false))
+                .hasMessageContaining("claim-store --empty");
+        cluster.sites.forEach(Site::format);
+        restartAll(cluster.cluster);
+        cluster.forgetStream();
+        acknowledged.clear();
+
+        requireNothingIsAcknowledged();
+        assertThat(withoutRollCall()).isEqualTo(before);
+
+        claim(cluster.cluster, true);
+        requireWholeStream();
+    }
+
+    @Test
+    void claimOnOneHostsBareMountPointOutdatesNothing() {
+        publish(300);
+        Bucket bare = bareMountPoint();
+        Program tool = cluster.outside.start("claim-store");
+        new StoreClaims(cluster.cluster, bare.connect(tool), tool.host()).claim(true, StoreClaims.Heir.NONE);
+        cluster.sites.getFirst().mounted = bare;
+        restartAll(cluster.cluster);
+
+        requireWholeStream();
+
+        assertThat(bare.objects().keySet()).isSubsetOf(StoreIdentity.NAME, StoreProbe.NAME);
     }
 
     @Test
@@ -391,7 +436,11 @@ class StoreIdentityTest {
         assertThat(drill.hasLeader())
                 .as("one that was told off accepts no loss")
                 .isEqualTo(afterSeconds == 0);
-        assertThat(withoutRollCall()).isEqualTo(before);
+        Map<String, byte[]> after = withoutRollCall();
+        if (drill.historyId() != 0) {
+            after.keySet().removeIf(name -> name.contains(HexFormat.of().toHexDigits(drill.historyId())));
+        }
+        assertThat(after).isEqualTo(before);
     }
 
     @Test
@@ -431,7 +480,9 @@ class StoreIdentityTest {
 
         drill.bucket.heal();
         runBeside(drill, 3);
-        drill.sites.getFirst().start(drill.cluster, StartMode.ACCEPT_LOSS);
+        assertThatThrownBy(() -> drill.sites.getFirst().start(drill.cluster, StartMode.ACCEPT_LOSS))
+                .hasMessageContaining("belongs to stream");
+        drill.sites.getFirst().kill();
         runBeside(drill, 20);
 
         assertThat(withoutRollCall()).isEqualTo(before);
@@ -474,16 +525,19 @@ class StoreIdentityTest {
     }
 
     /** The drill sees just what a restore would. */
-    @KnownIssue("loss-15")
     @Test
     void drillLeavesTheStoreAloneThoughTheRealClusterCannotReachIt() {
         publish(3000);
         Map<String, byte[]> before = Map.copyOf(visible);
         cluster.bucket.trouble(_ -> true, 1, 0);
 
-        runBeside(startDrill(), 20);
+        Disaster drill = startDrill();
 
-        assertThat(withoutRollCall().keySet()).isEqualTo(before.keySet());
+        runBeside(drill, 20);
+
+        Map<String, byte[]> after = withoutRollCall();
+        assertThat(after.remove(drill.historyRecord())).isNotNull();
+        assertThat(after).isEqualTo(before);
     }
 
     @Test
@@ -534,12 +588,12 @@ class StoreIdentityTest {
         runBeside(drill, 2);
         cluster.sites.forEach(Site::start);
         runBeside(drill, 30);
-        assertThat(visible).doesNotContainKey(HistoryStore.HISTORY);
+        assertThat(visible.keySet()).noneMatch(name -> name.startsWith("histories/"));
 
         cluster.sites.forEach(Site::kill);
         drill.sites.getFirst().start(drill.cluster, StartMode.ACCEPT_LOSS);
         runBeside(drill, 10);
-        assertThat(visible).containsKey(HistoryStore.HISTORY);
+        assertThat(visible).containsKey(drill.historyRecord());
     }
 
     @Test
@@ -767,12 +821,7 @@ class StoreIdentityTest {
     }
 
     private void claim(Cluster file, boolean mayBeEmpty) {
-        claim(file, mayBeEmpty, 0);
-    }
-
-    private void claim(Cluster file, boolean mayBeEmpty, long afterNs) {
-        Program tool = cluster.outside.start("claim-store");
-        Node.claimStore(file, cluster.bucket.connect(tool), tool.host(), mayBeEmpty, afterNs);
+        cluster.storeCommands(file).claim(mayBeEmpty, StoreClaims.Heir.NONE);
     }
 
     private void forgetIdentity() {

@@ -77,14 +77,25 @@ record Advice(Cluster cluster, Operator.Answers answers) {
 
     /** What the operator should know although there is a leader. */
     Optional<String> withLeader() {
-        return onColdCheck().or(this::onVersions).or(this::onFiles).or(this::onVouching);
+        return onColdCheck()
+                .or(this::onVersions)
+                .or(this::onFiles)
+                .or(this::onVouching)
+                .or(this::onClaim);
+    }
+
+    private Optional<String> onClaim() {
+        return answers.leader()
+                .filter(leader -> count(leader, Counter.COLD_STORE_AWAITS_CLAIM) > 0)
+                .map(_ -> "The cold store waits for `kestrel claim-store`; the leader's log says why.");
     }
 
     private Optional<String> onColdCheck() {
         return answers.leader()
                 .filter(leader -> count(leader, Counter.AWAITING_COLD_CHECK) > 0)
-                .map(_ ->
-                        "It takes no messages until the cold tier answers, as only that can show whether the disks are old"
+                .map(leader -> count(leader, Counter.COLD_STORE_AWAITS_CLAIM) > 0
+                        ? "It takes no messages, as the cold store may belong to a later history; the leader's log says how to settle that."
+                        : "It takes no messages until the cold tier answers, as only that can show whether the disks are old"
                                 + " copies. Mend the store. Or, if you are sure that no folder was restored, restart one node with"
                                 + " `kestrel node --skip-cold-check`; if you are wrong, positions will be used again.");
     }

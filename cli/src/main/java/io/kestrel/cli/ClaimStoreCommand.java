@@ -4,24 +4,32 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.Hosts;
-import io.kestrel.server.Node;
+import io.kestrel.client.os.KeyFile;
+import io.kestrel.server.tiering.StoreClaims;
+import io.kestrel.server.tiering.StoreClaims.Heir;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "claim-store",
-        description = "Make the cold store that the cluster file names belong to the members that it lists.",
+        description = "Hand the cold store that the cluster file names to this cluster.",
         footer = {
             "",
-            "Nodes use no store but their own. Run this once, as the nodes' user, when the",
-            "list of members has changed or the store is a new one. Whoever used the store",
-            "before is shut out, so give a drill a copy of the store, and claim that.",
+            "Nodes use no store but their own. Run this once, as the nodes' user, after an",
+            "accepted loss, a move, or a change to the list of members or of stores. After a",
+            "loss, run it while the cluster has a leader, which says what the history is.",
+            "Whoever used the store before is shut out, so a drill must claim only a copy.",
             "",
             "Example:",
             "  kestrel claim-store --cluster venue/cluster.toml"
         })
 final class ClaimStoreCommand implements Runnable {
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
     @Mixin
     ClusterOption options;
 
@@ -32,31 +40,41 @@ final class ClaimStoreCommand implements Runnable {
     boolean mayBeEmpty;
 
     @Option(
-            names = "--after",
-            paramLabel = "CLAIM",
+            names = "--history",
+            paramLabel = "ID",
             description =
-                    "Outrank the claim that the nodes' logs name. Claims are ordered by the clocks of the machines"
-                            + " that made them, so this is needed only if one of those was wrong.")
-    long afterNs;
+                    "The real history, as `status --json` or a node's log names it; the first is 0. Any later one that has"
+                            + " used the store then counts as a drill.")
+    Long history;
 
     @Mixin
     Output output;
 
     @Override
     public void run() {
-        if (afterNs < 0 || afterNs > Long.MAX_VALUE - Integer.MAX_VALUE) {
-            throw new UsageException("Give --after the number that a node's log names.");
-        }
         Cluster cluster = options.cluster();
         try (Store store = ColdStores.open(cluster, -1)) {
             if (store == null) {
                 throw new KestrelException("The cluster file names no cold_store; set one first.");
             }
-            Node.claimStore(cluster, store, Hosts.of(cluster), mayBeEmpty, afterNs);
+            Heir heir = history != null ? new Heir(history, true) : runningHistory(cluster);
+            long owner = new StoreClaims(cluster, store, Hosts.of(cluster)).claim(mayBeEmpty, heir);
+            output.print(
+                    "The cold store " + store.location() + " belongs to " + String.join(", ", cluster.members())
+                            + (owner < 0 ? "." : ", in history " + owner + "."),
+                    Output.object().put("store", store.location()).put("history", owner < 0 ? null : (Long) owner));
         }
-        String store = cluster.settings().cold().store();
-        output.print(
-                "The cold store " + store + " belongs to " + String.join(", ", cluster.members()) + ".",
-                Output.object().put("store", store));
+    }
+
+    /** The nodes may be down, or this machine may have no key. The store then keeps its owner. */
+    private Heir runningHistory(Cluster cluster) {
+        return Stream.of(KeyFile.OPERATOR, KeyFile.NODE)
+                .filter(name -> Files.isReadable(options.file().resolveSibling(name)))
+                .findFirst()
+                .flatMap(name -> new Operator(cluster, options.key(null, name))
+                        .surveyAll(PATIENCE)
+                        .leader())
+                .map(leader -> new Heir(leader.history(), false))
+                .orElse(Heir.NONE);
     }
 }

@@ -5,6 +5,7 @@ import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.server.Node;
+import io.kestrel.server.tiering.StoreClaims;
 import io.kestrel.transport.Host;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,13 +16,16 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "format",
-        description = "Make an empty folder a founding member's storage. The first election needs every node.",
+        description = "Make an empty folder a founding member's storage, to found a new stream.",
         footer = {
             "",
+            "The first election needs every node. The new stream gets an ID of its own and",
+            "starts at position 0, so positions from any earlier stream mean nothing in it.",
             "Never format to replace a lost disk: run `kestrel node` on an empty folder.",
-            "With a cold tier, it waits for the store, and refuses if that holds the stream.",
-            "Otherwise it leaves a probe there, by which the nodes find that they see the",
-            "same store, so see that it is mounted.",
+            "",
+            "With a cold tier, it waits for the store, and refuses one that belongs to an",
+            "earlier stream. It leaves a probe there, by which the nodes find that they see",
+            "the same store, so see that it is mounted.",
             "",
             "Example:",
             "  kestrel format --cluster venue/cluster.toml --id 0 --data /data/kestrel"
@@ -50,8 +54,9 @@ final class FormatCommand implements Runnable {
         if (hasStore) {
             leave(mark);
         }
+        LastLossFile.beside(cluster.file()).delete();
         output.print(
-                "Formatted " + data + " for node " + id + ".",
+                "Formatted " + data + " for node " + id + ", as a founder of a new stream that starts at position 0.",
                 Output.object().put("id", id).put("data", data.toString()));
     }
 
@@ -59,10 +64,7 @@ final class FormatCommand implements Runnable {
         Host host = Hosts.of(cluster);
         try (Store store = ColdStores.open(cluster, id)) {
             if (store != null) {
-                Node.requireUnused(cluster, store, host.memory());
-                if (isAgain) {
-                    Node.requireRecognised(store, host.memory());
-                }
+                new StoreClaims(cluster, store, host).requireUnused(isAgain);
             }
             try (FolderDisk disk = new FolderDisk(data)) {
                 Node.format(cluster, id, disk, store, host);

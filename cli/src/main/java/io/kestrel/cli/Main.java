@@ -29,6 +29,7 @@ public final class Main {
             InitCommand.class,
             FormatCommand.class,
             ClaimStoreCommand.class,
+            LeaveStoreCommand.class,
             NodeCommand.class,
             RelayCommand.class,
             PubCommand.class,

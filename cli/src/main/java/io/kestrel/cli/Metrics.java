@@ -38,6 +38,7 @@ final class Metrics {
             Counter.VOUCHED_UNCONFIRMED,
             Counter.CUT_OFF_BYTES,
             Counter.AWAITING_COLD_CHECK,
+            Counter.COLD_STORE_AWAITS_CLAIM,
             Counter.SEALED_END,
             Counter.COLD_START,
             Counter.COLD_END,

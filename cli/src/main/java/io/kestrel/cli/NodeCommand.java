@@ -9,6 +9,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.log.History;
 import io.kestrel.server.Identity;
 import io.kestrel.server.ImportNeeded;
 import io.kestrel.server.Node;
@@ -83,6 +84,13 @@ final class NodeCommand implements Runnable {
     Long lostHistory;
 
     @Option(
+            names = "--trust-history",
+            description =
+                    "With --accept-loss: vouch for an older release's record of a loss in the cold tier, which has no"
+                            + " checksum, when the segments that could confirm it are gone. If it is damaged, messages get wrong positions.")
+    boolean trustHistory;
+
+    @Option(
             names = "--skip-cold-check",
             description =
                     "After a power loss, take messages although the cold tier cannot be reached. Give it to one node,"
@@ -97,6 +105,7 @@ final class NodeCommand implements Runnable {
         StartMode mode = skipColdCheck ? mode().skippingColdCheck() : mode();
         mode = isFromBackup ? mode.fromBackup() : mode;
         Cluster cluster = ClusterFile.forNode(options.cluster(), options.node("--id", id));
+        mode = mode.acceptsLoss() ? withOperatorsRecords(mode, cluster) : mode;
         HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         Key key = options.nodeKey(keyFile);
         CompletableFuture<Void> stop = Termination.interceptInServer();
@@ -138,6 +147,9 @@ final class NodeCommand implements Runnable {
                             .put("id", id)
                             .put("pid", ProcessHandle.current().pid())
                             .put("metrics", metrics.url()));
+            if (mode.acceptsLoss() && store == null) {
+                noteHistory(node, mode.lastLoss(), end);
+            }
             if (rehearses) {
                 awaitCatchUp(node, cluster, end);
                 Rehearsal.run(cluster, id, end::isDone);
@@ -146,6 +158,32 @@ final class NodeCommand implements Runnable {
             handOver(node);
         }
         return !stop.isDone();
+    }
+
+    private StartMode withOperatorsRecords(StartMode mode, Cluster cluster) {
+        Path revoked = RevokedKeysFile.beside(options.file()).path();
+        if (!Files.exists(revoked)) {
+            Errors.say(
+                    "There is no " + revoked + ", so a key works again if only the lost disks knew that it was revoked;"
+                            + " if `kestrel key revoke` was ever run, bring that file from there, or revoke those keys again.");
+        }
+        boolean hasColdTier = cluster.settings().cold().exists();
+        return mode.withRecords(
+                trustHistory,
+                hasColdTier
+                        ? History.ORIGINAL
+                        : LastLossFile.beside(options.file()).read());
+    }
+
+    /** Waits until the cluster has gone on, in a new history or without one. */
+    private void noteHistory(Node node, History noted, CompletableFuture<?> end) {
+        while (!end.isDone() && (node.state().leader() == NO_LEADER || node.begunHistory() == null)) {
+            LockSupport.parkNanos(HAND_OVER_POLL_NS);
+        }
+        History begun = node.begunHistory();
+        if (begun != null && begun.id() > noted.id()) {
+            LastLossFile.beside(options.file()).write(begun, id);
+        }
     }
 
     private static List<Worker> workers(Node node, long[] revoked) {
@@ -157,6 +195,9 @@ final class NodeCommand implements Runnable {
         if (trustDisk && lostHistory != null) {
             throw new UsageException(
                     "Give --trust-disk if nothing was lost, or --accept-loss if something was, but not both.");
+        }
+        if (trustHistory && lostHistory == null) {
+            throw new UsageException("--trust-history goes only with --accept-loss; leave it out.");
         }
         if (trustDisk && isFromBackup) {
             throw new UsageException("A backup is not as the node last wrote it; leave out --trust-disk.");

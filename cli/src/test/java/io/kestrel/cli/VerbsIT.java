@@ -234,7 +234,7 @@ class VerbsIT {
 
     @Test
     void everyVerbHasHelpWithAnExample() {
-        String verbs = "dev,demo,init,format,claim-store,node,relay,pub,sub,status,top,step-down,doctor,"
+        String verbs = "dev,demo,init,format,claim-store,leave-store,node,relay,pub,sub,status,top,step-down,doctor,"
                 + "key add,key revoke,key password,verify,bench,sim,chaos";
         Stream.of(verbs.split(","))
                 .map(verb -> cluster.run(verb.split(" "), "--help"))

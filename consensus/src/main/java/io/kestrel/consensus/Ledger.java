@@ -25,6 +25,7 @@ public final class Ledger implements Appender.Checkpoints {
     private final ShutOutTwins shutOutTwins;
     private final Epochs epochs;
     private final RevokedKeys revokedKeys = new RevokedKeys();
+    private final StreamIdState streamId = new StreamIdState();
     private final Revocations revocations = new Revocations(revokedKeys);
 
     /** In the order in which they get each record, and in which their sections are written and read. */
@@ -41,7 +42,13 @@ public final class Ledger implements Appender.Checkpoints {
         this.shutOutTwins = new ShutOutTwins(limits.shutOutTwins());
         this.epochs = new Epochs(limits.epochs());
         this.states = new LogState[] {
-            clients, new OpeningTimes(clients, limits), new HolderHistory(clients), shutOutTwins, epochs, revocations
+            clients,
+            new OpeningTimes(clients, limits),
+            new HolderHistory(clients),
+            shutOutTwins,
+            epochs,
+            revocations,
+            streamId
         };
     }
 
@@ -55,6 +62,16 @@ public final class Ledger implements Appender.Checkpoints {
 
     public Epochs epochs() {
         return epochs;
+    }
+
+    /** For any thread: which stream this log is of; unknown until something of it is committed. */
+    public long streamId() {
+        return streamId.committed();
+    }
+
+    /** For the leader that is about to write position 0. */
+    public void foundStream(long id) {
+        streamId.set(id);
     }
 
     public RevokedKeys revokedKeys() {

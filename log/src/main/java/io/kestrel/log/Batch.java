@@ -78,6 +78,16 @@ public final class Batch {
         return true;
     }
 
+    /** Moves to the next frame that is a message, and returns whether there is one. */
+    public boolean skipToMessage() {
+        while (nextFrame()) {
+            if (type() == Frame.MESSAGE) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public int type() {
         return Frame.typeOf(word);
     }

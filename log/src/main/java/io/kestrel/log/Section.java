@@ -20,6 +20,7 @@ public enum Section {
     SHUT_OUT_TWINS("SHUT"),
     EPOCHS("EPOC"),
     REVOKED_KEYS("RVOK"),
+    STREAM_ID("STRM"),
     OPENING_TIMES("open");
 
     public static final int HEADER_BYTES = 8;

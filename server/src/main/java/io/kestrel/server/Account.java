@@ -7,7 +7,7 @@ import java.util.List;
  * What a node says of its archive.
  *
  * @param fitToUpload it has the stream, it may write to the store, and its uploads have neither failed lately nor hung
- * @param expectsStoreIdentity it knows that the cluster's store has been given an identity
+ * @param isClearedToWrite it knows that no other copy of the cluster uses the store
  * @param oldest the start of its own disk's segments
  * @param agreedEnd how far it has segments that a majority has sealed alike, and so could upload
  * @param expiredEnd as far as it knows, some node has let all before this go, for its age or size
@@ -20,7 +20,7 @@ import java.util.List;
  * @param history the ID of its history
  * @param damageCount how many damaged strides it has found since it started
  * @param imprint that of the segment asked about, or else its newest; null if it has none
- * @param storeClaimNs the time of the latest claim that it has seen in the store, or 0
+ * @param storeGeneration the latest generation of the store's identity that it knows of, or 0
  * @param latelyRead segments whose objects it has just read in full, or known to have just been read
  * @param retentionNs its setting; 0 if it has no imprint
  */
@@ -28,7 +28,7 @@ public record Account(
         int node,
         boolean leads,
         boolean fitToUpload,
-        boolean expectsStoreIdentity,
+        boolean isClearedToWrite,
         long oldest,
         long commit,
         long agreedEnd,
@@ -44,7 +44,7 @@ public record Account(
         long lastDamaged,
         long asked,
         Imprint imprint,
-        long storeClaimNs,
+        long storeGeneration,
         Span latelyRead,
         long retentionNs) {
     /** From one position up to another. */

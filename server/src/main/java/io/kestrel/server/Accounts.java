@@ -105,7 +105,7 @@ public final class Accounts {
                 node,
                 account.leads() != 0,
                 account.fitToUpload() != 0,
-                account.expectsStoreIdentity() != 0,
+                account.isClearedToWrite() != 0,
                 account.oldest(),
                 account.commit(),
                 account.agreedEnd(),
@@ -123,7 +123,7 @@ public final class Accounts {
                 account.lastDamaged(),
                 account.asked(),
                 Imprint.read(account.buffer(), account.offset() + AccountDecoder.imprintEncodingOffset()),
-                account.storeClaimNs(),
+                account.storeGeneration(),
                 new Account.Span(account.latelyReadFrom(), account.latelyReadEnd()),
                 account.retentionNs()));
     }

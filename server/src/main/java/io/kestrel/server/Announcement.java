@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  * @param acceptsLoss it was started with {@code --accept-loss}, and that is not settled yet
  * @param founding how its history began, if it was there
  * @param stored where the cold tier ends, if it has the flag and its own log lacks some of that; otherwise empty
+ * @param owesForkCheck it has yet to compare its committed log with the cold tier: see {@link ForkCheck}
+ * @param highestHistory if it has the flag, the highest ID of any history that the cold tier or the operator has a record of
  */
 record Announcement(
         int node,
@@ -35,7 +37,9 @@ record Announcement(
         boolean acceptsLoss,
         History history,
         Founding founding,
-        LogEnd stored) {
+        LogEnd stored,
+        boolean owesForkCheck,
+        long highestHistory) {
 
     /**
      * @param founders by node, the nonce of each that was present when the loss was accepted, or 0

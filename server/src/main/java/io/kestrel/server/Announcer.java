@@ -77,6 +77,8 @@ final class Announcer {
                 .standing(Wire.flag(own.standing()))
                 .hasLeader(Wire.flag(own.hasLeader()))
                 .acceptsLoss(Wire.flag(own.acceptsLoss()))
+                .owesForkCheck(Wire.flag(own.owesForkCheck()))
+                .highestHistory(own.highestHistory())
                 .fromStore(Wire.flag(own.founding().fromStore()));
         for (int peer = 0; peer < Admissions.MAX_NODES; peer++) {
             out.founders(peer, own.founding().founder(peer));
@@ -203,6 +205,8 @@ final class Announcer {
                 in.acceptsLoss() != 0,
                 history,
                 new Announcement.Founding(founders, in.fromStore() != 0),
-                new LogEnd(in.storedEpoch(), in.storedEnd()));
+                new LogEnd(in.storedEpoch(), in.storedEnd()),
+                in.owesForkCheck() != 0,
+                in.highestHistory());
     }
 }

@@ -3,11 +3,13 @@ package io.kestrel.server;
 import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.cold.ColdReader;
-import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.History;
+import io.kestrel.log.StreamId;
+import io.kestrel.server.tiering.HandOverWatch;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,6 +45,9 @@ final class ColdTierCheck {
         }
     }
 
+    final ForkCheck forkCheck;
+
+    private final HandOverWatch handOver;
     private final Context node;
     private final Storage storage;
     private final ColdReader cold;
@@ -61,6 +66,8 @@ final class ColdTierCheck {
 
     ColdTierCheck(Context node, Storage storage) {
         this.isWaived = storage.mode.skipsColdCheck();
+        this.forkCheck = new ForkCheck(node, storage);
+        this.handOver = storage.store == null ? null : new HandOverWatch(node, storage.guard);
         this.node = node;
         this.storage = storage;
         this.cold = storage.store == null
@@ -109,7 +116,7 @@ final class ColdTierCheck {
 
     /** A node that expects no identity in the store could take a bare mount for it, so it compares only its own log, as a leader. */
     boolean mayCompareForLeader() {
-        return isOwed() && storage.guard.expectsIdentity();
+        return isOwed() && storage.guard.generation() > 0;
     }
 
     /** What was compared under the last leader says nothing of the next one's log. */
@@ -127,6 +134,9 @@ final class ColdTierCheck {
 
     /** Takes a step, and returns whether there was one. Failures are left to the cold tier's upkeep to report. */
     boolean advance() {
+        if (storage.guard.otherStream() != null) {
+            throw new KestrelException("Node " + node.id() + " stops, as " + storage.guard.otherStream() + ".");
+        }
         StoreIdentity earlier = identity;
         identity = storage.guard.identity();
         if (earlier != null && !earlier.equals(identity)) {
@@ -140,12 +150,18 @@ final class ColdTierCheck {
             return false;
         }
         try {
-            storage.guard.review();
-            recordHistoryIfDue();
+            boolean knowsItsStream = storage.knownCommit() > 0 || storage.ledger.streamId() != StreamId.UNKNOWN;
+            storage.guard.review(knowsItsStream);
+            forkCheck.advance();
+            reviewHistoriesIfDue();
             Comparison asked = comparison;
             // A store without an identity may be a bare mount point, whose being empty shows nothing.
-            if (asked != null && !asked.isDone && storage.guard.identity() != null) {
+            if (asked != null && !asked.isDone && storage.guard.identity() != null && knowsItsStream) {
                 look(asked.logEnd);
+                if (handOver.mayHaveBeenGivenUp()) {
+                    dueNs = retryNs();
+                    return false;
+                }
                 asked.sawSegments = cold.first() != Long.MAX_VALUE;
                 asked.isDone = true;
             }
@@ -165,18 +181,21 @@ final class ColdTierCheck {
     }
 
     /**
-     * Again and again, as the store may lose or damage the object, and without it nobody could find this history's segments. A
+     * Again and again, as the store may lose or damage the record, and without it nobody could find this history's segments. A
      * store that takes no writes must still be compared.
      */
-    private void recordHistoryIfDue() {
+    private void reviewHistoriesIfDue() {
         History history = storage.history();
         boolean isDue = history.id() != recordedHistory || node.nowNs() >= historyDueNs;
         if (isDue && history.isBegunBy(storage.terms.commit())) {
             recordedHistory = history.id();
             try {
-                storage.store.recordHistory();
+                storage.store.histories().record(history);
+                if (storage.guard.identity() != null && storage.terms.commit() > 0) {
+                    handOver.review(storage.terms.isCurrent(node.nowNs()) && !storage.witness.owesComparison());
+                }
                 historyDueNs = node.nowNs() + HISTORY_GAP_NS;
-            } catch (HistoryStore.OverlookedStream e) {
+            } catch (StoredHistories.OverlookedStream e) {
                 throw new KestrelException(e.getMessage());
             } catch (UncheckedIOException _) {
                 historyDueNs = retryNs();
@@ -194,7 +213,7 @@ final class ColdTierCheck {
                     history,
                     own == null || own.equals(index.imprint()) ? index.imprint().end() : Long.MAX_VALUE);
         }
-        if (storage.store.readHistory().id() > history) {
+        if (storage.store.histories().owner(storage.guard.identity(), storage.history()) > history) {
             note(history, Long.MAX_VALUE);
         }
     }

@@ -135,8 +135,15 @@ final class Core implements Worker, Election.Member {
                 node.cluster().size(),
                 node.host().wallClock(),
                 node.host().clock());
-        this.lossAcceptance =
-                new LossAcceptance(node, storage, replica, election, peers, mode, why -> stop(DiskState.LOST, why));
+        this.lossAcceptance = new LossAcceptance(
+                node,
+                storage,
+                replica,
+                election,
+                peers,
+                mode,
+                parts.coldTierCheck.forkCheck,
+                why -> stop(DiskState.LOST, why));
 
         parts.vitals.update(election, replica, 0, 0);
     }

@@ -30,6 +30,9 @@ final class HistoryStart {
         History old = replica.history();
         LogEnd log = replica.logEnd();
         long known = Math.max(old.id(), old.positionOf(Math.max(survivors.knownEnd(), log.position())));
+        // Nothing shows how far a history went that this log is not of, and a wrong clock may point into it.
+        boolean skipsAHistory = survivors.highestHistory() > old.id();
+        long floor = Math.max(known, survivors.highestHistory());
         long stated = survivors
                 .commits()
                 .filter(replica::holds)
@@ -44,9 +47,10 @@ final class HistoryStart {
                         Math.clamp(ownNs, medianNs, Math.max(medianNs, medianNs + MajorityClock.TOLERANCE_NS)), ownNs)
                 .filter(wallNs -> wallNs > replica.chain.timeNs() - MajorityClock.TOLERANCE_NS)
                 .map(wallNs -> wallNs - ORIGIN_NS)
-                .filter(byClock -> byClock > known && byClock < MAX_POSITION_BY_CLOCK)
+                .filter(byClock ->
+                        byClock > floor + (skipsAHistory ? BLIND_JUMP_BYTES : 0) && byClock < MAX_POSITION_BY_CLOCK)
                 .findFirst()
-                .orElseGet(() -> known + node.host().random().nextLong(BLIND_JUMP_BYTES, 2 * BLIND_JUMP_BYTES));
+                .orElseGet(() -> floor + node.host().random().nextLong(BLIND_JUMP_BYTES, 2 * BLIND_JUMP_BYTES));
         long shift =
                 node.geometry().segmentStart(least - commit) + node.geometry().segmentBytes();
         History next = old.then(

@@ -96,12 +96,17 @@ final class Keeping implements Retention.Custody {
             workers.add(chore("disk-cold-check", _ -> coldTierCheck::advance));
             storage.guard.onRunning();
             workers.add(chore("disk-cold-roll", _ -> this::reviewRollCall));
-            StoredRevocations revocations =
-                    new StoredRevocations(node, store, storage.guard::identity, storage.ledger.revokedKeys());
+            List<StoredRevocations> revocations = store.copies().stream()
+                    .map(copy ->
+                            new StoredRevocations(node, copy, storage.guard::identity, storage.ledger.revokedKeys()))
+                    .toList();
             if (storage.mode.acceptsLoss()) {
-                revocations.read();
+                revocations.forEach(StoredRevocations::read);
             }
-            workers.add(chore("disk-cold-keys", _ -> revocations::advance));
+            for (int i = 0; i < revocations.size(); i++) {
+                StoredRevocations ofOneStore = revocations.get(i);
+                workers.add(chore("disk-cold-keys" + (i == 0 ? "" : "-" + i), _ -> ofOneStore::advance));
+            }
             Tiering tiering = new Tiering(
                     storage::reclaimReader,
                     storage.terms,

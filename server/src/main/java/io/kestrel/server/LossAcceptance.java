@@ -50,6 +50,8 @@ final class LossAcceptance {
     private final Peers peers;
     private final Announcer announcer;
     private final StartMode mode;
+    private final ForkCheck forkCheck;
+    private final long highestHistory;
     private final Set<Long> holes;
     private final BooleanSupplier awaitsRollCall;
     private final Consumer<String> stop;
@@ -62,6 +64,7 @@ final class LossAcceptance {
 
     private boolean hasAskedForHistory;
     private boolean hasToldOfLaterHistory;
+    private boolean hasToldOfForkChecks;
     /** Its ballot file was missing or damaged, so nothing says which history its log is of. */
     private boolean hasLostBallot;
 
@@ -91,6 +94,7 @@ final class LossAcceptance {
             Election election,
             Peers peers,
             StartMode mode,
+            ForkCheck forkCheck,
             Consumer<String> stop) {
         this.node = node;
         this.segments = storage.segments;
@@ -99,6 +103,9 @@ final class LossAcceptance {
         this.peers = peers;
         this.announcer = new Announcer(node, peers);
         this.mode = mode;
+        this.forkCheck = forkCheck;
+        this.highestHistory =
+                Math.max(storage.highestStoredHistory(), mode.lastLoss().id());
         this.holes = storage.holes();
         this.awaitsRollCall = storage::awaitsRollCall;
         this.stop = stop;
@@ -184,7 +191,9 @@ final class LossAcceptance {
                 offersToAccept,
                 election.state().history(),
                 founding,
-                accepts ? stored : LogEnd.EMPTY);
+                accepts ? stored : LogEnd.EMPTY,
+                forkCheck.isOwed(replica.committedEnd()),
+                highestHistory);
     }
 
     /** For a node without a leader. Returns whether it has joined another history, or must stop because of one. */
@@ -277,14 +286,24 @@ final class LossAcceptance {
                 election.startOver(election.state().with(DiskState.LOST), nowNs);
             }
         }
+        if (accepts && !canGoOn) {
+            survivors.present().forEach(this::requireNothingGivenUp);
+        }
         offersToAccept = accepts && !awaitsRollCall.getAsBoolean() && mayGiveUpAbsent(survivors);
         if (canGoOn || !survivors.anyAcceptsLoss() || !survivors.areAMajority() || hearsOfLaterHistory(nowNs)) {
             stuckSinceNs = NOT_YET;
+            forkCheck.request(LogEnd.EMPTY);
             return;
+        }
+        if (survivors.areBehindTheStore() || survivors.awaitForkChecks()) {
+            forkCheck.request(replica.committedEnd());
+            if (!accepts && forkCheck.isOwed(replica.committedEnd())) {
+                return;
+            }
         }
         if (survivors.commits().anyMatch(replica::tailContradicts)) {
             // It would otherwise pass for the longest copy. The peer has whatever of it was committed.
-            replica.truncateTo(replica.commit());
+            replica.giveUpTail(node.host().memory());
             return;
         }
         if (stuckSinceNs == NOT_YET && !survivors.areEveryone()) {
@@ -304,6 +323,14 @@ final class LossAcceptance {
             }
             return;
         }
+        if (survivors.awaitForkChecks()) {
+            if (accepts && !hasToldOfForkChecks && nowNs - stuckSinceNs > announcer.absentAfterNs()) {
+                hasToldOfForkChecks = true;
+                LOG.warn(
+                        "Waiting for a node whose log has not been found to agree with the cold tier; see the other nodes' logs");
+            }
+            return;
+        }
         Announcement longest = survivors.longest();
         Announcement damaged = survivors.damagedCopy().orElse(null);
         if (isTime && damaged != null && accepts) {
@@ -318,6 +345,22 @@ final class LossAcceptance {
             survivors.present().forEach(this::requireNoEndInAHole);
             Founding how = new Founding(survivors.nonces(), longest.disk() == DiskState.RESTORED);
             join(HistoryStart.after(replica, survivors, node), how, survivors, nowNs);
+        }
+    }
+
+    /** With a cold tier, the store's record of the earlier loss does this at the start. */
+    private void requireNothingGivenUp(Announcement one) {
+        History last = mode.lastLoss();
+        long keptEnd = last.sharedEnd(one.history(), one.log().epoch());
+        if (last.id() > one.history().id()
+                && one.log().epoch() != 0
+                && one.log().position() > keptEnd) {
+            long segment = node.geometry().segmentStart(keptEnd);
+            throw new KestrelException("The folder of node " + one.node()
+                    + " holds messages that were given up at the loss"
+                    + " which the file last-loss records; keep a copy of it, cut its " + Segments.name(segment) + " to "
+                    + (keptEnd - segment) + " bytes and move its later segments aside, or start that node on an empty"
+                    + " folder. To let those messages return instead, move last-loss aside.");
         }
     }
 
@@ -370,10 +413,11 @@ final class LossAcceptance {
         boolean keepsLog = isFounder
                 && (!how.fromStore() || hasTheCopy)
                 && !LogEnd.founding(next).isBehind(log);
+        forkCheck.request(LogEnd.EMPTY);
         replica.loseStanding();
         replica.eraseSealsFrom(next.startAfter(replica.history()));
         if (!keepsLog && !holdsNothing()) {
-            replica.restartAt(0);
+            replica.giveUpLog();
         }
         election.startOver(election.state().in(next, isFounder ? DiskState.INTACT : DiskState.LOST), nowNs);
         peers.enter(next);

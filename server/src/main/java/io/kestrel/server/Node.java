@@ -11,10 +11,7 @@ import io.kestrel.archive.SmallFiles;
 import io.kestrel.archive.Spares;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.TailCopy;
-import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Store;
-import io.kestrel.archive.cold.StoreIdentity;
-import io.kestrel.archive.cold.StoreProbe;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeState;
@@ -35,10 +32,11 @@ import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.storage.Scrubber;
 import io.kestrel.server.tiering.ClockGrace;
-import io.kestrel.server.tiering.GuardedStore;
 import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.server.tiering.RetentionGrace;
 import io.kestrel.server.tiering.SizeLimits;
+import io.kestrel.server.tiering.StoreClaims;
+import io.kestrel.server.tiering.StoreRecord;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -97,49 +95,12 @@ public final class Node implements AutoCloseable {
     /** As the other {@link #format}, and leaves a probe in the cold tier, unless that is null or has an identity. */
     public static void format(Cluster cluster, int id, Disk disk, Store store, Host host) {
         requireEmpty(disk);
-        if (store != null && identityOf(store, host.memory()) == null) {
-            StoreProbe.writeIfAbsent(store, host.memory().allocate(StoreProbe.BYTES), host.random());
+        if (store != null) {
+            new StoreClaims(cluster, store, host).leaveProbes();
         }
         format(cluster, id, disk, host.memory());
         if (store != null) {
-            GuardedStore.expectProbe(new SmallFiles(disk, host.memory(), cluster.id(), id));
-        }
-    }
-
-    /**
-     * The operator's word that the store is this cluster's, and belongs to the members that the cluster file now lists.
-     *
-     * @param afterNs a claim that this one must outrank whatever the clock says, as the nodes name it; or 0
-     */
-    public static void claimStore(Cluster cluster, Store store, Host host, boolean mayBeEmpty, long afterNs) {
-        StoreIdentity found = identityOf(store, host.memory());
-        if (!mayBeEmpty && found == null && !StoreIdentity.holdsStream(store)) {
-            throw new KestrelException("The cold store has nothing of this cluster's; mount it or correct cold_store,"
-                    + " and only if it is meant to be empty, add --empty.");
-        }
-        long claimedNs =
-                Math.max(host.wallClock().nanoTime(), Math.max(afterNs, found == null ? 0 : found.claimedNs()) + 1);
-        new StoreIdentity(cluster.id(), cluster.membersChecksum(), claimedNs, true)
-                .writeTo(store, host.memory().allocate(StoreIdentity.BYTES));
-    }
-
-    /** Before {@link #format}: waits for the cold tier, and throws if it shows that the cluster was founded already. */
-    public static void requireUnused(Cluster cluster, Store store, Memory memory) {
-        HistoryStore view = new HistoryStore(store, cluster.settings().geometry(), memory, () -> History.ORIGINAL);
-        if (StoreIdentity.holdsStream(store) || view.readHistory().id() != 0) {
-            throw new KestrelException(
-                    "The cold tier holds this cluster's stream, whose positions formatting would use again;"
-                            + " start the nodes on empty folders instead, and if most disks are lost, one with --accept-loss.");
-        }
-    }
-
-    /** Before {@link #format} of a node that has been formatted before: an empty store may then be a bare mount point. */
-    public static void requireRecognised(Store store, Memory memory) {
-        if (identityOf(store, memory) == null
-                && StoreProbe.read(store, memory.allocate(StoreProbe.BYTES)) == StoreProbe.NONE) {
-            throw new KestrelException(
-                    "This node has been formatted before, and the cold store shows no sign of that; mount it or correct"
-                            + " cold_store, and after a loss use --accept-loss. Only if it is meant to be new, run `kestrel claim-store --empty`.");
+            StoreRecord.expectProbe(new SmallFiles(disk, host.memory(), cluster.id(), id));
         }
     }
 
@@ -154,6 +115,11 @@ public final class Node implements AutoCloseable {
     /** For any thread; at most a few milliseconds old. */
     public NodeState state() {
         return vitals.state(false);
+    }
+
+    /** For any thread: the node's history, once something has been committed in it; until then null. */
+    public History begunHistory() {
+        return vitals.begunHistory();
     }
 
     /** For the core's thread: how far the log goes, synced or not. */
@@ -181,10 +147,6 @@ public final class Node implements AutoCloseable {
         if (disk.list().stream().anyMatch(name -> !name.equals("lost+found"))) {
             throw new KestrelException("The data folder is not empty; format a new one, or just start the node.");
         }
-    }
-
-    private static StoreIdentity identityOf(Store store, Memory memory) {
-        return StoreIdentity.readFrom(store, memory.allocate(StoreIdentity.BYTES));
     }
 
     private void assemble(Context node, Disk disk, Store store, StartMode mode) {

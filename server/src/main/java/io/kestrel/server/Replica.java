@@ -15,6 +15,7 @@ import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.MarkerMac;
+import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import org.agrona.concurrent.NanoClock;
 import org.slf4j.Logger;
@@ -195,6 +196,9 @@ final class Replica {
 
     /** Before the state that enters that history is saved. */
     void saveFounding(History history, Announcement.Founding founding) {
+        if (storage.guard != null) {
+            storage.guard.onFounded(history);
+        }
         writer.order(() -> storage.founders.writeIfRoom(new Announcement.Founding.Saved(history.id(), founding)));
         unsettle();
     }
@@ -347,6 +351,23 @@ final class Replica {
      * log ends or diverges before a committed position, which a majority must therefore hold without this node.
      */
     void restartAt(long segment) {
+        restartAt(segment, commit());
+    }
+
+    /** Sets the log aside at an accepted loss. The lost majority may have committed its tail too. */
+    void giveUpLog() {
+        restartAt(0, Long.MAX_VALUE);
+    }
+
+    /** Cuts the log back to its commit at an accepted loss, and keeps a copy of the tail, which may have been committed too. */
+    void giveUpTail(Memory memory) {
+        long from = commit();
+        long to = end();
+        writer.order(() -> storage.segments.aside().copyFromLog(from, to, memory));
+        truncateTo(from);
+    }
+
+    private void restartAt(long segment, long tailStart) {
         LOG.info("Copying the log afresh from position {}", segment);
         counters.increment(Counter.RESETS);
         inheritedAge.onCut();
@@ -357,7 +378,7 @@ final class Replica {
         ledger.clear(segment);
         durable = segment;
         testify();
-        writer.resetTo(segment);
+        writer.resetTo(segment, tailStart);
         unsettle();
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.server;
 
+import io.kestrel.log.History;
+
 /**
  * What the operator has said about one start of a node.
  *
@@ -10,6 +12,8 @@ package io.kestrel.server;
  *     so that a flag which was left in a service's file cannot give up a host that is only slow to return.
  * @param skipsColdCheck the cluster may take messages although it cannot compare its log with the cold tier
  * @param imports not the operator's word, but that of the node's last start: see {@link ImportNeeded}
+ * @param trustsHistory the cold tier's record of an earlier loss is sound, though it has no checksum and cannot be checked
+ * @param lastLoss the latest history of which the operator has a record; the original one if there is none
  */
 public record StartMode(
         boolean trustsDisk,
@@ -17,26 +21,44 @@ public record StartMode(
         boolean acceptsLoss,
         long lostHistory,
         boolean skipsColdCheck,
-        boolean imports) {
+        boolean imports,
+        boolean trustsHistory,
+        History lastLoss) {
     /** The node recovers unless its witness shows the disk to be current. */
-    public static final StartMode NORMAL = new StartMode(false, false, false, 0, false, false);
+    public static final StartMode NORMAL = new StartMode(false, false, false, 0, false, false, false, History.ORIGINAL);
 
-    public static final StartMode TRUST_DISK = new StartMode(true, false, false, 0, false, false);
+    public static final StartMode TRUST_DISK =
+            new StartMode(true, false, false, 0, false, false, false, History.ORIGINAL);
     public static final StartMode ACCEPT_LOSS = acceptLossIn(0);
 
     public static StartMode acceptLossIn(long history) {
-        return new StartMode(false, false, true, history, false, false);
+        return new StartMode(false, false, true, history, false, false, false, History.ORIGINAL);
     }
 
     public StartMode fromBackup() {
-        return new StartMode(trustsDisk, true, acceptsLoss, lostHistory, skipsColdCheck, imports);
+        return new StartMode(
+                trustsDisk, true, acceptsLoss, lostHistory, skipsColdCheck, imports, trustsHistory, lastLoss);
     }
 
     public StartMode skippingColdCheck() {
-        return new StartMode(trustsDisk, isFromBackup, acceptsLoss, lostHistory, true, imports);
+        return new StartMode(
+                trustsDisk, isFromBackup, acceptsLoss, lostHistory, true, imports, trustsHistory, lastLoss);
+    }
+
+    public StartMode withRecords(boolean trustsStoredHistory, History notedLoss) {
+        return new StartMode(
+                trustsDisk,
+                isFromBackup,
+                acceptsLoss,
+                lostHistory,
+                skipsColdCheck,
+                imports,
+                trustsStoredHistory,
+                notedLoss);
     }
 
     public StartMode importing() {
-        return new StartMode(trustsDisk, isFromBackup, acceptsLoss, lostHistory, skipsColdCheck, true);
+        return new StartMode(
+                trustsDisk, isFromBackup, acceptsLoss, lostHistory, skipsColdCheck, true, trustsHistory, lastLoss);
     }
 }

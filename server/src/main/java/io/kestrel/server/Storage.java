@@ -32,7 +32,8 @@ import io.kestrel.log.TermBuffers;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.tiering.ColdAccess;
-import io.kestrel.server.tiering.GuardedStore;
+import io.kestrel.server.tiering.HistoryToRestore;
+import io.kestrel.server.tiering.StoreGuard;
 import io.kestrel.transport.Network;
 import java.util.Objects;
 import java.util.Set;
@@ -61,7 +62,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     final HistoryStore store;
 
     /** What {@link #store} goes through; null without a cold tier. */
-    final GuardedStore guard;
+    final StoreGuard guard;
 
     final StartMode mode;
 
@@ -78,6 +79,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     private LogEnd recordedCommit = LogEnd.EMPTY;
     private long recordedHistory;
     private long knownEnd;
+    private long highestStoredHistory;
     private volatile long sealsErasedFrom;
     private volatile boolean hasJoined;
     private volatile History history = History.ORIGINAL;
@@ -96,8 +98,10 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         this.chain = new Chain(node.geometry());
         this.ledger = new Ledger(node.cluster().id(), node.geometry());
         this.markerMac = new AesMarkerMac(node);
-        this.guard = coldStore == null ? null : new GuardedStore(node, coldStore, disk, segments, this::history);
-        this.store = coldStore == null ? null : new HistoryStore(guard, node.geometry(), memory, this::history);
+        this.guard = coldStore == null
+                ? null
+                : new StoreGuard(node, coldStore, disk, segments, this::history, ledger::streamId);
+        this.store = coldStore == null ? null : new HistoryStore(guard.store(), node.geometry(), memory, this::history);
         this.stream = new SharedStream(memory, node.settings(), node.cluster().feedAddress(node.id()));
         this.terms = stream.terms;
         this.scheduler = new DiskScheduler(node.host().clock(), node.settings(), terms::commit, node.counters());
@@ -150,6 +154,11 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     /** How far a witness, the disk or the cold tier showed the stream to have reached, whatever is left of it. */
     long knownEnd() {
         return knownEnd;
+    }
+
+    /** If a loss may be accepted: the highest ID of any history that has used the cold tier. Otherwise 0. */
+    long highestStoredHistory() {
+        return highestStoredHistory;
     }
 
     /** What the start found recorded as committed in the present history; or empty. */
@@ -433,8 +442,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     /** Copies what the store has beyond the log only once the peers have been heard, as that costs the node its standing. */
     private void lookInColdTier() {
         LOG.info("Looking in the cold tier for more of the stream than this disk has");
-        guard.requireKnown();
-        History latest = store.readHistory();
+        HistoryToRestore toRestore = new HistoryToRestore(node, guard);
+        History latest = toRestore.choose(history, mode.trustsHistory());
+        highestStoredHistory = toRestore.highestId();
         if (latest.id() > history.id()) {
             enter(latest);
         }
@@ -455,13 +465,8 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         }
         long searchedBytes =
                 (long) SEGMENTS_SEARCHED_FOR_HISTORIES * node.geometry().segmentBytes();
-        String later =
-                store.firstOfLaterHistory(Math.max(0, Math.max(cold.furthestEnd(), ledger.commit()) - searchedBytes));
-        if (later != null) {
-            throw new KestrelException("The cold tier holds " + later + ", of a later history than its object named "
-                    + HistoryStore.HISTORY + " tells of; put that object back, or, to give that history up, move aside"
-                    + " every object with that ID in its name.");
-        }
+        toRestore.requireNoUnrecordedHistory(
+                history, Math.max(0, Math.max(cold.furthestEnd(), ledger.commit()) - searchedBytes));
         if (cold.uploadWhatOnlyTheDiskHas(access.newPacker(() -> {}), own)) {
             cold = new ColdImport(access.newReader(store), segments, node.host().memory(), ledger.commit());
         }
@@ -490,6 +495,8 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             witness.withdraw();
             state = state.with(DiskState.RESTORED);
             identity.save(state);
+            segments.aside()
+                    .copyFromLog(ledger.commit(), chain.position(), node.host().memory());
             cold.copy();
             Recovery recovery = recover();
             cut = recovery.findCut(history.id());

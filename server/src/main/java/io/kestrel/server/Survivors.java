@@ -42,6 +42,18 @@ record Survivors(List<Announcement> present, int clusterSize) {
                         || longest.log().position() < one.stored().position());
     }
 
+    /** Whether the history would be founded on the cold tier's copy, before every other node has compared its log with that. */
+    boolean awaitForkChecks() {
+        Announcement longest = longest();
+        return longest.disk() == DiskState.RESTORED
+                && count(it -> it.owesForkCheck() && it.node() != longest.node()) > 0;
+    }
+
+    /** The highest ID of any history that one of them has a record of. */
+    long highestHistory() {
+        return present.stream().mapToLong(Announcement::highestHistory).max().orElseThrow();
+    }
+
     boolean anyAcceptsLoss() {
         return count(Announcement::acceptsLoss) > 0;
     }

@@ -78,6 +78,11 @@ final class Vitals {
         return role == NodeState.Role.LEADER;
     }
 
+    History begunHistory() {
+        History latest = history;
+        return commit > latest.positionOf(latest.end()) ? latest : null;
+    }
+
     NodeState state(boolean confirmed) {
         Map<Counter, Long> counters = new EnumMap<>(Counter.class);
         for (Counter counter : Counter.values()) {

@@ -68,7 +68,7 @@ final class Witness implements AutoCloseable {
     private volatile Memory.Region region;
     private volatile boolean unlinked;
     private boolean diskHasFailed;
-    private boolean owesComparison = true;
+    private volatile boolean owesComparison = true;
     private boolean mayBeBackup;
 
     Witness(Memory memory, long clusterId, int id) {

@@ -1,6 +1,8 @@
 package io.kestrel.archive.cold;
 
-import java.util.zip.CRC32C;
+import io.kestrel.log.Memory;
+import io.kestrel.log.StreamId;
+import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -8,22 +10,42 @@ import org.agrona.concurrent.UnsafeBuffer;
  * has nothing yet, and a copy of the cluster on other hosts would look like the cluster itself.
  *
  * @param members the checksum of the list of members that may use the store
- * @param writtenNs by the wall clock
- * @param isClaim an operator wrote it, which outdates every identity that was written before, in any store
+ * @param streamId the stream that the store holds; unknown only while a claim is pending
+ * @param owner the history that may change every object, {@link #UNSTATED} or {@link #CLAIMANT}
+ * @param settledThrough the operator chose the owner in preference to every history up to this ID
+ * @param generation rises with each claim, so that the nodes can refuse a store that they have left
+ * @param claim the random number that one {@code claim-store} gave every listed store; 0 if the nodes adopted the store
+ * @param isPending the nodes have yet to give that claim its generation
  */
-public record StoreIdentity(long clusterId, long members, long writtenNs, boolean isClaim) {
+public record StoreIdentity(
+        long clusterId,
+        long members,
+        long streamId,
+        long owner,
+        long settledThrough,
+        long generation,
+        long claim,
+        boolean isPending) {
     public static final String NAME = "identity";
-    public static final int BYTES = 40;
+
+    /** As the owner: the history that file format 1's object {@code history} names, or else the first. */
+    public static final long UNSTATED = -1;
+
+    /** As the owner of an empty store: whichever history completes the claim. */
+    public static final long CLAIMANT = -2;
+
+    /** The generation of a store that has never been claimed. */
+    public static final long FIRST_GENERATION = 1;
 
     /** Stands for an object of that name which does not verify. */
-    public static final StoreIdentity DAMAGED = new StoreIdentity(0, 0, 0, false);
+    public static final StoreIdentity DAMAGED = new StoreIdentity(0, 0, StreamId.UNKNOWN, UNSTATED, 0, 0, 0, false);
 
-    private static final long MAGIC_AND_VERSION = 0x4B45_5354_5354_0001L;
-    private static final int CLUSTER = 8;
-    private static final int MEMBERS = 16;
-    private static final int WRITTEN = 24;
-    private static final int IS_CLAIM = 32;
-    private static final int CHECKSUM = 36;
+    private static final long MAGIC_OF_FORMAT_1 = 0x4B45_5354_5354_0001L;
+    private static final long MAGIC = MAGIC_OF_FORMAT_1 + 1;
+    private static final int WORDS = 9;
+    private static final int FORMAT_1_CHECKED_BYTES = 4 * Long.BYTES + Integer.BYTES;
+
+    public static final int BYTES = WORDS * Long.BYTES + Integer.BYTES;
 
     /** Null if the store has none. The buffer holds at least {@link #BYTES}. */
     public static StoreIdentity readFrom(Store store, UnsafeBuffer buffer) {
@@ -31,41 +53,56 @@ public record StoreIdentity(long clusterId, long members, long writtenNs, boolea
         if (length == Store.MISSING) {
             return null;
         }
-        return length == BYTES && buffer.getLong(0) == MAGIC_AND_VERSION && buffer.getInt(CHECKSUM) == checksum(buffer)
-                ? new StoreIdentity(
-                        buffer.getLong(CLUSTER),
-                        buffer.getLong(MEMBERS),
-                        buffer.getLong(WRITTEN),
-                        buffer.getInt(IS_CLAIM) != 0)
-                : DAMAGED;
+        int checkedBytes = ChecksumTrailer.checkedBytes(buffer, 0, length);
+        long[] word = new long[WORDS];
+        Arrays.setAll(word, i -> buffer.getLong(i * Long.BYTES));
+        if (checkedBytes == WORDS * Long.BYTES && word[0] == MAGIC) {
+            return new StoreIdentity(word[1], word[2], word[3], word[4], word[5], word[6], word[7], word[8] != 0);
+        }
+        if (checkedBytes == FORMAT_1_CHECKED_BYTES && word[0] == MAGIC_OF_FORMAT_1) {
+            // Format 1 ordered claims by their time, which therefore serves as the generation.
+            long claimedNs = (int) word[4] != 0 ? word[3] : 0;
+            long generation = Math.max(FIRST_GENERATION, claimedNs);
+            return new StoreIdentity(word[1], word[2], StreamId.OF_FORMAT_1, UNSTATED, 0, generation, claimedNs, false);
+        }
+        return DAMAGED;
     }
 
-    /** Whether the store has more than an identity and a probe, whose names sort after those of the stream's objects. */
+    /** Null if the store has none. */
+    public static StoreIdentity readFrom(Store store, Memory memory) {
+        return readFrom(store, memory.allocate(BYTES));
+    }
+
+    /** Whether the store has any segment's object. Their names start with a hexadecimal digit, and all others sort later. */
     public static boolean holdsStream(Store store) {
-        return store.list(1).stream().anyMatch(name -> name.compareTo(NAME) < 0);
-    }
-
-    /** Orders identities: the time of the claim, or 0 for one that was written on adoption. */
-    public long claimedNs() {
-        return isClaim ? writtenNs : 0;
+        return store.list(1).stream().anyMatch(name -> name.compareTo("g") < 0);
     }
 
     /** Replaces whatever identity the store has. */
-    public void writeTo(Store store, UnsafeBuffer buffer) {
-        buffer.putLong(0, MAGIC_AND_VERSION);
-        buffer.putLong(CLUSTER, clusterId);
-        buffer.putLong(MEMBERS, members);
-        buffer.putLong(WRITTEN, writtenNs);
-        buffer.putInt(IS_CLAIM, isClaim ? 1 : 0);
-        buffer.putInt(CHECKSUM, checksum(buffer));
-        store.put(NAME, buffer, BYTES);
+    public void writeTo(Store store, Memory memory) {
+        long[] words = {MAGIC, clusterId, members, streamId, owner, settledThrough, generation, claim, isPending ? 1 : 0
+        };
+        UnsafeBuffer buffer = memory.allocate(BYTES);
+        for (int i = 0; i < WORDS; i++) {
+            buffer.putLong(i * Long.BYTES, words[i]);
+        }
+        store.put(NAME, buffer, ChecksumTrailer.append(buffer, 0, WORDS * Long.BYTES));
     }
 
-    private static int checksum(UnsafeBuffer buffer) {
-        byte[] bytes = new byte[CHECKSUM];
-        buffer.getBytes(0, bytes);
-        CRC32C crc = new CRC32C();
-        crc.update(bytes);
-        return (int) crc.getValue();
+    public StoreIdentity ownedBy(long history, long settled) {
+        return new StoreIdentity(clusterId, members, streamId, history, settled, generation, claim, isPending);
+    }
+
+    /** This claim, as the nodes of that stream and history complete it. */
+    public StoreIdentity completed(long stream, long history, long newGeneration) {
+        return new StoreIdentity(
+                clusterId,
+                members,
+                streamId != StreamId.UNKNOWN ? streamId : Math.max(stream, StreamId.OF_FORMAT_1),
+                owner == CLAIMANT ? history : owner,
+                settledThrough,
+                newGeneration,
+                claim,
+                false);
     }
 }

@@ -3,8 +3,11 @@ package io.kestrel.server.audit;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.MirroredStore;
+import io.kestrel.archive.cold.OwnObjectsStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Upstream;
@@ -19,6 +22,7 @@ import io.kestrel.transport.Network;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -64,19 +68,22 @@ public final class ClusterAudit implements AutoCloseable {
     public Audit.Result verify(Store store, long from, Head kept, Audit.Progress progress) {
         Geometry geometry = cluster.settings().geometry();
         List<Account> nodes = accounts(-1);
-        if (store == null && nodes.stream().anyMatch(Account::expectsStoreIdentity)) {
+        if (store == null && nodes.stream().anyMatch(node -> node.storeGeneration() > 0)) {
             throw new KestrelException(
                     "The nodes have a cold tier, which this cluster file lacks; give it their cold_store, so that it is checked too.");
         }
         List<Copy> copies = new ArrayList<>();
         if (store != null) {
-            requireNotGivenUp(store, nodes);
+            StoreIdentity identity = StoreIdentity.readFrom(store, host.memory());
+            store.copies().forEach(copy -> requireNotGivenUp(copy, nodes));
             long onDisks = nodes.stream().mapToLong(Account::oldest).max().orElseThrow();
             long end = nodes.stream().mapToLong(Account::storedEnd).max().orElseThrow();
-            History history = new HistoryStore(store, geometry, host.memory(), () -> History.ORIGINAL).readHistory();
-            ColdReader reader = new ColdReader(
-                    new HistoryStore(store, geometry, host.memory(), () -> history), geometry, host.memory());
-            requireLogReaches(reader, history, nodes);
+            long latest = nodes.stream().mapToLong(Account::history).max().orElseThrow();
+            StoredHistories histories = new StoredHistories(store, geometry, host.memory());
+            History history = Objects.requireNonNullElseGet(histories.find(latest), () -> historyOf(nodes));
+            long owner = histories.owner(identity, history);
+            ColdReader reader = new ColdReader(viewOf(store, history, owner, nodes), geometry, host.memory());
+            requireLogReaches(reader, Objects.requireNonNullElse(histories.find(owner), history), nodes);
             coldEnd = Math.max(end, onDisks);
             List<Store> stores = reader.store().copies();
             for (Store each : stores) {
@@ -183,11 +190,23 @@ public final class ClusterAudit implements AutoCloseable {
         return freshAccounts(-1).stream().mapToLong(Account::expiredEnd).max().orElseThrow();
     }
 
+    /** The store as the nodes see it: without what has expired, but waits for the hand-over to be deleted. */
+    private Store viewOf(Store store, History history, long owner, List<Account> nodes) {
+        Geometry geometry = cluster.settings().geometry();
+        long expiredEnd = nodes.stream().mapToLong(Account::expiredEnd).max().orElseThrow();
+        List<OwnObjectsStore> copies = store.copies().stream()
+                .map(copy -> new OwnObjectsStore(
+                        copy, geometry, host.memory(), () -> history, () -> owner, () -> expiredEnd))
+                .toList();
+        return new HistoryStore(MirroredStore.of(copies), geometry, host.memory(), () -> history);
+    }
+
     /** This machine's cluster file or mount may still lead to the store that a move has left behind. */
     private void requireNotGivenUp(Store store, List<Account> nodes) {
         StoreIdentity identity = StoreIdentity.readFrom(store, host.memory().allocate(StoreIdentity.BYTES));
-        long claimedNs = identity == null ? 0 : identity.claimedNs();
-        if (nodes.stream().anyMatch(node -> node.storeClaimNs() > claimedNs)) {
+        long generation = identity == null ? 0 : identity.generation();
+        long present = nodes.stream().mapToLong(Account::storeGeneration).max().orElseThrow();
+        if (present > Math.max(generation, StoreIdentity.FIRST_GENERATION)) {
             throw new KestrelException(
                     "The cold store " + cluster.settings().cold().store()
                             + " lacks the identity of the last `kestrel claim-store`, so it is not the one that the nodes use;"

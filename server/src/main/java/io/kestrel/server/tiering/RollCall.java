@@ -1,5 +1,6 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.server.Context;
 import java.io.UncheckedIOException;
@@ -9,8 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a copy of a running cluster, as in a drill on hosts with the same names, from changing that cluster's store. The copy has
- * all that a true restore has, so only the first cluster can tell it off, and only through the store.
+ * Keeps a clone of a running cluster from changing that cluster's store. A clone is what a drill on block-level snapshots makes,
+ * on hosts with the same names. It looks just like the cluster after a power loss, so it stays in the same history, and only the
+ * first cluster can tell it off. The call also keeps a loss from being accepted beside a majority that still runs.
  *
  * <p>A process that starts may only read the store. It is <i>cleared</i> to write by its witness, by a peer that is cleared, or by a roll call that
  * nobody answers. The call is a small object with a random number, and a cleared node that has a leader answers by deleting it.
@@ -34,6 +36,7 @@ public final class RollCall {
 
     private final Context node;
     private final Store store;
+    private final String name;
     private final UnsafeBuffer buffer;
 
     private volatile boolean isCleared;
@@ -51,7 +54,8 @@ public final class RollCall {
     private long warningDueNs = Long.MIN_VALUE;
     private int failedLooks;
 
-    RollCall(Context node, Store store) {
+    RollCall(Context node, Store store, long history) {
+        this.name = HistoryStore.nameIn(history, NAME);
         this.node = node;
         this.store = store;
         this.buffer = node.host().memory().allocate(Long.BYTES);
@@ -86,10 +90,10 @@ public final class RollCall {
             } else if (!isCleared) {
                 gapNs = Math.max(gapNs, listen());
             } else if (hasLeader && (isUnreadable || read() != NONE)) {
-                store.delete(NAME);
+                store.delete(name);
             }
         } catch (UncheckedIOException e) {
-            LOG.debug("The object {} will be tried again: {}", NAME, e.getMessage());
+            LOG.debug("The object {} will be tried again: {}", name, e.getMessage());
         }
         dueNs = node.nowNs() + gapNs;
     }
@@ -113,7 +117,7 @@ public final class RollCall {
                 LOG.warn(
                         "The cold store {} takes no writes, so node {} cannot ask whether another copy of the cluster uses it, and expires"
                                 + " nothing there; if the store is full, make a little room in it",
-                        node.settings().cold().store(),
+                        store.location(),
                         node.id());
             }
             makeCall();
@@ -124,7 +128,7 @@ public final class RollCall {
     private void makeCall() {
         long number = node.host().random().nextLong() | 1;
         buffer.putLong(0, number);
-        store.put(NAME, buffer, Long.BYTES);
+        store.put(name, buffer, Long.BYTES);
         call = number;
         silenceNs = 0;
     }
@@ -138,7 +142,7 @@ public final class RollCall {
             LOG.warn(
                     "The cold store {} is in use by nodes of this cluster that node {} does not hear, so it only reads there, and accepts no loss;"
                             + " give a drill a copy of the store, or, after a restore, stop the old hosts and restart this node",
-                    node.settings().cold().store(),
+                    store.location(),
                     node.id());
         }
     }
@@ -152,7 +156,7 @@ public final class RollCall {
     private long read() {
         buffer.putLong(0, NONE);
         failedLooks++;
-        boolean isMissing = store.get(NAME, 0, buffer, Long.BYTES) == Store.MISSING;
+        boolean isMissing = store.get(name, 0, buffer, Long.BYTES) == Store.MISSING;
         failedLooks = 0;
         return isMissing ? NONE : buffer.getLong(0) | 1;
     }

@@ -1,5 +1,6 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.archive.cold.ChecksumTrailer;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.consensus.Admissions;
@@ -10,7 +11,6 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,8 +91,8 @@ public final class StoredRevocations {
 
     private long[] read(String name) {
         int length = store.get(name, 0, buffer, buffer.capacity());
-        int listBytes = length - Integer.BYTES;
-        if (listBytes <= 0 || listBytes % Long.BYTES != 0 || buffer.getInt(listBytes) != checksum(listBytes)) {
+        int listBytes = ChecksumTrailer.checkedBytes(buffer, 0, length);
+        if (listBytes < 0 || listBytes % Long.BYTES != 0) {
             if (length != Store.MISSING) {
                 LOG.warn("The cold tier's object named {} is damaged, and is ignored until its node restarts", name);
             }
@@ -108,17 +108,8 @@ public final class StoredRevocations {
         for (int at = 0; at < listBytes; at += Long.BYTES) {
             buffer.putLong(at, keyIds[at / Long.BYTES]);
         }
-        buffer.putInt(listBytes, checksum(listBytes));
-        store.put(name(node.id()), buffer, listBytes + Integer.BYTES);
+        store.put(name(node.id()), buffer, ChecksumTrailer.append(buffer, 0, listBytes));
         stored = keyIds;
-    }
-
-    private int checksum(int length) {
-        byte[] bytes = new byte[length];
-        buffer.getBytes(0, bytes);
-        CRC32C crc = new CRC32C();
-        crc.update(bytes);
-        return (int) crc.getValue();
     }
 
     private static String name(int writer) {

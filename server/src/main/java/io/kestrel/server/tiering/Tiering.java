@@ -31,7 +31,7 @@ public record Tiering(
         LongSupplier agreedEnd,
         Retention retention,
         Store store,
-        GuardedStore guard,
+        StoreGuard guard,
         ColdTier tier,
         PeerArchives peers,
         UploadLease lease,

@@ -1,0 +1,65 @@
+package io.kestrel.cli;
+
+import io.kestrel.archive.cold.HistoryObject;
+import io.kestrel.client.KestrelException;
+import io.kestrel.log.History;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The operator's own record of the last accepted loss, beside the cluster file. Without a cold tier it is the only one that is left
+ * when every disk of that history is lost too, and an older folder might then bring back what was given up.
+ */
+record LastLossFile(Path path) {
+    static LastLossFile beside(Path clusterFile) {
+        return new LastLossFile(clusterFile.resolveSibling("last-loss"));
+    }
+
+    /** The original history if there is no file. */
+    History read() {
+        try {
+            byte[] bytes = Files.readAllBytes(path);
+            History history =
+                    HistoryObject.read(new UnsafeBuffer(bytes), bytes.length).checked();
+            if (history == null) {
+                throw new KestrelException(path + " is damaged; put back a sound copy, or move it aside.");
+            }
+            return history;
+        } catch (NoSuchFileException _) {
+            return History.ORIGINAL;
+        } catch (IOException e) {
+            throw new KestrelException("Cannot read " + path + " (" + e + "); mend it, or move it aside.", e);
+        }
+    }
+
+    /** A failure is only a warning, as the cluster is running by now. */
+    void write(History history, int node) {
+        byte[] bytes = new byte[HistoryObject.MAX_BYTES];
+        int length = HistoryObject.write(history, new UnsafeBuffer(bytes));
+        Path draft = path.resolveSibling(path.getFileName() + "." + node + ".new");
+        try {
+            Files.deleteIfExists(draft);
+            Files.write(draft, Arrays.copyOf(bytes, length), StandardOpenOption.CREATE, StandardOpenOption.DSYNC);
+            Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+            Errors.say("The loss is noted in " + path + "; keep that file with the cluster file.");
+        } catch (IOException e) {
+            Errors.say("The loss cannot be noted in " + path + " (" + e
+                    + "); never accept another on a folder from before this one, as what was given up would return.");
+        }
+    }
+
+    /** A new stream has had no loss. */
+    void delete() {
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException e) {
+            throw new KestrelException("Cannot delete " + path + ", which is an earlier stream's; move it aside.", e);
+        }
+    }
+}

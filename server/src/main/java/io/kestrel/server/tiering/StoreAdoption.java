@@ -1,0 +1,209 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoreProbe;
+import io.kestrel.server.Account;
+import io.kestrel.server.Context;
+import java.io.UncheckedIOException;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a store its {@link StoreIdentity}: a cluster's first store, or one that an operator has claimed. What one host sees may be
+ * its own bare mount point, so this waits until a majority of the nodes has read the same {@link StoreProbe} there.
+ *
+ * <p>A claim gets the generation after the latest that this majority knows. So claims are ordered without a clock, and
+ * {@code claim-store} works while the nodes are down.
+ */
+final class StoreAdoption {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreAdoption.class);
+    private static final int TIMEOUTS_FOR_PEERS = 20;
+    private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+
+    private final Context node;
+    private final StoreGuard guard;
+    private final StoreRecord record;
+    private final Segments segments;
+    private final List<GuardedStore> stores;
+    private final long patienceNs;
+    private final long startedNs;
+    private final UnsafeBuffer probeBuffer;
+    private final BitSet heard = new BitSet();
+    private final AtomicLongArray peersProbes;
+
+    private long dueNs = Long.MIN_VALUE;
+    private long warningDueNs = NOT_WAITING;
+
+    private volatile long probe;
+    private volatile long furthestPeerStart;
+    private volatile int heardPeers;
+
+    StoreAdoption(Context node, StoreGuard guard, StoreRecord record, Segments segments, List<GuardedStore> stores) {
+        this.node = node;
+        this.guard = guard;
+        this.record = record;
+        this.segments = segments;
+        this.stores = stores;
+        this.patienceNs = TIMEOUTS_FOR_PEERS * node.settings().electionTimeoutNs();
+        this.startedNs = node.nowNs();
+        this.probeBuffer = node.host().memory().allocate(StoreProbe.BYTES);
+        this.peersProbes = new AtomicLongArray(node.cluster().size());
+    }
+
+    /** For any thread: the sum of the probes that this node has just read from the stores that it would adopt. */
+    long probe() {
+        return probe;
+    }
+
+    /** For the notary's thread. */
+    void onAccount(Account peer) {
+        furthestPeerStart = Math.max(furthestPeerStart, peer.oldest());
+        peersProbes.set(peer.node(), peer.storeProbe());
+        heard.set(peer.node());
+        heardPeers = heard.cardinality();
+    }
+
+    /**
+     * For one thread, which may wait for the store.
+     *
+     * @param hasCommitted only then does this node know which stream it is of
+     */
+    void review(boolean hasCommitted) {
+        boolean isSettled = probe == StoreProbe.NONE
+                && peersWith(StoreProbe.NONE) == peersProbes.length()
+                && stores.stream().allMatch(store -> store.identity() != null && store.pendingClaim() == null);
+        if (isSettled || node.nowNs() < dueNs) {
+            return;
+        }
+        dueNs = node.nowNs() + node.settings().electionTimeoutNs();
+        // Read before the stores are, so that nodes which complete one claim at the same time give it the same
+        // generation.
+        Map<GuardedStore, StoreIdentity> wanted = wantedIdentities(record.generation());
+        probe = readProbes(wanted);
+        if (wanted.isEmpty()) {
+            warningDueNs = NOT_WAITING;
+        } else if (hasCommitted && hasHeardPeers()) {
+            if (probe != StoreProbe.NONE && peersWith(probe) >= node.cluster().size() / 2) {
+                adopt(wanted);
+            } else {
+                warnIfDue();
+            }
+        }
+    }
+
+    /** The identity that each store would get, of those that wait for one. */
+    private Map<GuardedStore, StoreIdentity> wantedIdentities(long knownGeneration) {
+        for (GuardedStore store : stores) {
+            try {
+                store.check();
+            } catch (UncheckedIOException e) {
+                if (store.pendingClaim() == null) {
+                    throw e;
+                }
+            }
+        }
+        Map<GuardedStore, StoreIdentity> wanted = new LinkedHashMap<>();
+        for (GuardedStore store : stores) {
+            StoreIdentity claim = store.pendingClaim();
+            if (claim != null) {
+                long generation = generationOf(claim, knownGeneration);
+                wanted.put(
+                        store, claim.completed(guard.streamId(), guard.history().id(), generation));
+            } else if (mayBeFirstStore()) {
+                wanted.put(store, guard.firstIdentity(StoreIdentity.CLAIMANT));
+            }
+        }
+        return wanted;
+    }
+
+    /** A node may have stopped after it had completed the claim in only some of the stores. */
+    private long generationOf(StoreIdentity claim, long knownGeneration) {
+        return stores.stream()
+                .map(GuardedStore::identity)
+                .filter(other -> other != null && !other.isPending() && other.claim() == claim.claim())
+                .mapToLong(StoreIdentity::generation)
+                .findFirst()
+                .orElse(Math.max(knownGeneration, claim.generation()) + 1);
+    }
+
+    /** Whether the cluster has never had an identity, and nothing can have gone to a store yet. */
+    private boolean mayBeFirstStore() {
+        return record.generation() == 0
+                && !record.mayHaveUploaded()
+                && Math.max(segments.oldest(), furthestPeerStart)
+                        <= segments.expiry().end();
+    }
+
+    /** A node on an empty folder remembers no generation, so it needs its peers' word. */
+    private boolean hasHeardPeers() {
+        int size = node.cluster().size();
+        return heardPeers >= (node.nowNs() - startedNs > patienceNs ? size / 2 : size - 1);
+    }
+
+    private long readProbes(Map<GuardedStore, StoreIdentity> wanted) {
+        long sum = StoreProbe.NONE;
+        for (GuardedStore guarded : wanted.keySet()) {
+            if (hasHeardPeers() && (guarded.pendingClaim() != null || !record.isFormatted())) {
+                StoreProbe.writeIfAbsent(guarded.store, probeBuffer, node.host().random());
+            }
+            long found = StoreProbe.read(guarded.store, probeBuffer);
+            if (found == StoreProbe.NONE) {
+                return StoreProbe.NONE;
+            }
+            sum += found;
+        }
+        return sum;
+    }
+
+    private void adopt(Map<GuardedStore, StoreIdentity> wanted) {
+        boolean isFirst = wanted.values().stream().allMatch(identity -> identity.claim() == 0);
+        if (isFirst && !mayBeFirstStore()) {
+            return;
+        }
+        wanted.forEach((guarded, identity) -> {
+            // An operator may have claimed the store again since it was checked.
+            StoreIdentity found =
+                    StoreIdentity.readFrom(guarded.store, node.host().memory());
+            if (found == null ? isFirst : found.isPending() && found.claim() == identity.claim()) {
+                identity.writeTo(guarded.store, node.host().memory());
+                LOG.info(
+                        "The cold store {} is this cluster's, in generation {}",
+                        guarded.location(),
+                        identity.generation());
+            }
+        });
+        stores.forEach(GuardedStore::check);
+        if (isFirst) {
+            // No earlier copy of the cluster uses a store that had no identity. The peers learn that from this node.
+            guard.resumeWriting();
+        }
+        wanted.keySet().forEach(guarded -> guarded.store.delete(StoreProbe.NAME));
+    }
+
+    private long peersWith(long value) {
+        return IntStream.range(0, peersProbes.length())
+                .filter(id -> peersProbes.get(id) == value)
+                .count();
+    }
+
+    private void warnIfDue() {
+        warningDueNs = warningDueNs == NOT_WAITING ? node.nowNs() + patienceNs : warningDueNs;
+        if (node.nowNs() >= warningDueNs) {
+            warningDueNs = node.nowNs() + WARNING_GAP_NS;
+            LOG.warn(
+                    "The cold store {} is not used, as no majority of the nodes sees the same new store there; mount it on"
+                            + " every host, and if it was not mounted for `format`, run `kestrel claim-store --empty`",
+                    guard.store().location());
+        }
+    }
+}
