@@ -207,6 +207,12 @@
     <field name="end" id="30" type="int64" description="Of the sender's log"/>
     <field name="keysInTouch" id="31" type="int16" description="About how many publishers' keys get through to the sender, and hear it"/>
     <field name="isProvisional" id="32" type="int8" description="The admission leaves the receiver unconfirmed"/>
+    <field name="clockTimeline" id="60" type="int64" description="Of the log's clock"/>
+    <field name="clockReadingNs" id="61" type="int64" description="No more than the present reading of the log's clock; the least int64 if unknown"/>
+    <field name="clockConfirmedNs" id="62" type="int64" description="The latest reading that a majority's clocks have reached"/>
+    <field name="clockGapNs" id="63" type="int64" description="A lower reading precedes a gap"/>
+    <field name="clockMaxOffsetNs" id="64" type="int64" description="The most that the log's clock is ahead of the receiver's boot clock; the least int64 if unknown"/>
+    <field name="bootNs" id="65" type="int64" description="The sender's boot clock"/>
   </sbe:message>
   <sbe:message name="Report" id="32" description="To the core: what is synced">
     <field name="sender" id="1" type="int32"/>
@@ -224,6 +230,9 @@
     <field name="vouching" id="13" type="int8" description="Of a node that was vouched for: 1 if it wants a new admission number, 2 until every other node has saved that, as also after a provisional admission"/>
     <field name="waivesComparison" id="14" type="int8" description="The sender has compared the log with the cold tier, or was started with --skip-cold-check"/>
     <field name="peersHeard" id="15" type="uint16" description="A bit for each peer in good standing that the sender hears"/>
+    <field name="bootNs" id="60" type="int64" description="The sender's boot clock"/>
+    <field name="bootEchoNs" id="61" type="int64" description="The boot clock in the last heartbeat"/>
+    <field name="clockCountNs" id="62" type="int64" description="How far the sender's own clock bears the log's clock out; the least int64 if unknown"/>
   </sbe:message>
   <sbe:message name="Want" id="38" description="To a replicator: what has arrived. Followed by the gaps">
     <field name="sender" id="1" type="int32"/>
@@ -273,6 +282,9 @@
     <field name="admissions" id="11" type="perNode"/>
     <field name="owesComparison" id="20" type="int8" description="As in the last Heartbeat that the sender knows of"/>
     <field name="isVouchedFor" id="21" type="int8" description="Its standing rests on --trust-disk"/>
+    <field name="clockTimeline" id="60" type="int64" description="Of the log's clock"/>
+    <field name="clockReadingNs" id="61" type="int64" description="No more than the present reading of the log's clock; the least int64 if unknown"/>
+    <field name="clockConfirmedNs" id="62" type="int64" description="The latest reading that a majority's clocks have reached"/>
   </sbe:message>
   <sbe:message name="TakeOver" id="37">
     <field name="sender" id="1" type="int32"/>

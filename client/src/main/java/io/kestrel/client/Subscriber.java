@@ -1,11 +1,10 @@
 package io.kestrel.client;
 
-import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
-import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
+import io.kestrel.log.Marker;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
@@ -246,7 +245,7 @@ public final class Subscriber implements AutoCloseable {
     /** A marker follows the last commit, and a reader that has every message does not lag for want of that. */
     private boolean mayHaveMessageWaiting() {
         boolean isAtBatchStart = !cursor.isInBatch() && cursor.offset() == chain.position();
-        return located && !(isAtBatchStart && backlog.bytes(cursor.offset()) <= Batch.HEADER_BYTES + Frame.bytes(0));
+        return located && !(isAtBatchStart && backlog.bytes(cursor.offset()) <= Marker.BATCH_BYTES);
     }
 
     /** Whether it has been level, and has not fallen behind since. */

@@ -1,8 +1,7 @@
 package io.kestrel.client;
 
-import io.kestrel.log.Batch;
-import io.kestrel.log.Frame;
 import io.kestrel.log.From;
+import io.kestrel.log.Marker;
 import io.kestrel.log.os.LentMemory;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -127,7 +126,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
             // What lies at the subscriber's position may be the marker that followed the last message, which is older
             // than the next.
             pollUntil(() -> !ready.isEmpty(), 0);
-            int markerBytes = ready.isEmpty() ? Batch.HEADER_BYTES + Frame.bytes(0) : 0;
+            int markerBytes = ready.isEmpty() ? Marker.BATCH_BYTES : 0;
             return Duration.ofNanos(measure(offset -> subscriber.backlog().ageNs(offset + markerBytes)));
         } finally {
             reading.unlock();

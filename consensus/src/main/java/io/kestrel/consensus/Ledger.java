@@ -5,6 +5,7 @@ import io.kestrel.log.Batch;
 import io.kestrel.log.Checkpoint;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.Marker;
 import io.kestrel.log.MarkerMac;
 import io.kestrel.log.Section;
 import io.kestrel.log.UnknownFormatException;
@@ -27,6 +28,7 @@ public final class Ledger implements Appender.Checkpoints {
     private final RevokedKeys revokedKeys = new RevokedKeys();
     private final StreamIdState streamId = new StreamIdState();
     private final Revocations revocations = new Revocations(revokedKeys);
+    private final LoggedTime time = new LoggedTime();
 
     /** In the order in which they get each record, and in which their sections are written and read. */
     private final LogState[] states;
@@ -41,6 +43,7 @@ public final class Ledger implements Appender.Checkpoints {
         this.clients = new ClientTable(geometry, limits);
         this.shutOutTwins = new ShutOutTwins(limits.shutOutTwins());
         this.epochs = new Epochs(limits.epochs());
+
         this.states = new LogState[] {
             clients,
             new OpeningTimes(clients, limits),
@@ -48,7 +51,8 @@ public final class Ledger implements Appender.Checkpoints {
             shutOutTwins,
             epochs,
             revocations,
-            streamId
+            streamId,
+            time
         };
     }
 
@@ -64,6 +68,10 @@ public final class Ledger implements Appender.Checkpoints {
         return epochs;
     }
 
+    public LoggedTime time() {
+        return time;
+    }
+
     /** For any thread: which stream this log is of; unknown until something of it is committed. */
     public long streamId() {
         return streamId.committed();
@@ -75,6 +83,7 @@ public final class Ledger implements Appender.Checkpoints {
     }
 
     public RevokedKeys revokedKeys() {
+
         return revokedKeys;
     }
 
@@ -143,11 +152,30 @@ public final class Ledger implements Appender.Checkpoints {
         }
     }
 
-    /** The epoch is noted first: if the marker spills into a new segment, that segment's checkpoint must know of it. */
+    /** Appends a marker with no reading, as file format 1 has them. It is for writing a log without a cluster. */
     public void appendMarker(Appender appender, int epoch, MarkerMac mac) {
-        onBatch(epoch, appender.position());
-        appender.claim(Frame.MARKER, mac.of(epoch, commit), commit, 0);
+        claimMarker(appender, epoch, mac, 0);
         appender.flush();
+    }
+
+    /** Returns false, having appended nothing, if the clock gives no reading just now. */
+    public boolean appendMarker(Appender appender, int epoch, MarkerMac mac, LeaderClock clock) {
+        long readingNs = clock.markerReadingNs();
+        if (readingNs == LogClock.UNKNOWN) {
+            return false;
+        }
+        long position = claimMarker(appender, epoch, mac, Marker.PAYLOAD_BYTES);
+        Marker.write(appender.buffer(), appender.payloadOffset(position), clock.timeline(), readingNs, clock.owesGap());
+        time.onMarker(position, clock.timeline(), readingNs, clock.owesGap());
+        clock.onMarker();
+        appender.flush();
+        return true;
+    }
+
+    /** The epoch is noted first: if the marker spills into a new segment, that segment's checkpoint must know of it. */
+    private long claimMarker(Appender appender, int epoch, MarkerMac mac, int payloadBytes) {
+        onBatch(epoch, appender.position());
+        return appender.claim(Frame.MARKER, mac.of(epoch, commit), commit, payloadBytes);
     }
 
     public void onBatch(int epoch, long position) {

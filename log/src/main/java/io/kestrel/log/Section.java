@@ -21,6 +21,7 @@ public enum Section {
     EPOCHS("EPOC"),
     REVOKED_KEYS("RVOK"),
     STREAM_ID("STRM"),
+    CLOCK("CLOK"),
     OPENING_TIMES("open");
 
     public static final int HEADER_BYTES = 8;

@@ -6,9 +6,11 @@ import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Canvass;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.HardState;
+import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Vote;
+import io.kestrel.consensus.VoterClocks;
 import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
@@ -64,6 +66,7 @@ final class Core implements Worker, Election.Member {
     private final Greeter greeter;
     private final Election election;
     private final MajorityClock clock;
+    private final VoterClocks voterClocks;
     private final LossAcceptance lossAcceptance;
     private final CatchUp catchUp;
     private final Inquiries inquiries;
@@ -135,6 +138,7 @@ final class Core implements Worker, Election.Member {
                 node.cluster().size(),
                 node.host().wallClock(),
                 node.host().clock());
+        this.voterClocks = new VoterClocks(node.id(), node.cluster().size(), replica.logClock, timeoutNs);
         this.lossAcceptance = new LossAcceptance(
                 node,
                 storage,
@@ -241,7 +245,7 @@ final class Core implements Worker, Election.Member {
     @Override
     public void send(int to, Vote vote) {
         votedEpoch = vote.granted() && vote.round() != Canvass.Round.TRIAL ? vote.epoch() : votedEpoch;
-        peers.send(to, vote, parts.coldTierCheck.isOwed(), election.vouching() != Vouching.NONE);
+        peers.send(to, vote, parts.coldTierCheck.isOwed(), election.vouching() != Vouching.NONE, replica.logClock);
     }
 
     @Override
@@ -260,6 +264,7 @@ final class Core implements Worker, Election.Member {
         vouchedVoterOwesComparison = false;
         hasUnconfirmedVoter = false;
         clock.forget();
+        voterClocks.forget();
     }
 
     @Override
@@ -272,7 +277,9 @@ final class Core implements Worker, Election.Member {
                 parts.coldTierCheck.setOwed(voterOwesComparison);
             }
             parts.coldTierCheck.compare(replica.end());
-            leader = new Leader(node, parts, peers, election, everyone, clock, nowNs);
+            LeaderClock logClock = voterClocks.lead(
+                    election.epoch(), replica.ledger.time(), node.host().random()::nextLong);
+            leader = new Leader(node, parts, peers, election, everyone, clock, logClock, nowNs);
             if (hasUnconfirmedVoter || election.vouching() != Vouching.NONE) {
                 leader.onWonOnTrust();
             }
@@ -481,6 +488,7 @@ final class Core implements Worker, Election.Member {
             return true;
         }
         clock.onPeerTime(vote.sender(), vote.wallTimeNs(), previousNs);
+        voterClocks.onVote(vote.sender(), vote.clockTimeline(), vote.clockReadingNs(), vote.clockConfirmedNs());
         if (vote.standing() != 0 && vote.granted() != 0 && vote.epoch() == election.epoch()) {
             voterOwesComparison |= vote.owesComparison() != 0;
             vouchedVoterOwesComparison |= vote.owesComparison() != 0 && vote.isVouchedFor() != 0;

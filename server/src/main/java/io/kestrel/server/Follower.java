@@ -5,6 +5,7 @@ import io.kestrel.client.CausalClock;
 import io.kestrel.client.RemoteClock;
 import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Election;
+import io.kestrel.consensus.LogClock;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Chain;
@@ -76,6 +77,7 @@ final class Follower {
     private int flow;
 
     private long echoNs = Long.MIN_VALUE;
+    private long bootEchoNs;
     private long heartbeatQueueNs = -1;
     private long leaderCommit;
     /** A heartbeat has come since the leader's first commit, with the ages of what it inherited. Until then only heartbeats commit. */
@@ -179,7 +181,20 @@ final class Follower {
             admission = admissions.of(node.id());
             isProvisional = heartbeat.isProvisional() != 0;
         }
+        followClock(heartbeat);
         date(heartbeat);
+    }
+
+    private void followClock(HeartbeatDecoder heartbeat) {
+        bootEchoNs = heartbeat.bootNs();
+        boolean isForThisProcess = heartbeat.incarnation() == election.incarnation();
+        replica.logClock.setGapNs(heartbeat.clockGapNs());
+        replica.logClock.onHeartbeat(
+                epoch,
+                heartbeat.clockTimeline(),
+                heartbeat.clockReadingNs(),
+                heartbeat.clockConfirmedNs(),
+                isForThisProcess ? heartbeat.clockMaxOffsetNs() : LogClock.UNKNOWN);
     }
 
     private void judge(HeartbeatDecoder heartbeat, long nowNs) {
@@ -437,6 +452,7 @@ final class Follower {
             toldDurable = stage == Stage.MATCHING ? 0 : replica.durable();
             toldAdmission = latestAdmission;
         }
+        long bootNs = replica.logClock.bootNs();
         peers.wire
                 .begin(report)
                 .sender(node.id())
@@ -450,6 +466,9 @@ final class Follower {
                 .admissionsSaved(toldAdmission)
                 .wallTimeNs(node.host().wallClock().nanoTime())
                 .timeNs(node.nowNs())
+                .bootNs(bootNs)
+                .bootEchoNs(bootEchoNs)
+                .clockCountNs(replica.logClock.ownCountNs(bootNs))
                 .heartbeatQueueNs(heartbeatQueueNs)
                 .vouching((byte) replica.vouching().ordinal())
                 .waivesComparison(Wire.flag(coldTierCheck.clearsForLeader(replica.end())))

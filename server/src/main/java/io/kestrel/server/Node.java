@@ -209,11 +209,14 @@ public final class Node implements AutoCloseable {
                 storage.scheduler,
                 coreNetwork::wake);
         resources.add(writer::close);
-        Replica replica = new Replica(node.host().clock(), storage, writer, counters, writerNetwork::wake, () -> {
-            for (Feed feed : feeds) {
-                feed.onPublished();
-            }
-        });
+        ClockFile clockFile = new ClockFile(node, segments, resources.network());
+        workers.add(clockFile.worker());
+        Replica replica = new Replica(
+                node.host().clock(), clockFile.clock, storage, writer, counters, writerNetwork::wake, () -> {
+                    for (Feed feed : feeds) {
+                        feed.onPublished();
+                    }
+                });
         RecallBuffers pool = new RecallBuffers(node.geometry(), host.memory());
         PeerRecalls peerRecalls = new PeerRecalls(node, pool, resources.network(), terms, archives);
         resources.add(peerRecalls::close);

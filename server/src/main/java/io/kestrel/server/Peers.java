@@ -3,6 +3,7 @@ package io.kestrel.server;
 import io.kestrel.client.Cluster;
 import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Canvass;
+import io.kestrel.consensus.LogClock;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Vote;
 import io.kestrel.log.DiskState;
@@ -119,7 +120,7 @@ final class Peers {
         send(to);
     }
 
-    void send(int to, Vote vote, boolean owesComparison, boolean isVouchedFor) {
+    void send(int to, Vote vote, boolean owesComparison, boolean isVouchedFor, LogClock logClock) {
         VoteEncoder out = wire.begin(new VoteEncoder())
                 .sender(id)
                 .epoch(vote.epoch())
@@ -132,6 +133,9 @@ final class Peers {
                 .owesComparison(Wire.flag(owesComparison))
                 .isVouchedFor(Wire.flag(isVouchedFor))
                 .disk((byte) vote.disk().ordinal())
+                .clockTimeline(logClock.timeline())
+                .clockReadingNs(logClock.nowNs())
+                .clockConfirmedNs(logClock.confirmedNs())
                 .wallTimeNs(node.host().wallClock().nanoTime());
         for (int peer = 0; peer < Admissions.MAX_NODES; peer++) {
             out.admissions(peer, vote.admissions().of(peer));

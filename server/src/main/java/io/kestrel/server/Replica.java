@@ -4,6 +4,7 @@ import io.kestrel.archive.Cut;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
+import io.kestrel.consensus.LogClock;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Batch;
@@ -34,6 +35,7 @@ final class Replica {
     final Ledger ledger;
     final InheritedAge inheritedAge;
     final MarkerMac markerMac;
+    final LogClock logClock;
 
     private final NanoClock clock;
     private final Storage storage;
@@ -57,6 +59,7 @@ final class Replica {
 
     Replica(
             NanoClock clock,
+            LogClock logClock,
             Storage storage,
             DiskWriter writer,
             Counters counters,
@@ -68,6 +71,7 @@ final class Replica {
         this.inheritedAge = new InheritedAge(chain.position(), chain.timeNs(), clock.nanoTime());
         this.markerMac = storage.markerMac;
         this.clock = clock;
+        this.logClock = logClock;
         this.storage = storage;
         this.writer = writer;
         this.counters = counters;
@@ -260,10 +264,10 @@ final class Replica {
     /** The end of the batch that starts there, if that holds only a marker, and not its epoch's first; otherwise the same position. */
     long afterLoneMarker(long position) {
         boolean isMarker = position < end()
-                && batchAt(position).length() == Batch.HEADER_BYTES + Frame.HEADER_BYTES
-                && batch.epoch() == ledger.epochs().before(position)
+                && batchAt(position).epoch() == ledger.epochs().before(position)
                 && batch.nextFrame()
-                && batch.type() == Frame.MARKER;
+                && batch.type() == Frame.MARKER
+                && batch.frameEnd() == batch.end();
         return isMarker ? batch.end() : position;
     }
 

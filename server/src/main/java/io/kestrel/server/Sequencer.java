@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.log.Appender;
@@ -56,6 +57,7 @@ final class Sequencer {
     private final Registrar registrar;
     private final Appender appender;
     private final Reign reign;
+    private final LeaderClock logClock;
     private final LinkScheduler link;
     private final CommitWindow window = new CommitWindow();
     private final FairQueue queue;
@@ -99,6 +101,7 @@ final class Sequencer {
             MajorityRoom room,
             Reign reign,
             MajorityClock stamps,
+            LeaderClock logClock,
             Registrar.StepDown stepDown) {
         this.history = parts.replica().history();
         this.geometry = node.geometry();
@@ -107,6 +110,7 @@ final class Sequencer {
         this.handoffs = parts.handoffs();
         this.counters = node.counters();
         this.reign = reign;
+        this.logClock = logClock;
         this.link = node.link();
         this.epoch = reign.epoch;
         this.queue = new FairQueue(node.settings().keyBytesPerSecond(), geometry.maxPayloadBytes(), node.nowNs());
@@ -122,12 +126,12 @@ final class Sequencer {
         Arrays.setAll(voided, lane -> new Int2IntHashMap(0));
     }
 
-    /** Returns false if the disk or the followers must first make room. */
+    /** Returns false if the disk or the followers must first make room, or the followers must first confirm the time. */
     boolean appendMarker() {
-        if (appender.position() >= bufferLimit()) {
+        if (appender.position() >= bufferLimit()
+                || !ledger.appendMarker(appender, epoch, replica.markerMac, logClock)) {
             return false;
         }
-        ledger.appendMarker(appender, epoch, replica.markerMac);
         statedCommit = replica.commit();
         unstatedEnd = unstatedEnd == 0 ? replica.end() : unstatedEnd;
         restateDueNs = Long.MAX_VALUE;

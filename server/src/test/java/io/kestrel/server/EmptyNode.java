@@ -4,6 +4,7 @@ import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
+import io.kestrel.consensus.LogClock;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Memory;
 import io.kestrel.log.os.HostMemory;
@@ -43,7 +44,14 @@ final class EmptyNode implements AutoCloseable {
                 counters,
                 DiskWriter.Listener.NONE,
                 () -> {});
-        this.replica = new Replica(() -> 0, storage, writer, counters, () -> {}, () -> onPublished.run());
+        this.replica = new Replica(
+                () -> 0,
+                new LogClock(() -> 0, LogClock.State.NONE, () -> {}),
+                storage,
+                writer,
+                counters,
+                () -> {},
+                () -> onPublished.run());
     }
 
     @Override

@@ -1,0 +1,47 @@
+package io.kestrel.log;
+
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * The payload of a {@link Frame#MARKER}: what the log's clock showed when the marker was appended. The markers of file format 1 have
+ * no payload. They read as 0, which is where the clock starts.
+ *
+ * <p>Each reader takes a batch whose current frame is a marker.
+ */
+public final class Marker {
+    public static final int PAYLOAD_BYTES = 16;
+
+    /** The length of a batch that holds nothing but a marker. */
+    public static final int BATCH_BYTES = Batch.HEADER_BYTES + Frame.HEADER_BYTES + PAYLOAD_BYTES;
+
+    private static final int READING = 0;
+    private static final int TIMELINE = 8;
+
+    /** Shares a word with the reading, which is never negative. */
+    private static final long GAP_FLAG = Long.MIN_VALUE;
+
+    private Marker() {}
+
+    public static long readingNs(Batch marker) {
+        return word(marker, READING) & ~GAP_FLAG;
+    }
+
+    /** Whether time that the clock did not count may have passed since the reading before this one. */
+    public static boolean followsGap(Batch marker) {
+        return (word(marker, READING) & GAP_FLAG) != 0;
+    }
+
+    /** A random ID, which changes whenever a leader has to restart the clock because no node has kept it running. */
+    public static long timeline(Batch marker) {
+        return word(marker, TIMELINE);
+    }
+
+    public static void write(MutableDirectBuffer buffer, int at, long timeline, long readingNs, boolean followsGap) {
+        buffer.putLong(at + READING, followsGap ? readingNs | GAP_FLAG : readingNs);
+        buffer.putLong(at + TIMELINE, timeline);
+    }
+
+    private static long word(Batch marker, int offset) {
+        return marker.payloadBytes() < PAYLOAD_BYTES ? 0 : marker.buffer().getLong(marker.payloadOffset() + offset);
+    }
+}
