@@ -29,7 +29,7 @@ def give_up(why):
 
 
 def exchange(packet):
-    """Sends a packet, and returns the payload of its answer."""
+    """Sends a packet, and returns the payload of its answer, and the last Debug packet before that."""
     link.sendall(struct.pack(">H", len(packet)) + packet)
     why = "The relay closed the connection."
     while len(header := incoming.read(3)) == 3:
@@ -39,12 +39,12 @@ def exchange(packet):
             why = body.decode()
         if kind == b"+" and body.startswith(b"refused"):
             sys.exit(why)
-        if kind == b"+" and body.startswith((b"fenced", b"expired")):
+        if kind == b"+" and body.startswith((b"fenced", b"expired", b"lost")):
             give_up(why)
         if kind == b"J" and not (unsettled and body == b"S"):  # S may pass, as when there is no leader.
             give_up(why)
         if kind in b"AS" and len(body) == length - 1:
-            return body
+            return body, why
     raise ConnectionError(why)
 
 
@@ -53,14 +53,17 @@ def publish(line):
     global link, incoming, session, seq, unsettled
     for attempt in range(30):
         try:
-            if link is None:
+            while link is None:
                 link = socket.create_connection((host, int(port)), timeout=15)
                 incoming = link.makefile("rb")
-                accepted = exchange(f"L{user:<6}{password:<10}{session:>10}{seq:>20}".encode())
+                accepted, why = exchange(f"L{user:<6}{password:<10}{session:>10}{seq:>20}".encode())
                 # Under this name, unlike the client ID, a later login cannot fence a standby that has taken over.
                 session, seq = accepted[:10].decode(), int(accepted[10:])
+                if why.startswith("again"):  # Only a login with this newest name takes the client ID over.
+                    link.close()
+                    link = None
             unsettled = True
-            answer = exchange(b"U" + struct.pack(">q", seq) + line)
+            answer, _ = exchange(b"U" + struct.pack(">q", seq) + line)
             seq, unsettled = seq + 1, False
             return struct.unpack(">qq", answer)
         except OSError as error:  # The message may have got in. Under the same number, it cannot get in twice.

@@ -3,7 +3,9 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.kestrel.client.Delivery;
 import io.kestrel.client.Gateway;
+import io.kestrel.client.Holder;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Subscription;
@@ -68,7 +70,7 @@ class SoupBinTcpIT {
         int leader = cluster.leader();
         String session;
         long first;
-        try (SoupClient reader = logIn("feed", "", 0);
+        try (SoupClient reader = logInAtNext("feed");
                 SoupClient writer = logIn("gw", "1", 0)) {
             session = reader.session;
             first = reader.first;
@@ -87,7 +89,7 @@ class SoupBinTcpIT {
 
         startRelay();
         try (SoupClient reader = logIn("feed", session, first + read.size());
-                SoupClient writer = logIn("gw", "1", 901)) {
+                SoupClient writer = logInTwice("gw", "1", 901)) {
             publish(writer, 901, 2000);
             writer.logOut();
             acknowledged.addAll(writer.awaitEnd().acknowledgments());
@@ -110,7 +112,7 @@ class SoupBinTcpIT {
     @Test
     void aMessageThatIsTooLargeIsNamedKeepsItsNumberAndEndsNoSession() throws IOException {
         String largest = "x".repeat(65_534);
-        try (SoupClient reader = logIn("feed", "", 0)) {
+        try (SoupClient reader = logInAtNext("feed")) {
             cluster.pub(largest + "\n" + largest + "x\nafter\n", "--client=20").succeeds();
 
             assertThat(reader.await(3).texts()).containsExactly(largest, "", "after");
@@ -164,7 +166,7 @@ class SoupBinTcpIT {
         assertThat(rejection("feed", PASSWORDS.get("feed"), "KOTHER", 1)).isEqualTo('S');
         assertThat(rejection("feed", PASSWORDS.get("feed"), "", 1L << 40)).isEqualTo('S');
         assertThat(rejection("gw", PASSWORDS.get("gw"), "9", 2)).isEqualTo('S');
-        try (SoupClient reader = logIn("feed", "", 0)) {
+        try (SoupClient reader = logInAtNext("feed")) {
             reader.publish(1, "from a reader");
             assertThat(reader.awaitEnd().received).isEmpty();
         }
@@ -205,7 +207,7 @@ class SoupBinTcpIT {
             socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1));
             DataInputStream in = new DataInputStream(socket.getInputStream());
             DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-            out.writeUTF("L" + String.format(Locale.ROOT, "%-6s%-10s%10s%20d", "feed", PASSWORDS.get("feed"), "", 0));
+            out.writeUTF("L" + String.format(Locale.ROOT, "%-6s%-10s%30s", "feed", PASSWORDS.get("feed"), ""));
             assertThat(nextPacket(in)).startsWith("A");
             long first = cluster.publish(42, ("x".repeat(5_000) + "\n").repeat(messages));
             out.writeUTF("R");
@@ -243,7 +245,7 @@ class SoupBinTcpIT {
         }
 
         assertThat(codes).startsWith("A".repeat(10)).endsWith("S");
-        try (SoupClient other = logIn("feed", "", 0)) {
+        try (SoupClient other = logInAtNext("feed")) {
             assertThat(other.session).isNotNull();
         }
     }
@@ -257,7 +259,7 @@ class SoupBinTcpIT {
             socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1));
             DataOutputStream out = new DataOutputStream(socket.getOutputStream());
             DataInputStream in = new DataInputStream(socket.getInputStream());
-            out.write(loginRequest("gw", "6"));
+            out.write(loginRequest("gw", "8"));
             assertThat(nextPacket(in)).startsWith("A");
             long idleBytes = liveHeapOfRelay();
             signalNodes("STOP");
@@ -307,7 +309,7 @@ class SoupBinTcpIT {
             writer.publish(3, "three");
             assertThat(writer.awaitEnd().received).hasSize(1);
         }
-        try (SoupClient writer = logIn("gw", "2", 1)) {
+        try (SoupClient writer = logInTwice("gw", "2", 1)) {
             writer.publish(1, "another");
             assertThat(writer.awaitEnd().received).isEmpty();
         }
@@ -335,27 +337,88 @@ class SoupBinTcpIT {
         }
     }
 
-    /** The relay accepts connections in order, so it has the held one before the live one. */
     @Test
     void aLoginThatWasHeldUpOnItsWayFencesNoLaterSession() throws IOException {
         addUser("held", "--role=publish", "--client=77");
+        logIn("held", "77", 0).close();
+        // The client ID, the offer that it draws, and then the name of each session.
+        List<String> names = new ArrayList<>(List.of("77"));
+        try (SoupClient offered = logIn("held", "77", 0)) {
+            names.add(offered.session);
+        }
+        for (long seq = 1; seq <= 3; seq++) {
+            try (Socket early = new Socket(InetAddress.getLoopbackAddress(), port + 1);
+                    SoupClient live = logIn("held", names.getLast(), seq)) {
+                assertThat(sendLateLogin(early, "held", names.getLast())).contains("+again");
+                for (String name : names) {
+                    try (Socket late = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {
+                        assertThat(sendLateLogin(late, "held", name)).containsAnyOf("+again", "+fenced");
+                    }
+                }
+
+                publish(live, seq, seq);
+                assertThat(live.await(1).received).hasSize(1);
+                names.add(live.session);
+            }
+        }
+        assertThat(cluster.replay("--client=77")).map(Entry::payload).containsExactly("order 1", "order 2", "order 3");
+    }
+
+    @Test
+    void aClientWhoseLoginAcceptedWasLostGoesOnWithItsEarlierName() throws IOException {
+        addUser("deaf", "--role=publish", "--client=2000000000");
         String name;
-        try (SoupClient first = logIn("held", "77", 0)) {
+        try (SoupClient first = logIn("deaf", "2000000000", 0)) {
             name = first.session;
         }
-        for (String session : List.of(name, "77")) {
-            try (Socket held = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {
-                // This login takes longer than a round trip, within which the order would be open.
-                logIn("held", session, 0).close();
-                try (SoupClient live = logIn("held", session, 0)) {
-                    held.getOutputStream().write(loginRequest("held", session));
-                    DataInputStream in = new DataInputStream(held.getInputStream());
-                    assertThat(nextPacket(in)).endsWith("log in at once.");
-                    assertThat(nextPacket(in)).isEqualTo("JS");
+        logIn("deaf", name, 1).close();
 
-                    publish(live, live.first, live.first);
-                    assertThat(live.await(1).received).hasSize(1);
+        try (SoupClient again = logInTwice("deaf", name, 1)) {
+            publish(again, 1, 1);
+            assertThat(again.await(1).received).hasSize(1);
+        }
+    }
+
+    @Test
+    void ofLoginsThatRaceWithOneNameExactlyOneOpens() throws IOException {
+        addUser("racer", "--role=publish", "--client=80");
+        try (Kestrel kestrel = cluster.connect(Via.UDP);
+                SoupClient first = logIn("racer", "80", 0)) {
+            List<Socket> racers = new ArrayList<>();
+            for (int i = 0; i < 12; i++) {
+                racers.add(new Socket(InetAddress.getLoopbackAddress(), port + 1));
+            }
+            for (Socket racer : racers) {
+                racer.getOutputStream().write(loginRequest("racer", first.session));
+            }
+            List<String> answers = new ArrayList<>();
+            for (Socket racer : racers) {
+                try (racer) {
+                    answers.add(nextPacket(new DataInputStream(racer.getInputStream())));
                 }
+            }
+
+            assertThat(answers)
+                    .filteredOn(answer -> !answer.startsWith("+again"))
+                    .singleElement()
+                    .asString()
+                    .startsWith("A");
+            assertThat(kestrel.holder(80).generation()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void aStandbyThatAsksForTheNextNumberGetsTheOneAtItsTakeOver() throws IOException {
+        addUser("next", "--role=publish", "--client=81");
+        try (SoupClient primary = logIn("next", "81", 0);
+                SoupClient offered = logIn("next", "81", 0).awaitEnd()) {
+            publish(primary, 1, 2);
+            assertThat(primary.await(2).received).hasSize(2);
+
+            try (SoupClient standby = logIn("next", offered.session, offered.first)) {
+                assertThat(standby.first).isEqualTo(3);
+                publish(primary, 3, 3);
+                assertThat(primary.awaitEnd().received).hasSize(2);
             }
         }
     }
@@ -367,12 +430,8 @@ class SoupBinTcpIT {
         try (SoupClient first = logIn("tardy", "183", 0)) {
             name = first.session;
         }
-        logIn("tardy", "183", 0).close();
-        // These logins are rejected, and only pass the time: each takes longer than a round trip.
-        logIn("tardy", name, 0).close();
+        logInTwice("tardy", "183", 0).close();
         try (Socket late = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {
-            logIn("tardy", name, 0).close();
-            logIn("tardy", name, 0).close();
             late.getOutputStream().write(loginRequest("tardy", name));
 
             assertThat(nextPacket(new DataInputStream(late.getInputStream()))).startsWith("+fenced");
@@ -382,24 +441,19 @@ class SoupBinTcpIT {
     @Test
     void aLoginThatWaitedAtAPausedRelayFencesNoLaterPublisher() throws Exception {
         addUser("paused", "--role=publish", "--client=79");
-        try (Socket first = new Socket();
-                Socket held = new Socket();
+        try (Socket held = new Socket();
                 Kestrel kestrel = cluster.connect(Via.UDP)) {
             Gateway standby;
             relay.signal("STOP");
             try {
-                first.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1));
                 held.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1));
                 held.getOutputStream().write(loginRequest("paused", "79"));
-                // The length of the pause: within a round trip the order would be open.
-                Thread.sleep(1000);
                 standby = kestrel.gateway(79);
+                assertThat(standby.lastSequenced()).isZero();
             } finally {
                 relay.signal("CONT");
             }
-            DataInputStream in = new DataInputStream(held.getInputStream());
-            assertThat(nextPacket(in)).endsWith("log in at once.");
-            assertThat(nextPacket(in)).isEqualTo("JS");
+            assertThat(nextPacket(new DataInputStream(held.getInputStream()))).startsWith("+again");
             assertThat(standby.publish(new byte[1])).isInstanceOf(Outcome.Sequenced.class);
         }
     }
@@ -410,16 +464,63 @@ class SoupBinTcpIT {
         addUser("spare", "--role=publish", "--client=78");
         try (Socket spare = new Socket(InetAddress.getLoopbackAddress(), port + 1);
                 Kestrel kestrel = cluster.connect(Via.UDP)) {
-            // A reader's login shows that the relay has accepted the connection before it.
-            logIn("feed", "", 0).close();
-            long beganNs = System.nanoTime();
-            kestrel.dateGateways(beganNs, beganNs);
-            cluster.status();
-            cluster.status();
+            Holder before = kestrel.holder(78);
             spare.getOutputStream().write(loginRequest("spare", "78"));
             assertThat(nextPacket(new DataInputStream(spare.getInputStream()))).startsWith("A");
 
-            assertThat(kestrel.gateway(78).publish(new byte[1])).isInstanceOf(Outcome.Refused.class);
+            assertThat(kestrel.takeOver(before, 0).publish(new byte[1])).isInstanceOf(Outcome.Refused.class);
+            assertThat(kestrel.holder(78).generation()).isOne();
+        }
+    }
+
+    @Test
+    void aReaderStartsAtTheNewestMessageWithNumberZeroAndAfterItWithABlankNumber() throws IOException {
+        cluster.pub("older\nnewest\n", "--client=21").succeeds();
+        try (SoupClient zero = logIn("feed", "", 0);
+                Socket blank = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {
+            new DataOutputStream(blank.getOutputStream())
+                    .writeUTF("L%-6s%-10s%30s".formatted("feed", PASSWORDS.get("feed"), ""));
+
+            assertThat(nextPacket(new DataInputStream(blank.getInputStream()))).endsWith(" " + (zero.first + 1));
+            assertThat(zero.await(1).texts()).startsWith("newest");
+        }
+    }
+
+    @Test
+    void aTimedSessionPrefixesEachMessageWithItsTimeAlsoAfterALoginByName() throws IOException {
+        cluster.pub("stamped\n", "--client=22").succeeds();
+        try (SoupClient timed = logIn("feed", "TIMED", 0);
+                SoupClient again = logIn("feed", timed.session, timed.first);
+                Kestrel kestrel = cluster.connect(Via.UDP)) {
+            Delivery message = kestrel.subscribe(From.number(timed.first))
+                    .next(Run.PATIENCE)
+                    .orElseThrow();
+            byte[] expected = ByteBuffer.allocate(Long.BYTES + message.bytes().length)
+                    .putLong(message.timeNs())
+                    .put(message.bytes())
+                    .array();
+            cluster.pub("x".repeat(65_526) + "\n" + "x".repeat(65_527) + "\n", "--client=22")
+                    .succeeds();
+
+            assertThat(timed.await(3).received)
+                    .map(packet -> packet.length)
+                    .containsExactly(expected.length, 65_534, 0);
+            assertThat(List.of(
+                            timed.received.getFirst(), again.await(1).received.getFirst()))
+                    .containsOnly(expected);
+        }
+    }
+
+    @Test
+    void thePythonPublisherTakesOverFromAnEarlierOneWithoutAComplaint() {
+        addUser("py", "--role=publish", "--client=82");
+        for (int seq = 1; seq <= 2; seq++) {
+            try (Run writer = python("publish.py", "py", 82)) {
+                writer.type("order\n").endInput();
+
+                assertThat(writer.succeeds().stdout()).startsWith(seq + " ");
+                assertThat(writer.stderr()).isEmpty();
+            }
         }
     }
 
@@ -475,11 +576,12 @@ class SoupBinTcpIT {
                 Kestrel kestrel = cluster.connect(Via.AUTO)) {
             again.publish(1, "one");
             assertThat(again.await(1).received).hasSize(1);
-            assertThat(again.session).isEqualTo(name);
+            assertThat(again.session).isNotEqualTo(name);
             Gateway standby = kestrel.gateway(6);
             assertThat(standby.lastSequenced()).isOne();
 
             assertThat(rejection("gw", PASSWORDS.get("gw"), name, 2)).isEqualTo('S');
+            assertThat(rejection("gw", PASSWORDS.get("gw"), again.session, 2)).isEqualTo('S');
 
             assertThat(standby.publish(new byte[1])).isInstanceOf(Outcome.Sequenced.class);
         }
@@ -515,7 +617,7 @@ class SoupBinTcpIT {
     @Test
     void revokingAKeyEndsItsSessionsAndRefusesItsLogins() throws IOException {
         addUser("leaked", "--role=admin", "--client=30");
-        try (SoupClient reader = logIn("leaked", "", 0);
+        try (SoupClient reader = logInAtNext("leaked");
                 SoupClient writer = logIn("leaked", "30", 0)) {
             writer.publish(1, "before");
             writer.await(1);
@@ -547,7 +649,7 @@ class SoupBinTcpIT {
     void aReaderThatStallsHoldsNobodyBackAndMissesNothing() throws IOException {
         List<String> lines =
                 IntStream.range(0, 1000).mapToObj(i -> i + "x".repeat(20_000)).toList();
-        try (SoupClient stalled = logIn("feed", "", 0);
+        try (SoupClient stalled = logInAtNext("feed");
                 Kestrel kestrel = cluster.connect(Via.AUTO)) {
             Gateway gateway = kestrel.gateway(40);
             List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
@@ -568,7 +670,7 @@ class SoupBinTcpIT {
             reader.setSoTimeout((int) Run.PATIENCE.toMillis());
             DataInputStream in = new DataInputStream(reader.getInputStream());
             DataOutputStream out = new DataOutputStream(reader.getOutputStream());
-            out.writeUTF("L" + String.format(Locale.ROOT, "%-6s%-10s%10s%20d", "feed", PASSWORDS.get("feed"), "", 0));
+            out.writeUTF("L" + String.format(Locale.ROOT, "%-6s%-10s%30s", "feed", PASSWORDS.get("feed"), ""));
             assertThat(nextPacket(in)).startsWith("A");
             Gateway gateway = kestrel.gateway(41);
             Subscription witness = kestrel.subscribe(From.LIVE);
@@ -605,7 +707,7 @@ class SoupBinTcpIT {
             for (int i = 0; i < 300; i++) {
                 strangers.add(new Socket(InetAddress.getLoopbackAddress(), port + 1));
             }
-            try (SoupClient reader = logIn("feed", "", 0)) {
+            try (SoupClient reader = logInAtNext("feed")) {
                 assertThat(reader.session).isNotNull();
             }
             Path threads = Path.of("/proc/" + relay.process.pid() + "/task");
@@ -620,7 +722,7 @@ class SoupBinTcpIT {
     @Test
     void thePythonExamplesPublishAndReadAcrossARestartOfTheRelay() throws IOException {
         long first;
-        try (SoupClient reader = logIn("feed", "", 0)) {
+        try (SoupClient reader = logInAtNext("feed")) {
             first = reader.first;
         }
         try (Run reader = python("subscribe.py", "feed", first);
@@ -687,6 +789,28 @@ class SoupBinTcpIT {
 
     private static SoupClient logIn(String user, String session, long next) throws IOException {
         return new SoupClient(port + 1, user, PASSWORDS.get(user), session, next);
+    }
+
+    /** As a standard client does whose first connection is closed after Login Accepted. */
+    private static SoupClient logInTwice(String user, String session, long next) throws IOException {
+        try (SoupClient first = logIn(user, session, next).awaitEnd()) {
+            return logIn(user, first.session, first.first);
+        }
+    }
+
+    /** Nassau cannot leave the number blank. */
+    private static SoupClient logInAtNext(String user) throws IOException {
+        try (Kestrel kestrel = cluster.connect(Via.UDP)) {
+            return logIn(user, "", kestrel.messageCount() + 1);
+        }
+    }
+
+    /** Sends a login whose client has given it up, with a message behind it and no close. Returns all that the relay answers. */
+    private static String sendLateLogin(Socket held, String user, String session) throws IOException {
+        held.setSoTimeout((int) Run.PATIENCE.toMillis());
+        held.getOutputStream().write(loginRequest(user, session));
+        held.getOutputStream().write(new byte[] {0, 10, 'U', 0, 0, 0, 0, 0, 0, 0, 1, 'x'});
+        return new String(held.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
     }
 
     private static String nextPacket(DataInputStream in) throws IOException {

@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.client.publish.UplinkLimit;
 import io.kestrel.transport.Answer;
+import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -258,6 +259,12 @@ public final class Connection implements AutoCloseable {
         if (rejection().orElse(null) == Rejection.REVOKED) {
             requests.endAll(Failure.REVOKED);
         }
+    }
+
+    /** Returns the value of the leader's answer to that {@link HolderQuery}. */
+    CompletableFuture<Long> askHolder(int client, long query) {
+        touch();
+        return requests.ask(Request.ASK_HOLDER, client, query);
     }
 
     /** Has the next poll send what that publisher owes. */

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.log.os.LentMemory;
+import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
@@ -36,6 +38,8 @@ final class Dispatcher implements Worker {
     /** A caller's wish that a gateway be open by then. It is told what stands in the way, or null. */
     private record Wish(Dispatch dispatch, long deadlineNs, CompletableFuture<String> obstacle) {}
 
+    private record Question(int client, long query, CompletableFuture<Long> answer) {}
+
     private final NanoClock clock;
     private final Network network;
     private final LentMemory memory;
@@ -44,6 +48,7 @@ final class Dispatcher implements Worker {
     private final Set<Thread> owners;
 
     private final Queue<Wish> wishes = new ConcurrentLinkedQueue<>();
+    private final Queue<Question> questions = new ConcurrentLinkedQueue<>();
     private final Set<Dispatch> opening = new LinkedHashSet<>();
     private final Queue<Parcel> arriving = new ConcurrentLinkedQueue<>();
     /** The gateways that have a backlog, and some whose backlog has just gone. */
@@ -74,6 +79,7 @@ final class Dispatcher implements Worker {
     private volatile int roomBytes = ROOM_BYTES;
 
     private int sharedRoomBytes = ROOM_BYTES;
+    private int unansweredQuestions;
     private boolean hasOwner;
     private volatile Rejection rejection;
     /** What is known to keep this client from the leader, or null. */
@@ -142,6 +148,29 @@ final class Dispatcher implements Worker {
     }
 
     /** Any thread. */
+    Holder holder(int client) {
+        requireMayBlock();
+        long askedNs = clock.nanoTime();
+        CompletableFuture<Long> fence = ask(client, HolderQuery.FENCE);
+        CompletableFuture<Long> lastSeq = ask(client, HolderQuery.LAST_SEQ);
+        try {
+            long value = fence.join();
+            return new Holder(
+                    client,
+                    HolderQuery.kind(value),
+                    HolderQuery.generation(value),
+                    HolderQuery.resumeCode(value),
+                    lastSeq.join(),
+                    askedNs);
+        } catch (CompletionException _) {
+            Rejection claimed = rejection;
+            String reason = ended != null ? ended : Objects.requireNonNullElse(cause, NOT_SENT);
+            String message = "Cannot publish as client " + client + ": " + reason + ".";
+            throw claimed == null ? new KestrelException(message) : new TurnedAwayException(message, claimed);
+        }
+    }
+
+    /** Any thread. */
     CompletableFuture<Outcome> submit(Dispatch dispatch, long seq, byte[] bytes) {
         if (bytes.length < 1 || bytes.length > connection.maxPayloadBytes()) {
             String reason = "a message has 1 to " + connection.maxPayloadBytes() + " bytes, not " + bytes.length;
@@ -204,7 +233,7 @@ final class Dispatcher implements Worker {
             owners.add(Thread.currentThread());
         }
         int work = connection.poll();
-        if (!opening.isEmpty()) {
+        if (!opening.isEmpty() || unansweredQuestions > 0) {
             opening.removeIf(dispatch -> dispatch.pollOpening(connection));
             noteCause();
         }
@@ -222,7 +251,7 @@ final class Dispatcher implements Worker {
         if (!overdue.isEmpty()) {
             pollOverdue(nowNs);
         }
-        work += sendBacklogs(nowNs) + takeWishes() + takeArrivals(nowNs) + expire(delayed, nowNs);
+        work += sendBacklogs(nowNs) + takeWishes() + takeQuestions() + takeArrivals(nowNs) + expire(delayed, nowNs);
         sizeRoom(nowNs);
         return work;
     }
@@ -329,6 +358,25 @@ final class Dispatcher implements Worker {
         for (Wish wish; (wish = wishes.poll()) != null; count++) {
             wish.dispatch.tellWhenOpen(wish.obstacle);
             openUntil(wish.dispatch, wish.deadlineNs);
+        }
+        return count;
+    }
+
+    private CompletableFuture<Long> ask(int client, long query) {
+        Question question = new Question(client, query, new CompletableFuture<>());
+        handOver(question, questions);
+        return question.answer.orTimeout(timeoutNs, TimeUnit.NANOSECONDS);
+    }
+
+    private int takeQuestions() {
+        int count = 0;
+        for (; !questions.isEmpty() && connection.outbox().hasRoomForControl(); count++) {
+            Question question = questions.remove();
+            unansweredQuestions++;
+            var _ = connection.askHolder(question.client, question.query).thenAccept(value -> {
+                unansweredQuestions--;
+                question.answer.complete(value);
+            });
         }
         return count;
     }

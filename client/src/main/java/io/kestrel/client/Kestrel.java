@@ -60,8 +60,6 @@ public final class Kestrel implements AutoCloseable {
     private final Set<Thread> owners = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> allEnded = new CompletableFuture<>();
     private long ownRelay;
-    private long beganNs = Long.MAX_VALUE;
-    private long doubtNs;
     private boolean closed;
 
     private Kestrel(Cluster cluster, Key key, Options options) {
@@ -118,6 +116,28 @@ public final class Kestrel implements AutoCloseable {
     }
 
     /**
+     * Asks the leader who has a client ID, and changes nothing. The key must allow publishing as that client.
+     *
+     * @throws KestrelException if no leader answers within the timeout
+     */
+    public Holder holder(int client) {
+        return dispatcherFor(client, false).holder(client);
+    }
+
+    /**
+     * As {@link #gateway(int, long)}, but only from that holder. If the client ID has been opened since, this gateway fences nobody,
+     * and ends as {@link Failure#FENCED}. It counts as having begun when the holder was asked for.
+     */
+    public Gateway takeOver(Holder from, long firstSeq) {
+        return open(from, firstSeq, Opening.ANEW);
+    }
+
+    /** As {@link #resume(int, long, int)} with that holder's code, on the terms of {@link #takeOver}. */
+    public Gateway resume(Holder holder, long firstSeq) {
+        return open(holder, firstSeq, holder.resumeCode());
+    }
+
+    /**
      * Shares a client ID with twins that publish the same bytes under the same explicit numbers, so that the stream
      * holds one of each for as long as any twin lives. This client's twins share a second connection and thread.
      */
@@ -131,15 +151,6 @@ public final class Kestrel implements AutoCloseable {
      */
     public synchronized void trustOwnRelay(long address) {
         ownRelay = address;
-    }
-
-    /**
-     * For a relay, which opens a gateway for a request that was made between those two values of {@link System#nanoTime}. Later gateways
-     * fence no publisher that began after the first, and are fenced by none that began before the second.
-     */
-    public synchronized void dateGateways(long earliestNs, long latestNs) {
-        beganNs = latestNs;
-        doubtNs = latestNs - earliestNs;
     }
 
     /**
@@ -221,13 +232,25 @@ public final class Kestrel implements AutoCloseable {
         }
     }
 
-    private synchronized Gateway open(int client, boolean twin, long firstSeq, int resumeCode) {
+    private Gateway open(int client, boolean twin, long firstSeq, int resumeCode) {
+        return open(client, twin, new Opening(host.clock().nanoTime(), firstSeq, resumeCode));
+    }
+
+    private Gateway open(Holder holder, long firstSeq, int resumeCode) {
+        Opening opening = new Opening(holder.askedNs(), firstSeq, resumeCode);
+        opening.onlyGeneration = holder.generation();
+        return open(holder.client(), false, opening);
+    }
+
+    private synchronized Gateway open(int client, boolean twin, Opening opening) {
+        Dispatcher dispatcher = dispatcherFor(client, twin);
+        return new Gateway(dispatcher, dispatcher.open(client, twin, opening));
+    }
+
+    private synchronized Dispatcher dispatcherFor(int client, boolean twin) {
         requireOpen();
         Requests.requireMayPublish(key.grant(), client);
-        Dispatcher dispatcher = byTwinship.computeIfAbsent(twin, _ -> start()).dispatcher;
-        Opening opening = new Opening(Math.min(beganNs, host.clock().nanoTime()), firstSeq, resumeCode);
-        opening.doubtNs = doubtNs;
-        return new Gateway(dispatcher, dispatcher.open(client, twin, opening));
+        return byTwinship.computeIfAbsent(twin, _ -> start()).dispatcher;
     }
 
     private Running start() {

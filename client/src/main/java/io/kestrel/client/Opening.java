@@ -22,8 +22,8 @@ final class Opening {
 
     /** The number of the first message that is to follow, or 0. */
     long firstSeq;
-    /** As {@link Open#doubtNs}. */
-    long doubtNs;
+    /** Unless negative, it takes the ID only from the fence of this generation. */
+    int onlyGeneration = -1;
     /** Nobody waits for the ID after this, so it is not asked for. */
     long deadlineNs = Long.MAX_VALUE;
     /** Whether a request is in the outbox. */
@@ -65,6 +65,11 @@ final class Opening {
         return resumeCode != ANEW;
     }
 
+    /** Whether that ticket shows that the ID has been opened since the one holder that this opening may displace. */
+    boolean isOvertaken(long ticket) {
+        return onlyGeneration >= 0 && Open.generation(ticket) != onlyGeneration;
+    }
+
     /** For any thread: whether a request of its has taken the ID from another, or may yet, for all that it knows. */
     boolean mayFence() {
         return mayFence;
@@ -91,7 +96,6 @@ final class Opening {
         long ticketNs = TICKET_NS + (isAsking ? 2 * (nowNs - askedNs) : 0);
         Open.putTerms(
                 ring, request, nowNs - beganNs, Math.min(nowNs + ticketNs, deadlineNs) - nowNs, firstSeq, options);
-        Open.putDoubt(ring, request, doubtNs);
         isAsking = true;
         askedNs = nowNs;
     }

@@ -44,7 +44,7 @@ final class Requests {
     /** Those that have something to send of their own accord: a request to open, or their {@link Resends}. */
     private final Set<Publisher> attended = new LinkedHashSet<>();
 
-    private final Queue<CompletableFuture<Void>> commands = new ArrayDeque<>();
+    private final Queue<CompletableFuture<Long>> commands = new ArrayDeque<>();
     private final LongPredicate skipIfInStream = this::skipIfInStream;
 
     Requests(Host host, Grant grant, Connection.Options options, int maxPayloadBytes) {
@@ -85,10 +85,19 @@ final class Requests {
         if (grant.role() != Grant.Role.ADMIN) {
             throw new KestrelException("This needs an admin key; pass the operator's with --key.");
         }
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        // Unlike thenAccept, this passes a cancellation or an exception on as it is.
+        var _ = ask(type, client, seq)
+                .handle((_, failure) -> failure == null ? done.complete(null) : done.completeExceptionally(failure));
+        return done;
+    }
+
+    /** Sends a request that belongs to no publisher, and returns the value of its answer. */
+    CompletableFuture<Long> ask(int type, int client, long seq) {
         requireRoomForControl();
         long at = outbox.add(NO_OWNER, 0, 0, host.clock().nanoTime() + timeoutNs);
         Request.putHeader(ring, at, type, client, seq, 0, 0);
-        CompletableFuture<Void> done = new CompletableFuture<>();
+        CompletableFuture<Long> done = new CompletableFuture<>();
         commands.add(done);
         return done;
     }
@@ -153,7 +162,7 @@ final class Requests {
             } else if (type == Request.OPEN) {
                 settleOpen(at, kind, value);
             } else {
-                settleCommand(kind);
+                settleCommand(kind, value);
             }
             removeSkipped();
         }
@@ -395,7 +404,9 @@ final class Requests {
         boolean wasResent = !outbox.firstWasSentOnce();
         outbox.removeFirst();
         publisher.opening.onAnswer(kind, ticket, value, wasResent);
-        if (kind == Answer.RACED && publisher.wantsToOpen(host.clock().nanoTime())) {
+        if (kind == Answer.RACED && publisher.opening.isOvertaken(value)) {
+            publisher.end(Failure.FENCED);
+        } else if (kind == Answer.RACED && publisher.wantsToOpen(host.clock().nanoTime())) {
             addOpen(publisher, value);
             return;
         }
@@ -418,10 +429,10 @@ final class Requests {
         }
     }
 
-    private void settleCommand(Answer kind) {
+    private void settleCommand(Answer kind, long value) {
         outbox.removeFirst();
-        if (kind == Answer.DONE) {
-            commands.remove().complete(null);
+        if (kind == Answer.DONE || kind == Answer.HOLDER) {
+            commands.remove().complete(value);
         } else {
             commands.remove()
                     .completeExceptionally(

@@ -263,6 +263,7 @@ final class Intake {
                         && grant.role() == Grant.Role.ADMIN
                         && Request.seq(ring, at) != 0
                         && (Request.client(ring, at) != Request.FROM_RESERVE || grant.keyId() == 0);
+            case Request.ASK_HOLDER -> empty && grant.mayPublishAs(Request.client(ring, at));
             case Request.BEGIN -> empty;
             default -> false;
         };

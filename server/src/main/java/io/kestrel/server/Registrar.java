@@ -13,6 +13,7 @@ import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.tiering.RoomThrottle;
 import io.kestrel.transport.Answer;
+import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.TokenBucket;
@@ -143,6 +144,10 @@ final class Registrar {
         long seq = Request.seq(in, at);
         value = 0;
         if (type != Request.MESSAGE) {
+            if (type == Request.ASK_HOLDER) {
+                value = describeHolder(clients.get(id), seq);
+                return Answer.HOLDER;
+            }
             return type == Request.OPEN ? open(id, seq, keyId, in, at) : command(type, id, seq);
         }
         Client client = clients.get(id);
@@ -301,7 +306,7 @@ final class Registrar {
         // The holder may be this very resumption, under the token of an earlier ticket whose answer was lost.
         long ownNs = Open.resumedNs(token, timeNs);
         boolean beganTogether = isResumed && ownNs != 0 && ownNs == Open.resumedNs(client.token(), timeNs);
-        boolean isOlder = !beganTogether && rivalBeganNs > 0 && timeNs - waitedNs - Open.doubtNs(in, at) < rivalBeganNs;
+        boolean isOlder = !beganTogether && rivalBeganNs > 0 && timeNs - waitedNs < rivalBeganNs;
         if (!isAkin && isOlder) {
             return Answer.FENCED;
         }
@@ -332,6 +337,25 @@ final class Registrar {
         clients.get(id).onOwnFence(timeNs - beforeNs, isResumed);
         counters.increment(Counter.FENCES);
         return Answer.OPENED;
+    }
+
+    private long describeHolder(Client client, long query) {
+        if (client == null) {
+            return 0;
+        }
+        if (query == HolderQuery.LAST_SEQ) {
+            return client.lastSeq();
+        }
+        long token = client.token();
+        HolderQuery.Kind kind;
+        if (client.isEndedByLoss(history)) {
+            kind = HolderQuery.Kind.NOBODY;
+        } else if (token > 0) {
+            kind = HolderQuery.Kind.TWINS;
+        } else {
+            kind = Open.isResumption(token) ? HolderQuery.Kind.RESUMED_GATEWAY : HolderQuery.Kind.GATEWAY;
+        }
+        return HolderQuery.encode(kind, client.generation(), token < 0 ? Open.resumeCode(token) : 0);
     }
 
     private static boolean hasResumeCodeOf(Client client, long token) {

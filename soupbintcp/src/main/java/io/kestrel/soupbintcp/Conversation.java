@@ -4,7 +4,6 @@ import io.kestrel.client.KestrelException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.Optional;
 
 /** An accepted session. The caller's thread sends, and one more receives, so that neither direction blocks the other. */
@@ -29,7 +28,7 @@ final class Conversation {
 
     /** Returns the error that ended it, if one did. */
     Optional<String> run() throws IOException, InterruptedException {
-        link.send(Link.LOGIN_ACCEPTED, String.format(Locale.ROOT, "%10s%20d", service.name(), service.first()));
+        link.sendLoginAccepted(service.name(), service.first());
         Thread receiver = Thread.ofPlatform().name("soup-in").daemon().start(this::receive);
         try {
             Optional<String> error = send();
@@ -92,7 +91,7 @@ final class Conversation {
                     case Link.LOGOUT_REQUEST -> {
                         return;
                     }
-                    case Link.CLIENT_HEARTBEAT, Link.DEBUG -> {}
+                    case Link.CLIENT_HEARTBEAT -> {}
                     default -> throw new ProtocolException("A client sends no packet of type " + packet.type() + ".");
                 }
             }

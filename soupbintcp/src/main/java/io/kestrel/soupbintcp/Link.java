@@ -4,7 +4,6 @@ import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.io.EOFException;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,8 +11,8 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ProtocolException;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 
 /** One TCP connection's packets. One thread receives, and one sends. It has no buffers until it is {@link #admit}ted. */
@@ -39,19 +38,12 @@ final class Link implements AutoCloseable {
      */
     private static final int KERNEL_BUFFER_BYTES = 64 << 10;
 
-    /** After a loss TCP resends one segment alone, so a close that was sent long ago comes a round trip after the login. */
-    private static final long ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(100);
-
     /** Enough for TCP to resend a lost packet a few times. */
     private static final long PARTING_NS = TimeUnit.SECONDS.toNanos(3);
 
-    private static final int HEADER_BYTES = 3;
     private static final long HEARTBEAT_NS = TimeUnit.SECONDS.toNanos(1);
 
     record Packet(int type, byte[] payload) {}
-
-    /** The earliest that the connection may have been made, by {@link System#nanoTime}. */
-    final long connectedNs;
 
     private final Socket socket;
     private DataInputStream in;
@@ -62,11 +54,6 @@ final class Link implements AutoCloseable {
     private volatile long writingSinceNs;
 
     Link(Socket socket) throws IOException {
-        this(socket, System.nanoTime());
-    }
-
-    Link(Socket socket, long connectedNs) throws IOException {
-        this.connectedNs = connectedNs;
         this.socket = socket;
         this.in = new DataInputStream(socket.getInputStream());
         this.out = new DataOutputStream(new TimedOutput(socket.getOutputStream()));
@@ -84,52 +71,23 @@ final class Link implements AutoCloseable {
         out = new DataOutputStream(new BufferedOutputStream(out, BUFFER_BYTES));
     }
 
+    /** The next packet that is no Debug packet. Those may come at any time and have any length, and are skipped. */
     Packet receive(int maxPayloadBytes) throws IOException {
-        int length = in.readUnsignedShort();
-        if (length < 1 || length - 1 > maxPayloadBytes) {
-            throw new ProtocolException("A packet of " + length + " bytes is not valid here.");
-        }
-        Packet packet = new Packet(in.readUnsignedByte(), new byte[length - 1]);
-        in.readFully(packet.payload);
-        heardNs = System.nanoTime();
-        return packet;
-    }
-
-    /** When the last packet came. */
-    long heardNs() {
-        return heardNs;
-    }
-
-    /** Whether the last packet came well after the connection was made. */
-    boolean isLate() {
-        return heardNs - connectedNs > ROUND_TRIP_NS;
-    }
-
-    /**
-     * Whether the client has logged out or closed the connection, having sent no message. It waits for a round trip. Only once it is
-     * admitted.
-     */
-    boolean isAbandoned() throws IOException {
-        in.mark(BUFFER_BYTES);
-        long deadlineNs = System.nanoTime() + ROUND_TRIP_NS;
-        try {
-            for (int bytes = HEADER_BYTES; ; ) {
-                socket.setSoTimeout((int) Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime())));
-                int payloadBytes = in.readUnsignedShort() - 1;
-                int type = in.readUnsignedByte();
-                bytes += payloadBytes + HEADER_BYTES;
-                if ((type != CLIENT_HEARTBEAT && type != DEBUG) || payloadBytes < 0 || bytes > BUFFER_BYTES) {
-                    return type == LOGOUT_REQUEST;
-                }
-                in.readFully(new byte[payloadBytes]);
+        while (true) {
+            int length = in.readUnsignedShort();
+            int type = length == 0 ? 0 : in.readUnsignedByte();
+            if (type == DEBUG) {
+                in.skipNBytes(length - 1);
+                heardNs = System.nanoTime();
+                continue;
             }
-        } catch (SocketTimeoutException e) {
-            return false;
-        } catch (EOFException e) {
-            return true;
-        } finally {
-            in.reset();
-            socket.setSoTimeout(SILENCE_MS);
+            if (length == 0 || length - 1 > maxPayloadBytes) {
+                throw new ProtocolException("A packet of " + length + " bytes is not valid here.");
+            }
+            Packet packet = new Packet(type, new byte[length - 1]);
+            in.readFully(packet.payload);
+            heardNs = System.nanoTime();
+            return packet;
         }
     }
 
@@ -160,6 +118,10 @@ final class Link implements AutoCloseable {
 
     void send(int type, String text) throws IOException {
         send(type, text.getBytes(StandardCharsets.US_ASCII));
+    }
+
+    void sendLoginAccepted(String session, long number) throws IOException {
+        send(LOGIN_ACCEPTED, String.format(Locale.ROOT, "%10s%20d", session, number));
     }
 
     /** For when there is nothing more to send just now. */

@@ -1,31 +1,35 @@
 package io.kestrel.soupbintcp;
 
+import java.io.IOException;
 import java.math.BigInteger;
 import java.net.ProtocolException;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
+import java.util.OptionalLong;
 
 /**
- * A Login Request. The protocol ignores the case of its fields, and their padding.
+ * A Login Request, without the padding of its fields. The protocol ignores the case of the user and the password.
  *
- * @param next the sequence number of the first packet that the client wants; 0 for whichever comes next
+ * @param number the requested sequence number; empty if that field is blank
  */
-record Login(String user, String password, String session, long next) {
-    static final int BYTES = 46;
+record Login(String user, String password, String session, OptionalLong number) {
+    private static final int BYTES = 46;
 
-    static Login parse(Link.Packet packet) throws ProtocolException {
+    /** Reads a connection's first packet other than Debug packets. */
+    static Login receive(Link link) throws IOException {
+        Link.Packet packet = link.receive(BYTES);
         if (packet.type() != Link.LOGIN_REQUEST || packet.payload().length != BYTES) {
             throw new ProtocolException("The first packet must be a Login Request.");
         }
-        String text = new String(packet.payload(), StandardCharsets.US_ASCII).toLowerCase(Locale.ROOT);
-        String next = text.substring(26).strip();
-        if (!next.matches("\\d*") || new BigInteger("0" + next).bitLength() >= Long.SIZE) {
+        String text = new String(packet.payload(), StandardCharsets.US_ASCII);
+        String number = text.substring(26).strip();
+        if (!number.matches("\\d*") || new BigInteger("0" + number).bitLength() >= Long.SIZE) {
             throw new ProtocolException("The requested sequence number is not a number.");
         }
         return new Login(
-                text.substring(0, 6).strip(),
-                text.substring(6, 16).strip(),
+                text.substring(0, 6).strip().toLowerCase(Locale.ROOT),
+                text.substring(6, 16).strip().toLowerCase(Locale.ROOT),
                 text.substring(16, 26).strip(),
-                next.isEmpty() ? 0 : Long.parseLong(next));
+                number.isEmpty() ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(number)));
     }
 }

@@ -2,9 +2,7 @@ package io.kestrel.soupbintcp;
 
 import io.kestrel.client.Failure;
 import io.kestrel.client.Gateway;
-import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.NotResumedException;
 import io.kestrel.client.Outcome;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -18,26 +16,25 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Publishing implements Service {
     private final Gateway gateway;
+    private final PublisherName name;
     private final long first;
     private final Answers answers;
     private final Allowance allowance = new Allowance();
     /** The receiving thread's. */
     private long expected;
 
-    /** @param isLate the login came well after its connection, from which it is dated */
-    Publishing(Kestrel kestrel, PublisherName name, long requested, boolean isLate) {
-        this.gateway = name.resumes()
-                ? kestrel.resume(name.client(), requested, name.resumeCode())
-                : kestrel.gateway(name.client(), requested);
-        long unused = awaitOpen(gateway, requested, isLate) + 1;
-        this.first = requested == 0 ? unused : requested;
+    /** The gateway must have opened. */
+    Publishing(Gateway gateway, PublisherName name, long first) {
+        this.gateway = gateway;
+        this.name = name;
+        this.first = first;
         this.expected = first;
         this.answers = new Answers(first);
     }
 
     @Override
     public String name() {
-        return new PublisherName(gateway.client(), gateway.resumeCode()).text();
+        return name.text();
     }
 
     @Override
@@ -66,7 +63,7 @@ final class Publishing implements Service {
 
     @Override
     public Optional<byte[]> next(Duration patience) throws InterruptedException {
-        return answers.take(patience).map(Publishing::acknowledge);
+        return answers.take(patience).map(this::acknowledge);
     }
 
     @Override
@@ -83,22 +80,7 @@ final class Publishing implements Service {
         }
     }
 
-    /** Returns the client's last number. A login that has been overtaken must not be tried again, so it is told so in the same word, unless it may be newer than its date. */
-    private static long awaitOpen(Gateway gateway, long requested, boolean isLate) {
-        try {
-            return gateway.lastSequenced();
-        } catch (KestrelException e) {
-            boolean isFenced = String.valueOf(e.getMessage()).contains(Failure.FENCED.reason());
-            if (isFenced && isLate && !(e instanceof NotResumedException)) {
-                throw new KestrelException(
-                        "This login came too long after its connection to be ordered against another publisher's; connect again, and log in at once.",
-                        e);
-            }
-            throw isFenced ? new KestrelException("fenced " + requested + ": " + e.getMessage(), e) : e;
-        }
-    }
-
-    private static byte[] acknowledge(Outcome outcome) {
+    private byte[] acknowledge(Outcome outcome) {
         return switch (outcome) {
             case Outcome.Sequenced done ->
                 ByteBuffer.allocate(2 * Long.BYTES)
@@ -112,9 +94,10 @@ final class Publishing implements Service {
     }
 
     /** A client answers "unknown" by logging in and sending again, which here would be in vain. */
-    private static String wordFor(Outcome.Unknown maybe) {
-        if (maybe.reason().equals(Failure.FENCED.reason())) {
-            return "fenced";
+    private String wordFor(Outcome.Unknown maybe) {
+        Failure end = gateway.endedBy().orElse(null);
+        if (end == Failure.FENCED || end == Failure.LOST) {
+            return end == Failure.FENCED ? "fenced" : "lost";
         }
         return maybe.reason().equals(Failure.EXPIRED.reason()) ? "expired" : "unknown";
     }

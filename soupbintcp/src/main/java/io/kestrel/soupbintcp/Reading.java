@@ -5,25 +5,40 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscription;
 import io.kestrel.log.From;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** The stream as a session: packet n is the stream's n-th message, on every relay and after any fail-over. */
 final class Reading implements Service {
-    private final String name;
+    private final ReaderName name;
     private final long first;
     private final Subscription subscription;
     private final List<String> notices = new ArrayList<>();
     private long number;
     private boolean wasBehind;
 
-    Reading(Kestrel kestrel, String name, long requested) {
+    /** @param requested 0 for the newest message, as SoupBinTCP specifies; empty for the next to come */
+    Reading(Kestrel kestrel, ReaderName name, OptionalLong requested) {
+        long wanted = requested.orElse(0) > 0 ? requested.getAsLong() : kestrel.messageCount() + 1;
+        Optional<Subscription> fromNewest =
+                requested.equals(OptionalLong.of(0)) ? subscribeIfKept(kestrel, wanted - 1) : Optional.empty();
         this.name = name;
-        this.first = requested == 0 ? kestrel.messageCount() + 1 : requested;
+        this.first = fromNewest.isPresent() ? wanted - 1 : wanted;
         this.number = first;
-        this.subscription = subscribe(kestrel, first);
+        this.subscription = fromNewest.orElseGet(() -> subscribe(kestrel, wanted));
+    }
+
+    /** Empty if the stream has had no message, or that one cannot be read, as when it has expired or been lost. */
+    private static Optional<Subscription> subscribeIfKept(Kestrel kestrel, long number) {
+        try {
+            return number == 0 ? Optional.empty() : Optional.of(kestrel.subscribe(From.number(number)));
+        } catch (KestrelException _) {
+            return Optional.empty();
+        }
     }
 
     /** The library's error names the oldest position, at which no SoupBinTCP client can log in. */
@@ -46,7 +61,7 @@ final class Reading implements Service {
 
     @Override
     public String name() {
-        return name;
+        return name.text();
     }
 
     @Override
@@ -88,12 +103,18 @@ final class Reading implements Service {
                     + "; to read on, log in" + " again at number " + message.number() + ".");
         }
         number++;
-        if (message.bytes().length > Link.MAX_PAYLOAD_BYTES) {
+        int timeBytes = name.isTimed() ? Long.BYTES : 0;
+        if (timeBytes + message.bytes().length > Link.MAX_PAYLOAD_BYTES) {
             notices.add("Message " + message.number() + " has " + message.bytes().length
                     + " bytes, too many for SoupBinTCP, so its packet is empty; read it with `kestrel sub --from "
                     + message.position() + "`.");
             return new byte[0];
         }
-        return message.bytes();
+        return name.isTimed()
+                ? ByteBuffer.allocate(timeBytes + message.bytes().length)
+                        .putLong(message.timeNs())
+                        .put(message.bytes())
+                        .array()
+                : message.bytes();
     }
 }

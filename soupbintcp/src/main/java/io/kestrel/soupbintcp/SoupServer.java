@@ -16,7 +16,6 @@ import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -50,7 +49,6 @@ public final class SoupServer implements AutoCloseable {
     private final Users users;
     private final LongPredicate isRevoked;
     private final Map<Link, Long> keyIds = new ConcurrentHashMap<>();
-    private final String streamName;
     private final ThreadFactory threads;
     private final ServerSocket listener;
     private final Lobby lobby = new Lobby();
@@ -74,7 +72,6 @@ public final class SoupServer implements AutoCloseable {
         this.isRevoked = isRevoked;
         this.cluster = cluster;
         this.users = users;
-        this.streamName = "K" + HexFormat.of().withUpperCase().toHexDigits(cluster.id(), 9);
         if (!Files.isDirectory(users.folder())) {
             throw new KestrelException("There is no folder " + users.folder() + "; make it, for the users' keys.");
         }
@@ -107,10 +104,9 @@ public final class SoupServer implements AutoCloseable {
     }
 
     private void acceptAll() {
-        Backlog backlog = new Backlog(listener, Lobby.PLACES);
         while (!listener.isClosed()) {
             try {
-                Link link = backlog.accept();
+                Link link = new Link(listener.accept());
                 links.add(link);
                 lobby.enter(link);
                 startServing(link);
@@ -167,7 +163,7 @@ public final class SoupServer implements AutoCloseable {
     private void greet(Link link) throws IOException, InterruptedException {
         Login login;
         try {
-            login = Login.parse(link.receive(Login.BYTES));
+            login = Login.receive(link);
         } catch (ProtocolException e) {
             link.send(Link.DEBUG, e.getMessage());
             link.part();
@@ -204,40 +200,60 @@ public final class SoupServer implements AutoCloseable {
     }
 
     private void converse(Link link, Login login, Key key) throws IOException, InterruptedException {
-        boolean reads = login.session().isEmpty() || login.session().equalsIgnoreCase(streamName);
+        ReaderName reader = ReaderName.parse(login.session(), cluster.id()).orElse(null);
         // Any word of ten letters may pass for the name of some other key's session.
-        PublisherName name = PublisherName.parse(login.session())
-                .filter(it -> !it.resumes() || key.grant().mayPublishAs(it.client()))
+        PublisherName publisher = PublisherName.parse(login.session())
+                .filter(it ->
+                        it.kind() == PublisherName.Kind.CLIENT_ID || key.grant().mayPublishAs(it.client()))
                 .orElse(null);
-        if (!reads && name == null) {
-            reject(link, SESSION_NOT_AVAILABLE, "Leave the session blank to read, or name a client ID to publish.");
-        } else if (reads ? !key.grant().maySubscribe() : !key.grant().mayPublishAs(name.client())) {
+        if (reader == null && publisher == null) {
+            reject(
+                    link,
+                    SESSION_NOT_AVAILABLE,
+                    "This release knows no session of that name; leave it blank to read, or name a client ID to publish.");
+        } else if (reader != null ? !key.grant().maySubscribe() : !key.grant().mayPublishAs(publisher.client())) {
             reject(
                     link,
                     NOT_AUTHORIZED,
-                    "This key may not " + (reads ? "subscribe." : "publish as client " + name.client() + "."));
-        } else if (!reads && link.isAbandoned()) {
-            // It may have waited in the network, or here while the relay was paused, and would fence a live publisher.
-            reject(link, SESSION_NOT_AVAILABLE, "The connection was closed before its login could be carried out.");
+                    "This key may not "
+                            + (reader != null ? "subscribe." : "publish as client " + publisher.client() + "."));
         } else {
+            long number = login.number().orElse(0);
             try (Kestrel kestrel = Kestrel.connect(cluster, key, OPTIONS)) {
                 cluster.relays().forEach(kestrel::trustOwnRelay);
-                kestrel.dateGateways(link.connectedNs, link.heardNs());
-                Service service = reads
-                        ? new Reading(kestrel, streamName, login.next())
-                        : new Publishing(kestrel, name, login.next(), link.isLate());
-                new Conversation(link, service)
-                        .run()
-                        .ifPresent(error -> LOG.info("Ended the session of {} at {}: {}", login.user(), link, error));
+                if (reader != null) {
+                    runSession(link, login, new Reading(kestrel, reader, login.number()));
+                    return;
+                }
+                switch (new PublisherLogin(kestrel, publisher, number).run()) {
+                    case PublisherLogin.Opened opened -> runSession(link, login, opened.session());
+                    case PublisherLogin.Redirected to -> redirect(link, to);
+                }
             } catch (UnsettledOpeningException e) {
                 // Login Rejected would say that nobody has been fenced.
-                link.send(Link.DEBUG, "unknown " + login.next() + ": " + e.getMessage());
+                link.send(Link.DEBUG, "unknown " + number + ": " + e.getMessage());
                 link.part();
             } catch (KestrelException e) {
                 boolean revoked = e instanceof TurnedAwayException away && away.rejection() == Rejection.REVOKED;
                 reject(link, revoked ? NOT_AUTHORIZED : SESSION_NOT_AVAILABLE, e.getMessage());
             }
         }
+    }
+
+    private static void runSession(Link link, Login login, Service service) throws IOException, InterruptedException {
+        new Conversation(link, service)
+                .run()
+                .ifPresent(error -> LOG.info("Ended the session of {} at {}: {}", login.user(), link, error));
+    }
+
+    /** To a standard client this is a lost connection, after which it logs in with what Login Accepted gave it. */
+    private static void redirect(Link link, PublisherLogin.Redirected to) throws IOException {
+        link.send(
+                Link.DEBUG,
+                "again " + to.number()
+                        + ": nothing has changed yet; log in again with the name and number that follow.");
+        link.sendLoginAccepted(to.name().text(), to.number());
+        link.part();
     }
 
     /** A session's native buffers, megabytes of them, are freed only by a collection that the heap may never need. */

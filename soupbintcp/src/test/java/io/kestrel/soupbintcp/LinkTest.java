@@ -2,10 +2,12 @@ package io.kestrel.soupbintcp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -39,46 +41,16 @@ class LinkTest {
     }
 
     @Test
-    void clientThatLogsOutBeforeItsLoginIsAnsweredHasGivenItUp() throws IOException {
+    void debugPacketsOfAnyLengthAreSkippedBeforeTheLogin() throws IOException {
         try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
                 Link link = new Link(listener.accept())) {
-            link.admit();
-            assertThat(link.isAbandoned()).isFalse();
+            DataOutputStream out = new DataOutputStream(client.getOutputStream());
+            out.writeUTF("+");
+            out.writeUTF("+" + "x".repeat(5000));
+            out.writeUTF("L" + "User  " + "Password  " + "        aB" + " ".repeat(19) + "7");
 
-            client.getOutputStream()
-                    .write(new byte[] {0, 1, Link.DEBUG, 0, 1, Link.CLIENT_HEARTBEAT, 0, 1, Link.LOGOUT_REQUEST});
-            // Once the first packet has come, so have those in the same segment.
-            link.receive(0);
-
-            assertThat(link.isAbandoned()).isTrue();
-        }
-    }
-
-    @Test
-    void soHasOneThatClosesAfterADebugPacket() throws IOException {
-        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
-                Link link = new Link(listener.accept())) {
-            link.admit();
-            client.getOutputStream().write(new byte[] {0, 3, Link.DEBUG, 'h', 'i'});
-            client.shutdownOutput();
-
-            assertThat(link.isAbandoned()).isTrue();
-        }
-    }
-
-    @Test
-    void closeIsAwaitedForARoundTrip() throws IOException {
-        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                Socket _ = new Socket(listener.getInetAddress(), listener.getLocalPort());
-                Link link = new Link(listener.accept())) {
-            link.admit();
-            long startNs = System.nanoTime();
-
-            assertThat(link.isAbandoned()).isFalse();
-
-            assertThat(System.nanoTime() - startNs).isGreaterThan(TimeUnit.MILLISECONDS.toNanos(90));
+            assertThat(Login.receive(link)).isEqualTo(new Login("user", "password", "aB", OptionalLong.of(7)));
         }
     }
 

@@ -48,6 +48,8 @@ public enum Answer {
     SHUT_OUT(19),
     /** The cluster has accepted a loss since the client ID was last opened, which ended its holder. The value is the client's last number. */
     LOST(20),
+    /** The value answers a {@link HolderQuery}. */
+    HOLDER(25),
     /** Never sent: stands for a later version's kind that answers no request, and is skipped. */
     UNKNOWN_OPTIONAL(-1),
     /** Never sent: stands for a later version's kind without which no further answer can be matched with its request. */
@@ -104,7 +106,13 @@ public enum Answer {
 
     /** Whether it rests on what the log lacks, which only a leader that has not been replaced can know. So does a ticket. */
     public boolean isDenial() {
-        return this == GAP || this == FULL || this == FENCED || this == LOST || this == TABLE_FULL || this == RACED;
+        return this == GAP
+                || this == FULL
+                || this == FENCED
+                || this == LOST
+                || this == TABLE_FULL
+                || this == RACED
+                || this == HOLDER;
     }
 
     public void put(Ring ring, long at, int count, long value) {

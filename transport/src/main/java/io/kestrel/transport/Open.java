@@ -36,7 +36,6 @@ public final class Open {
     private static final int VALID_NS = WAITED_NS + Long.BYTES;
     private static final int FIRST_SEQ = VALID_NS + Long.BYTES;
     private static final int OPTIONS = FIRST_SEQ + Long.BYTES;
-    private static final int DOUBT_MS = OPTIONS + Integer.BYTES;
     private static final long MILLISECOND_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private Open() {}
@@ -61,16 +60,6 @@ public final class Open {
         ring.putLong(request + VALID_NS, validNs);
         ring.putLong(request + FIRST_SEQ, firstSeq);
         ring.putLong(request + OPTIONS, options);
-    }
-
-    /** After the other terms. */
-    public static void putDoubt(Ring ring, long request, long doubtNs) {
-        ring.putInt(request + DOUBT_MS, Math.clamp(doubtNs / MILLISECOND_NS, 0, Integer.MAX_VALUE));
-    }
-
-    /** The publisher may be this much older than its wait shows. That counts against it as a challenger, but not as the holder. */
-    public static long doubtNs(Ring ring, long request) {
-        return Integer.toUnsignedLong(ring.getInt(request + DOUBT_MS)) * MILLISECOND_NS;
     }
 
     public static boolean has(Ring ring, long request, int option) {
@@ -110,7 +99,11 @@ public final class Open {
     /** When the resumption with that token began at the earliest; 0 if it is none. After 24 days the time wraps round to the future. */
     public static long resumedNs(long token, long timeNs) {
         long beganNs = issuedNs(token >>> RESUME_CODE_BITS << Integer.SIZE, timeNs);
-        return token < 0 && (token & RESUMPTION) != 0 ? beganNs : 0;
+        return isResumption(token) ? beganNs : 0;
+    }
+
+    public static boolean isResumption(long token) {
+        return token < 0 && (token & RESUMPTION) != 0;
     }
 
     /** The low bits of a single publisher's token, which it hands on to whatever resumes it. */

@@ -23,6 +23,9 @@ public final class Request {
     /** Revokes the key in {@code seq}. */
     public static final int REVOKE = 5;
 
+    /** Asks the {@link HolderQuery} in {@code seq} about a client ID, and changes nothing. */
+    public static final int ASK_HOLDER = 10;
+
     /** In a revocation's {@code client}: it may use the reserve, which only a key with the nodes' ID can. */
     public static final int FROM_RESERVE = 1;
 

@@ -1,0 +1,39 @@
+package io.kestrel.transport;
+
+/** The two questions that a {@link Request#ASK_HOLDER} can put, and the layout of the {@link Answer#HOLDER} to the first. */
+public final class HolderQuery {
+    /** Asks for the holder's kind, generation and resume code. */
+    public static final long FENCE = 0;
+    /** Asks for the client's last number. */
+    public static final long LAST_SEQ = 1;
+
+    private static final int FIELD_BITS = 31;
+
+    /** Who has a client ID. The order is part of the wire format. */
+    public enum Kind {
+        /** The ID has never been opened, or has been freed, or an accepted loss has ended its publishers. */
+        NOBODY,
+        GATEWAY,
+        /** A gateway that has resumed the one before it. */
+        RESUMED_GATEWAY,
+        TWINS
+    }
+
+    private HolderQuery() {}
+
+    public static long encode(Kind kind, int generation, int resumeCode) {
+        return ((long) kind.ordinal() << FIELD_BITS | generation) << FIELD_BITS | resumeCode;
+    }
+
+    public static Kind kind(long value) {
+        return Kind.values()[(int) (value >>> 2 * FIELD_BITS)];
+    }
+
+    public static int generation(long value) {
+        return (int) (value >>> FIELD_BITS) & Integer.MAX_VALUE;
+    }
+
+    public static int resumeCode(long value) {
+        return (int) value & Integer.MAX_VALUE;
+    }
+}
