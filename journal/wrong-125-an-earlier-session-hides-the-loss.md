@@ -1,4 +1,4 @@
-# wrong-125: after an accepted loss, a gateway's own earlier session hides its lost messages (open)
+# wrong-125: after an accepted loss, a gateway's own earlier session hides its lost messages
 
 **Found by** an independent check of the fix for [wrong-121](wrong-121-a-resumed-gateway-was-not-told-of-its-loss.md).
 
@@ -11,3 +11,5 @@ The 20 are gone, and its next message is sequenced as 51, with no word. A gatewa
 A whole fix needs the answer to an opening to identify the client's last message, which changes the wire format.
 
 **Test.** `AcceptLossTest.evenIfItsOwnEarlierSessionHasThoseNumbers`, which is expected to fail.
+
+**Later.** An accepted loss now [ends every publisher](ends-of-a-publisher.md), which closes the cases of publishers above.

@@ -55,3 +55,14 @@ tests:
           - {labels: '{alertname="KestrelSegmentForged", instance="long-down"}', value: 1}
           - {labels: '{alertname="KestrelArchiveDamaged", instance="restarted"}', value: 1}
           - {labels: '{alertname="KestrelRefusingForRoom", instance="restarted"}', value: 1}
+
+  - name: a twin that is shut out raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_twins_shut_out_total{instance="leader"}', values: 0 0 1 1}
+      - {series: 'kestrel_twins_shut_out_total{instance="follower"}', values: 0+0x3}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="KestrelTwinShutOut", instance="leader"}', value: 1}

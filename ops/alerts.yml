@@ -113,6 +113,15 @@ groups:
         annotations:
           summary: "The relay at {{ $labels.instance }} has lost touch with the leader. Check its upstreams."
 
+      - alert: KestrelTwinShutOut
+        expr: |
+          increase(kestrel_twins_shut_out_total[1h]) > 0
+            or (kestrel_twins_shut_out_total > 0 unless kestrel_twins_shut_out_total offset 1h)
+            or (kestrel_twins_shut_out_total > 0 and kestrel_uptime_seconds < 3600)
+        labels: {severity: page}
+        annotations:
+          summary: "Twins sent different bytes, and {{ $labels.instance }} shut one out. See 'A twin is shut out' in the runbook."
+
       - alert: KestrelArchiveDamaged
         expr: |
           increase(kestrel_damaged_strides_total[1h]) > 0

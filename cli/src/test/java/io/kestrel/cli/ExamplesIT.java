@@ -122,6 +122,38 @@ class ExamplesIT {
         }
     }
 
+    /** One engine's book starts with an offer that the other's lacks. They agree on the low bids, and differ from the first high one on. */
+    @Test
+    void ofTwoEnginesThatDifferOneIsShutOutAndTheOtherCarriesOn() throws IOException {
+        try (ProcessCluster orders = ProcessCluster.started(3);
+                ProcessCluster results = ProcessCluster.started(3)) {
+            Path other = Files.createDirectory(orders.folder.resolve("other"));
+            Files.writeString(other.resolve("snapshot"), "0\n0\nRESTED 1 SELL 200 1000000\n");
+            try (Run resting = engine(orders, results);
+                    Run trading = engine(orders, results, other)) {
+                Run.until(
+                        "both run",
+                        () -> !resting.stdout().isEmpty() && !trading.stdout().isEmpty());
+                orders.publish(7, "BUY 100 1\n".repeat(1050) + "BUY 200 1\n".repeat(2000));
+                Run.until("one stops", () -> !resting.process.isAlive() || !trading.process.isAlive());
+                boolean trades = trading.process.isAlive();
+
+                assertThat((trades ? resting : trading).stderr()).contains("seq=1051", "shut out", "to rejoin");
+                assertThat(results.metric("kestrel_twins_shut_out_total")).isOne();
+                Run.until(
+                        "a node logs it",
+                        () -> results.ids().stream()
+                                .anyMatch(id -> results.node(id).stderr().contains("of client 1 is shut out")));
+
+                results.kill(List.of(results.leader()));
+                orders.publish(7, "BUY 200 1\n".repeat(1000));
+                results.run("sub", "--json", "--from=start").awaitJson(4050);
+                assertThat(results.replay().subList(1050, 4050))
+                        .allMatch(result -> result.payload().startsWith(trades ? "TRADED" : "RESTED"));
+            }
+        }
+    }
+
     /** As client 3, through a relay that it starts. */
     private static Run pythonPublisher(ProcessCluster cluster) throws IOException {
         Path key = Files.createDirectory(cluster.folder.resolve("users")).resolve("gw.key");
@@ -139,7 +171,10 @@ class ExamplesIT {
     }
 
     private static Run engine(ProcessCluster orders, ProcessCluster results) throws IOException {
-        Path venue = orders.folder.resolve("venue");
+        return engine(orders, results, orders.folder.resolve("venue"));
+    }
+
+    private static Run engine(ProcessCluster orders, ProcessCluster results, Path venue) throws IOException {
         lay(orders, venue.resolve("orders"), "subscribe.key");
         lay(results, venue.resolve("results"), "publish.key");
         return new Run(

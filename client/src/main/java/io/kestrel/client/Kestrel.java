@@ -139,7 +139,9 @@ public final class Kestrel implements AutoCloseable {
 
     /**
      * Shares a client ID with twins that publish the same bytes under the same explicit numbers, so that the stream
-     * holds one of each for as long as any twin lives. This client's twins share a second connection and thread.
+     * holds one of each for as long as any twin lives. The first copy of a number wins, right or wrong: a twin that sends other
+     * bytes is refused and {@linkplain Gateway#hasEnded ends}, and nothing that it sent later gets in.
+     * This client's twins share a second connection and thread.
      */
     public Gateway twin(int client) {
         return open(client, true, 0, Opening.ANEW);

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 /**
  * One copy of the matching engine. Every copy numbers its results 1, 2, 3 and publishes them as twins of one client ID,
  * so the cluster keeps whichever copy of each comes first. No copy is the primary, and none needs to know of another.
+ * A copy whose result differs from the one in the stream is shut out, and exits.
  */
 public final class Engine {
     static final int CLIENT = 1;

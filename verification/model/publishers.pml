@@ -1,0 +1,222 @@
+/*
+ * The rules by which a leader takes or turns away publishers. It assumes what kestrel.pml checks: a change of leader keeps
+ * all that is committed, and any prefix of the rest. PART selects one of three independent models.
+ */
+#ifndef PART
+#define PART 1
+#endif
+
+#define require(condition, what) if :: (condition) -> skip :: else -> printf(what); assert(false) fi
+
+#if PART == 1
+/*
+ * A twin sends the numbers 1 to NUMBERS, each with the right bytes or wrong ones, and may leave some out. Another twin appends
+ * right ones at any time. No message may be taken from the first twin if an earlier one of it differs from the log.
+ * Each of the three switches below turns one rule off.
+ */
+#ifndef NUMBERS
+#define NUMBERS 3
+#endif
+#ifndef SHUT_OUT /* a conflict appends a record that shuts the twin out: TwinGuard.shutOut */
+#define SHUT_OUT 1
+#endif
+#ifndef BEGIN_AGAIN /* the leader stops what was already on its way: TwinGuard.takeOrderToBeginAgain */
+#define BEGIN_AGAIN 1
+#endif
+#ifndef HOLD_BACK /* the client marks later messages as repeats: Requests.keepForComparison */
+#define HOLD_BACK 1
+#endif
+
+#define RIGHT 1
+#define WRONG 2
+#define BELOW(n) ((1 << (n)) - 1)
+
+mtype = { agrees, turnedDown, ends, again };
+
+byte sent[NUMBERS + 1];  /* the twin's bytes for each number, or 0 */
+byte stream[NUMBERS + 1];
+byte last, committed, offered;
+bool isShutOut, shutOutIsCommitted, mustBeginAgain, isVoided, hasEnded;
+byte shutOutAfter;       /* the last number before the record */
+byte uncompared, repeats; /* sets of numbers */
+byte outbox[NUMBERS], queued, ruled;
+mtype answers[NUMBERS];  /* for the first `ruled` of the outbox */
+byte inOutbox;           /* a set of numbers */
+hidden byte i, n;
+
+inline enqueue(seq) {
+    outbox[queued] = seq; queued++; inOutbox = inOutbox | 1 << seq;
+    if
+    :: HOLD_BACK && (uncompared & BELOW(seq)) -> repeats = repeats | 1 << seq; uncompared = uncompared | 1 << seq
+    :: else -> uncompared = uncompared & ~(1 << seq)
+    fi
+}
+
+inline beginAgain() {
+    for (i : 0 .. NUMBERS - 1) { answers[i] = 0 };
+    ruled = 0; isVoided = false
+}
+
+/* With `fails`, there is no room, or the first copy cannot be found. */
+inline rule(fails) {
+    n = outbox[ruled];
+    if
+    :: isShutOut -> answers[ruled] = ends
+    :: else ->
+        if
+        :: fails || n > last + 1 || (n == last + 1 && (repeats & 1 << n)) ->
+            answers[ruled] = turnedDown; mustBeginAgain = mustBeginAgain || !(repeats & 1 << n)
+        :: !fails && n <= last && stream[n] == sent[n] -> answers[ruled] = agrees
+        :: !fails && n <= last && stream[n] != sent[n] ->
+            answers[ruled] = ends; isShutOut = SHUT_OUT; shutOutAfter = last
+        :: else ->
+            if
+            :: BEGIN_AGAIN && mustBeginAgain -> answers[ruled] = again; mustBeginAgain = false; isVoided = true
+            :: else ->
+                for (i : 1 .. n - 1) {
+                    require(sent[i] == 0 || sent[i] == stream[i], "a wrong publisher got in: a twin that had diverged\n")
+                };
+                last = n; stream[n] = sent[n]; answers[ruled] = agrees
+            fi
+        fi
+    fi;
+    ruled++
+}
+
+inline readAnswer() {
+    n = outbox[0];
+    if
+    :: answers[0] == again -> beginAgain()
+    :: else ->
+        if
+        :: answers[0] == ends -> hasEnded = true
+        :: answers[0] == agrees -> uncompared = uncompared & ~(1 << n)
+        :: answers[0] == turnedDown ->
+            uncompared = uncompared | 1 << n;
+            if
+            :: HOLD_BACK && !(repeats & 1 << n) ->
+                repeats = repeats | (inOutbox & ~BELOW(n + 1)); uncompared = uncompared | (inOutbox & ~BELOW(n + 1))
+            :: else
+            fi
+        fi;
+        repeats = repeats & ~(1 << n); inOutbox = inOutbox & ~(1 << n);
+        for (i : 1 .. NUMBERS - 1) { outbox[i - 1] = outbox[i]; answers[i - 1] = answers[i] };
+        outbox[NUMBERS - 1] = 0; answers[NUMBERS - 1] = 0; queued--; ruled--
+    fi
+}
+
+#define MAY_OFFER (!hasEnded && offered < NUMBERS)
+#define MAY_RESEND(seq) (!hasEnded && (uncompared & ~inOutbox & 1 << seq))
+
+active proctype twins() {
+end:
+    do
+    :: d_step { MAY_OFFER -> offered++ }
+    :: d_step { MAY_OFFER -> offered++; sent[offered] = RIGHT; enqueue(offered) }
+    :: d_step { MAY_OFFER -> offered++; sent[offered] = WRONG; enqueue(offered) }
+    :: d_step { MAY_RESEND(1) -> enqueue(1) }
+    :: d_step { MAY_RESEND(2) -> enqueue(2) }
+    :: d_step { MAY_RESEND(3) -> enqueue(3) }
+    :: d_step { MAY_RESEND(4) -> enqueue(4) }
+    :: d_step { last < NUMBERS -> last++; stream[last] = RIGHT }
+    :: d_step { ruled < queued && !isVoided -> rule(false) }
+    :: d_step { ruled < queued && !isVoided -> rule(true) }
+    /* An answer leaves only once all before it is committed. */
+    :: d_step { ruled > 0 -> committed = last; shutOutIsCommitted = isShutOut; readAnswer(); skip }
+    /* A new leader or session: answers that were on their way are lost. Then the same, with the log's last entry cut. */
+    :: d_step { mustBeginAgain = false; beginAgain() }
+    :: d_step {
+            isShutOut && !shutOutIsCommitted && shutOutAfter == last ->
+            isShutOut = false; mustBeginAgain = false; beginAgain()
+        }
+    :: d_step {
+            last > committed && !(isShutOut && shutOutAfter == last) ->
+            stream[last] = 0; last--; mustBeginAgain = false; beginAgain()
+        }
+    od
+}
+
+#elif PART == 2
+/*
+ * Three publishers of one client ID open, alone or as twins, and a loss is accepted that keeps any prefix of their fences.
+ * None that opened before the loss may hold the ID after it: Client.isHeldBy.
+ */
+#ifndef HOLDER_HISTORY /* a fence counts only in the history that it names */
+#define HOLDER_HISTORY 1
+#endif
+#ifndef TOKEN_HISTORY /* a twin's token names its history: Open.twinToken */
+#define TOKEN_HISTORY 1
+#endif
+
+short holder[4], token[3]; /* the holder's token after each fence, and each publisher's own */
+byte holderHistory[4], openedIn[3];
+byte generation, history, opened;
+hidden byte p;
+
+#define IS_ENDED (HOLDER_HISTORY && holderHistory[generation] != history)
+#define HOLDER holder[generation]
+#define HOLDS(t) (!IS_ENDED && (t == HOLDER || (HOLDER > 0 && t > HOLDER && t - HOLDER <= generation - HOLDER % 16)))
+
+inline open(own) {
+    token[opened] = own;
+    holder[generation + 1] = (token[opened] > 0 && HOLDER > 0 && !IS_ENDED -> HOLDER : token[opened]);
+    generation++; holderHistory[generation] = history; openedIn[opened] = history; opened++
+}
+
+active proctype loss() {
+end:
+    do
+    :: d_step { opened < 3 -> open(-1 - opened) }
+    :: d_step { opened < 3 -> open(16 * history * TOKEN_HISTORY + generation + 1) }
+    :: atomic { history < 2 -> history++; do :: generation > 0 -> generation-- :: break od }
+    :: d_step {
+            for (p : 0 .. 2) {
+                require(p >= opened || openedIn[p] == history || !HOLDS(token[p]),
+                    "a wrong publisher got in: one from before the loss\n")
+            };
+            skip
+        }
+    od
+}
+
+#else
+/*
+ * Two publishers begin to open at any times, and their requests arrive at any later ones. The log's clock may miss some of the
+ * time. The older must never displace the newer, and the newer must never be told that it is fenced: OpeningOrder.
+ */
+#ifndef STEPS /* the clock may step ahead, as a wall clock does */
+#define STEPS 0
+#endif
+#ifndef OPEN_AGAIN /* across a gap, the answer is to open again */
+#define OPEN_AGAIN 1
+#endif
+
+byte now, clock, began[2];
+short holderBegan, gap = -99;
+bool hasBegun[2], hasAsked[2], isHeld;
+
+inline ask(p) {
+    hasAsked[p] = true;
+    if
+    :: !isHeld -> isHeld = true; holderBegan = clock - (now - began[p])
+    :: isHeld && clock - (now - began[p]) >= holderBegan ->
+        require(began[p] >= began[1 - p], "a wrong publisher got in: the older one\n")
+    :: else ->
+        require((OPEN_AGAIN && holderBegan <= gap) || began[p] < began[1 - p],
+            "a wrong publisher was fenced: the newer one\n")
+    fi
+}
+
+active proctype order() {
+end:
+    do
+    :: d_step { now < 8 -> now++; clock++ }
+    :: d_step { now < 8 -> now++; gap = clock }
+    :: d_step { STEPS && clock < 8 -> clock++ }
+    :: d_step { !hasBegun[0] -> hasBegun[0] = true; began[0] = now }
+    :: d_step { !hasBegun[1] -> hasBegun[1] = true; began[1] = now }
+    :: d_step { hasBegun[0] && !hasAsked[0] -> ask(0) }
+    :: d_step { hasBegun[1] && !hasAsked[1] -> ask(1) }
+    od
+}
+#endif
