@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.transport.Request;
 import io.kestrel.client.Cluster;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counter;
@@ -163,8 +164,9 @@ final class Intakes implements Gate.Sessions {
 
     void expel(Intake intake) {
         LOG.warn(
-                "Closing the session of {}: it sent a malformed or forbidden request",
-                Address.toString(intake.session.address()));
+                "Closing the session of {}: it sent a malformed, forbidden or unknown request, of type {}",
+                Address.toString(intake.session.address()),
+ Request.type(intake.pipe.in(), intake.pipe.consumed()));
         node.counters().increment(Counter.SESSIONS_EXPELLED);
         close(intake);
     }
