@@ -61,8 +61,8 @@ inline accept(newKind) {
 }
 
 inline open() {
-    require(!hasSession[login.client], "a login fenced its own client, though it was given up\n");
-    require(login.kind != SESSION || holder == login.client, "a name fenced another client\n");
+    require(!hasSession[login.client], "the wrong publisher is fenced: a login that was given up ended its own client's session\n");
+    require(login.kind != SESSION || holder == login.client, "the wrong publisher is fenced: a name ended another client's session\n");
     require(!(SEEK_RECOVERY && login.isAwaited && login.kind == OFFER && holder == 1 - login.client), "a standby has recovered the ID\n");
     hasSession[1 - login.client] = false;
     hasSession[login.client] = login.isAwaited;
@@ -99,7 +99,7 @@ end:
             if
             :: login.kind != SESSION -> accept(OFFER)
             :: login.kind == SESSION && REDIRECTS && login.generation + 1 == generation && (isResumed || !ONLY_RESUMED) -> accept(SESSION)
-            :: else -> require(!login.isAwaited || holder != login.client, "the holder was told that it is fenced\n")
+            :: else -> require(!login.isAwaited || holder != login.client, "the wrong publisher is told that it is fenced: it has the ID\n")
             fi
         fi;
         isWaiting[login.client] = isWaiting[login.client] && !login.isAwaited;

@@ -1,6 +1,5 @@
 package io.kestrel.server;
 
-import io.kestrel.transport.Request;
 import io.kestrel.client.Cluster;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.log.Counter;
@@ -13,6 +12,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Rejection;
+import io.kestrel.transport.Request;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Session;
 import java.io.UncheckedIOException;
@@ -166,7 +166,7 @@ final class Intakes implements Gate.Sessions {
         LOG.warn(
                 "Closing the session of {}: it sent a malformed, forbidden or unknown request, of type {}",
                 Address.toString(intake.session.address()),
- Request.type(intake.pipe.in(), intake.pipe.consumed()));
+                Request.type(intake.pipe.in(), intake.pipe.consumed()));
         node.counters().increment(Counter.SESSIONS_EXPELLED);
         close(intake);
     }
