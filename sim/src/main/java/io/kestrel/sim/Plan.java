@@ -102,6 +102,13 @@ record Plan(
         return new Plan(nodes, 0, Retention.KEEP_ALL, settings, 50 * US, 100 * US, 0);
     }
 
+    /** For scenarios: as {@link #plain}, but segments expire at that age. */
+    static Plan expiring(int nodes, int segmentBytes, long retentionNs) {
+        Plan plain = plain(nodes, segmentBytes);
+        Settings settings = plain.settings.toBuilder().retentionNs(retentionNs).build();
+        return new Plan(nodes, 0, Retention.EXPIRE_BY_AGE, settings, plain.networkLatencyNs, plain.diskLatencyNs, 0);
+    }
+
     /** For scenarios: a disk of 16 small segments, with a cold tier behind it. */
     static Plan cold(int nodes, Retention retention) {
         return cold(nodes, retention, TimeUnit.DAYS.toNanos(30), 16);
