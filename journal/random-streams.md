@@ -30,3 +30,7 @@ Code that draws from `Host.random` outside any worker, as a constructor does, sh
 
 **What the new draws exposed.** Of 1,399 tests that passed, three failed, and none of 562 random runs. One asserted who leads without waiting for the election.
 The other two are [shortfalls in speed](timing-tests-on-many-seeds.md).
+
+**Seeds that guarded old bugs** now mean other runs. Seven bugs for which no script was found have one, each seen to fail with the fix taken out or defeated: four in `QuietRepairScenarioTest`, two in `StrandedClientScenarioTest`, and `DeadSessionsTest`.
+The lost record of the start fails only if `Backfill` is taken out too. `failed-seeds.txt` names these tests. Most of its other bugs have a test of a matching name, which was not checked by taking their fixes out.
+None was found for 1962, 2263, 2793, 2846, 3558 and 26275.

@@ -14,16 +14,16 @@ Dropping an incomplete batch at each change of source was rejected, as the reade
 
 **Test.** `DamagedLengthTest`, for a subscriber and a relay. Both failed on each of six seeds at 6fb37ca6. The catch-up has no test of its own.
 
-## 1480036564: expiry went back with the wall clocks
+## 1480036564: expiry went back with the wall clocks (hang-143)
 
 **How it showed.** A node kept a damaged stride for good, at position 24576.
 
 **Cause.** Its peers had let that segment expire. Then two of the three wall clocks stood far back, so by the majority's time nothing was old any more. The node would not let the segment go, and nobody could repair it.
 The peers even took back the later segments from it. A subscriber from the start can then end with an error at the damage.
 
-**Fix.** Letting the node drop damaged segments that a peer has on record as expired was rejected, as one node's word must never delete anything. The cause is that age can go back, and the log's own clock cannot.
+**Fix.** Letting the node drop damaged segments that a peer has on record as expired was rejected, as one node's word must never delete anything. The cause is that age can go back, so the remedy is expiry by the log's own clock.
 
-**Test.** `ExpiredDamageTest`, which failed on each of six seeds at 6fb37ca6.
+**Test.** `ExpiredDamageTest`, which failed on each of four seeds at 6fb37ca6.
 
 ## 963049997: the only node that had passed the roll call cleared nobody
 

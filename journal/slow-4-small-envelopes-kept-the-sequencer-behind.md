@@ -23,3 +23,5 @@ Those took all of its time, so it stayed overloaded. The copy only made the firs
 **Cost.** While the sequencer is behind, a light gateway's message may wait for one more commit. No format changed.
 
 **What it does not cover.** If each envelope costs a fifth more than in the test, the simulated sequencer stays behind with the fix too.
+
+**Open again.** The test had passed by the luck of its seed: [it is slow on 13 seeds of 16](timing-tests-on-many-seeds.md#other-tests-on-other-seeds).

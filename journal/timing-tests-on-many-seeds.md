@@ -34,3 +34,15 @@ In the first second of three replays it got 74% to 82%, and 85% to 93% afterward
 
 **slow-6.** The limit allows for one large message and its padding, but not for the throttle's sag between two uploads as well. That is the likely cause, but it was not shown.
 The mean rate and the longest silence must hold on every seed, and do.
+
+## Other tests on other seeds
+
+The other 594 cases that take `-Drig.seed` were then run on seeds 11 to 14. None broke a rule of safety, but six failed at least once.
+
+| test | finding | now |
+|---|---|---|
+| `SlowSequencerTest` | Slow on 13 seeds of 16, and on 5 of 8 at 6fb37ca6. The heavy gateway gets as little as 2%, so [slow-4](slow-4-small-envelopes-kept-the-sequencer-behind.md) was mended only on some seeds. | Listed again. One seed in 16 must be fast. |
+| `FairShareTest`, the full link | Payloads get under 75% of the link on 14 seeds of 16, against none of 8 at 6fb37ca6 and 1 of 8 with the new streams alone. So this came later, probably with the longer messages of wire version 7. | Listed as slow-7, with its limit. A second test guards 72% and the latencies, on 13 seeds of 16. |
+| `OffloadScenarioTest`, slow paths on a majority | Slow on 1 seed of 16, at a quarter of the limit. | 14 of 16 |
+| two tests that fill 40 segments within 5 s of a founding | On one seed each, nothing was uploaded until a roll call of 3 s had ended. Both take a node away just after the store is adopted. | unchanged |
+| `UnheardCommitTest`, the follower that leads | It asserts who leads without waiting for the election. | unchanged |

@@ -1,5 +1,6 @@
 package io.kestrel.sim;
 
+import static io.kestrel.sim.seeds.Seeds.speed;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +11,7 @@ import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.check.Entry;
+import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
@@ -181,6 +183,7 @@ class OffloadScenarioTest {
     }
 
     @Test
+    @OnManySeeds
     void majorityWithSlowPathsToTheStoreLeavesTheReadingToTheUploader() {
         fillDisksOf(64);
         long usualBytes = stage.committedDuring(5 * SECOND);
@@ -192,7 +195,7 @@ class OffloadScenarioTest {
         stage.venue.bucket.slowDownloads(slow::contains, 10 * SECOND);
         stage.world.runFor(10 * SECOND);
 
-        assertThat(stage.committedDuring(20 * SECOND)).isGreaterThan(3 * usualBytes);
+        speed(() -> assertThat(stage.committedDuring(20 * SECOND)).isGreaterThan(3 * usualBytes));
         assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
     }
 

@@ -16,14 +16,17 @@ class StrandedClientScenarioTest {
     @Test
     void subscriberOfARelayIsToldThatItsPositionHasExpired() {
         Plan plan = Plan.expiring(3, 16 << 10, 200 * MS);
-        Stage stage = new Stage(new Plan(3, 1, plan.retention(), plan.settings(), plan.networkLatencyNs(), plan.diskLatencyNs(), 0));
+        Stage stage = new Stage(
+                new Plan(3, 1, plan.retention(), plan.settings(), plan.networkLatencyNs(), plan.diskLatencyNs(), 0));
         long position = stage.venue.chronicle.entries().getFirst().position();
         stage.awaitSegments(20);
         stage.await(
                 "the position has expired on every node",
-                () -> stage.venue.members.stream().allMatch(member -> member.state().oldest() > position));
+                () -> stage.venue.members.stream()
+                        .allMatch(member -> member.state().oldest() > position));
 
-        Reader.start(stage.venue, stage.venue.clientHosts.getLast(), From.position(position), Subscriber.Options.DEFAULTS);
+        Reader.start(
+                stage.venue, stage.venue.clientHosts.getLast(), From.position(position), Subscriber.Options.DEFAULTS);
 
         stage.await("the subscriber is told", () -> stage.world.count(Mark.SUBSCRIBER_TOLD_EXPIRED) > 0);
     }
@@ -35,7 +38,8 @@ class StrandedClientScenarioTest {
         List<Long> feeds = stage.followers().stream()
                 .map(follower -> stage.venue.cluster.feedAddress(follower.id))
                 .toList();
-        Reader reader = Reader.start(stage.venue, stage.venue.clientHosts.getFirst(), From.LIVE, new Subscriber.Options(Via.UDP, feeds));
+        Reader reader = Reader.start(
+                stage.venue, stage.venue.clientHosts.getFirst(), From.LIVE, new Subscriber.Options(Via.UDP, feeds));
         stage.world.runFor(500 * MS);
         List<Machine> nodes = Tools.hosts(stage.venue.members);
 
