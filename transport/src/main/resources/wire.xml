@@ -135,6 +135,8 @@
     <field name="history" id="7" type="int64"/>
     <field name="timeNs" id="8" type="int64"/>
     <field name="wasAway" id="9" type="int8" description="What this acknowledges may have waited for the reader, so it times no round trip"/>
+    <field name="reportsPosition" id="10" type="int8"/>
+    <field name="readPosition" id="11" type="int64" description="How far the reader has handled the stream, if it reports that"/>
   </sbe:message>
   <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its path, if it is a relay, and its history">
     <field name="session" id="1" type="int64"/>
@@ -152,6 +154,7 @@
     <field name="expiredSegments" id="12" type="int32"/>
     <field name="currentForMs" id="13" type="int16"/>
     <field name="confirmedAgoMs" id="14" type="int16" description="The commit covers all that was committed until so long before timeNs; negative if that is not known"/>
+    <field name="bootTimeNs" id="20" type="int64" description="As timeNs, by the clock that counts sleep, which committedNs goes by"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>
@@ -188,7 +191,7 @@
     <field name="position" id="3" type="int64"/>
     <field name="commit" id="4" type="int64"/>
   </sbe:message>
-  <sbe:message name="Heartbeat" id="31" description="Followed by the ages of the commits that the receiver lacks">
+  <sbe:message name="Heartbeat" id="31">
     <field name="sender" id="1" type="int32"/>
     <field name="epoch" id="2" type="int32"/>
     <field name="timeNs" id="3" type="int64"/>

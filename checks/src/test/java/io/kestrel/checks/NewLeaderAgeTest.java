@@ -25,7 +25,6 @@ class NewLeaderAgeTest {
     private boolean heirLosesHeartbeats;
 
     @Test
-    @KnownIssue("wrong-126")
     void restartedLeaderWhoseWallClockIsAheadRaisesNoNotice() {
         long publishedNs = commitWithoutTheOtherFollower();
         rig.programs[leader].kill();
@@ -38,7 +37,6 @@ class NewLeaderAgeTest {
     }
 
     @Test
-    @KnownIssue("wrong-126")
     void restartedLeaderRaisesNoNoticeThoughItsPredecessorsTimestampsTrailed() {
         rig.hosts.get(heir).jumpWallClock(170 * SECOND);
         rig.hosts.get(other).jumpWallClock(170 * SECOND);
@@ -53,7 +51,6 @@ class NewLeaderAgeTest {
     }
 
     @Test
-    @KnownIssue("wrong-126")
     void shortLivedLeaderWithAWrongWallClockDoesNotSpoilAgesThatAFollowerKnew() {
         reader.program.pause();
         long publishedNs = rig.world.nowNs();
@@ -79,7 +76,6 @@ class NewLeaderAgeTest {
 
     /** The new leader's first commit needs the other follower, which can only copy from the new leader's feed. */
     @Test
-    @KnownIssue("hang-141")
     void followerThatMissedHeartbeatsFeedsACatchUpBeforeItsFirstCommitAsLeader() {
         rig.tap(this::dropChosenDatagrams);
         otherLosesData = true;

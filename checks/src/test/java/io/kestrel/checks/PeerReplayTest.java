@@ -125,8 +125,14 @@ class PeerReplayTest {
             rig.world.runFor(SECOND);
             sender.publish(1);
         }
-        rig.world.runFor(20 * MS);
+        // A marker follows the last message by 20 ms, so the nodes may differ again just then.
+        long last = sender.positions.get(5L);
+        rig.world.runUntil(
+                () -> rig.nodes[follower].state().commit() > last
+                        && states().stream().distinct().count() == 1,
+                20 * MS);
 
+        assertThat(rig.nodes[follower].state().commit()).isGreaterThan(last);
         assertThat(rig.nodes[follower].state().epoch()).isEqualTo(epoch);
         assertThat(states()).containsOnly(states().getFirst());
     }

@@ -60,8 +60,10 @@ class TornSectorTest extends LossScenario {
             return true;
         });
 
+        long commit = site(0).state().commit();
         site(2).start();
 
+        cluster.await("it has copied the log", () -> site(2).state().durable() >= commit);
         cluster.awaitHealthy();
         assertThat(cluster.trace).anyMatch(line -> line.contains(".aside"));
     }

@@ -9,10 +9,12 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -93,23 +95,31 @@ class UnheardCommitTest {
         assertThat(rig.leader()).isEqualTo(second);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void orIfDataReachesAFollowerLongBeforeAHeartbeat(boolean wasCutOff) {
+    @Test
+    void followerThatLosesOnlyHeartbeatsDeliversPromptly() {
+        Events tied = readerOf(first, true);
+        loseHeartbeatsToFirst();
+        rig.world.runFor(200 * MS);
+
+        sender.publish(3);
+        rig.world.runFor(50 * MS);
+
+        assertThat(tied.seen).containsExactly("message", "message", "message");
+    }
+
+    @Test
+    void orIfDataReachesAFollowerLongBeforeAHeartbeat() {
         Machine host = rig.hosts.get(leader);
         Events tied = readerOf(first, true);
         loseHeartbeatsToFirst();
         rig.world.runFor(200 * MS);
-        if (wasCutOff) {
-            rig.fabric.cut(host, rig.hosts.get(first));
-            rig.world.after(3 * SECOND, () -> rig.fabric.mend(host, rig.hosts.get(first)));
-        }
+
+        rig.fabric.cut(host, rig.hosts.get(first));
+        rig.world.after(3 * SECOND, () -> rig.fabric.mend(host, rig.hosts.get(first)));
         sender.publish(3);
         rig.world.runFor(3 * SECOND);
 
-        if (wasCutOff) {
-            sender.publish(1);
-        }
+        sender.publish(1);
         rig.world.runFor(100 * MS);
         losesHeartbeats = false;
 
@@ -120,6 +130,7 @@ class UnheardCommitTest {
     @Test
     void orIfThatFollowerLeadsBeforeAnyHeartbeatComes() {
         Events tied = readerOf(first, true);
+        tied.program.pause();
         loseHeartbeatsToFirst();
         rig.world.runFor(200 * MS);
         for (int i = 0; i < 15; i++) {
@@ -131,6 +142,8 @@ class UnheardCommitTest {
         rig.world.runFor(5 * MS);
 
         rig.programs[leader].kill();
+        rig.await("a leader is elected", () -> rig.leader() >= 0);
+        tied.program.resume();
 
         rig.await("it has a message", () -> tied.seen.contains("message"));
         assertThat(rig.leader()).isEqualTo(first);
@@ -164,13 +177,13 @@ class UnheardCommitTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void orIfTheSubscribersHostWasPaused(boolean isNodes) {
-        requireNoticeAfterPauseOf(isNodes ? rig.hosts.get(first) : rig.fabric.addMachine(), true);
+        requireNoticeAfterPauseOf(isNodes ? rig.hosts.get(first) : rig.fabric.addMachine(), host -> host.wake(true));
     }
 
     @Test
     @KnownIssue("wrong-120")
-    void evenIfThatHostsClocksStoodStill() {
-        requireNoticeAfterPauseOf(rig.fabric.addMachine(), false);
+    void subscriberIsToldAfterAPauseThatNoClockOnItsHostCounted() {
+        requireNoticeAfterPauseOf(rig.fabric.addMachine(), host -> host.wake(false));
     }
 
     @Test
@@ -185,7 +198,6 @@ class UnheardCommitTest {
     }
 
     @Test
-    @KnownIssue("wrong-123")
     void evenIfARecentMessageFollowsIt() {
         Events tied = readerOf(first, true);
         rig.fabric.cut(rig.hosts.get(leader), rig.hosts.get(first));
@@ -206,7 +218,6 @@ class UnheardCommitTest {
 
     /** The last leader's clock is far behind the others', so it stamps as early as it may. */
     @Test
-    @KnownIssue("wrong-126")
     void norDoesARestartedLeaderWhosePredecessorsClockWasBehind() {
         rig.hosts.get(first).jumpWallClock(150 * SECOND);
         rig.hosts.get(second).jumpWallClock(150 * SECOND);
@@ -246,7 +257,7 @@ class UnheardCommitTest {
         assertThat(readers.getFirst().seen).containsExactly("message");
     }
 
-    private void requireNoticeAfterPauseOf(Machine host, boolean clocksRun) {
+    private void requireNoticeAfterPauseOf(Machine host, Consumer<Machine> wake) {
         Events events = new Events();
         rig.subscribe(host.start("subscriber"), From.LIVE, Subscriber.Options.DEFAULTS, events);
         rig.world.runFor(SECOND);
@@ -254,7 +265,7 @@ class UnheardCommitTest {
         sender.publish(1);
         rig.world.runFor(3 * SECOND);
 
-        host.wake(clocksRun);
+        wake.accept(host);
 
         rig.await("it has the message", () -> events.seen.contains("message"));
         assertThat(events.seen).startsWith("behind");
@@ -306,7 +317,8 @@ class UnheardCommitTest {
     private Events readerOf(int node, boolean isTied) {
         Events events = new Events();
         Subscriber.Options options = new Subscriber.Options(Via.AUTO, List.of(rig.cluster.feedAddress(node)), isTied);
-        Subscriber subscriber = rig.subscribe(rig.hosts.get(node).start("subscriber"), From.LIVE, options, events);
+        events.program = rig.hosts.get(node).start("subscriber");
+        Subscriber subscriber = rig.subscribe(events.program, From.LIVE, options, events);
         rig.await("it has found its place", subscriber::isLocated);
         rig.world.runFor(2 * SECOND);
         return events;
@@ -314,6 +326,7 @@ class UnheardCommitTest {
 
     private static final class Events implements Subscriber.Handler {
         final List<String> seen = new ArrayList<>();
+        Program program;
 
         @Override
         public void onMessage(Message message) {

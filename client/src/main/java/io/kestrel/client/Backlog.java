@@ -6,18 +6,14 @@ import org.agrona.concurrent.NanoClock;
 /**
  * How much is waiting for a reader and for how long, and whether that makes it behind or level. It is behind when its
  * next message has waited for {@code behind_after}, and level again only within half of that, so it does not flap.
- * All times are this host's monotonic ones: no wall clock and no message's timestamp is used. Positions are the log's own
+ * Ages go by this host's boot clock, which counts sleep and cannot be set. Positions are the log's own
  * offsets, which are the clients' positions until a loss has been accepted.
  */
 final class Backlog {
-    /** Reading the clock costs about as much as handing a message over, so a very fast reader does it less often. */
-    private static final int FAST_MESSAGES = 256;
-
-    private static final long FAST_WITHIN_NS = 1_000_000;
-    private static final int FAST_MESSAGES_PER_CHECK = 16;
     private static final int LOOKUPS_PER_LIMIT = 8;
 
-    private final NanoClock clock;
+    private final NanoClock bootClock;
+    private final NanoClock tick;
     private final long limitNs;
     private final CommitTimes.Sample sample = new CommitTimes.Sample();
     /** What an earlier source knew, for as long as there is no other. */
@@ -28,21 +24,20 @@ final class Backlog {
     private CommitTimes lookedUpIn;
     private long lookedUpGeneration;
 
-    private int messagesPerCheck = 1;
-    private int unchecked;
-    private boolean isCheckDue;
-    private int roundMessages;
-    private long roundStartNs;
+    private long checkedTick = Long.MIN_VALUE;
+    private boolean maySamplesHaveChanged;
 
     private long lastPosition = -1;
     private long movedNs;
 
-    Backlog(NanoClock clock, long limitNs) {
-        this(clock, limitNs, new CommitTimes());
+    /** @param tick as {@link io.kestrel.transport.Host#ticks} */
+    Backlog(NanoClock bootClock, NanoClock tick, long limitNs) {
+        this(bootClock, tick, limitNs, new CommitTimes());
     }
 
-    private Backlog(NanoClock clock, long limitNs, CommitTimes remembered) {
-        this.clock = clock;
+    private Backlog(NanoClock bootClock, NanoClock tick, long limitNs, CommitTimes remembered) {
+        this.bootClock = bootClock;
+        this.tick = tick;
         this.limitNs = limitNs;
         this.remembered = remembered;
         this.times = remembered;
@@ -50,17 +45,18 @@ final class Backlog {
 
     /** For a reader further down, which takes the same messages later. It knows what this one remembers. */
     Backlog downstream() {
-        return new Backlog(clock, limitNs, remembered);
+        return new Backlog(bootClock, tick, limitNs, remembered);
     }
 
     /** The reader takes its bytes from the owner of these times. */
     void readFrom(CommitTimes source) {
+        maySamplesHaveChanged |= times != source;
         times = source;
     }
 
-    /** Any time may have passed since the last message, so the next one is checked however fast the reader is. */
+    /** The source may have learned that its messages are older than it said. */
     void onPoll() {
-        isCheckDue = true;
+        maySamplesHaveChanged = true;
     }
 
     /** The reader is about to close its source, whose memory must not be touched after that. */
@@ -88,16 +84,27 @@ final class Backlog {
 
     /** For how long the bytes at that position have been committed, or 0 if they are not known to be. */
     long ageNs(long position) {
-        return ageNs(position, clock.nanoTime());
+        return ageNs(position, bootClock.nanoTime());
     }
 
-    /** For each message of a live reader, in order: whether it has waited too long. */
+    /**
+     * For each message of a live reader, in order: whether it has waited too long. Reading the boot clock costs about as much as
+     * handing a message over, so it is read only after the kernel's tick has changed.
+     */
     boolean isStale(long position) {
-        if (++unchecked < messagesPerCheck && !isCheckDue) {
+        long presentTick = tick.nanoTime();
+        boolean hasOtherSamples =
+                maySamplesHaveChanged && (times != lookedUpIn || times.generation() != lookedUpGeneration);
+        maySamplesHaveChanged = false;
+        if (presentTick == checkedTick && !hasOtherSamples) {
             return false;
         }
-        long nowNs = clock.nanoTime();
-        pace(nowNs);
+        boolean isStale = isStaleAt(position, bootClock.nanoTime());
+        checkedTick = isStale ? Long.MIN_VALUE : presentTick;
+        return isStale;
+    }
+
+    private boolean isStaleAt(long position, long nowNs) {
         if (nowNs < lookupDueNs && times == lookedUpIn && times.generation() == lookedUpGeneration) {
             return false;
         }
@@ -112,10 +119,9 @@ final class Backlog {
 
     /**
      * Whether a reader that has got that far is level: what it read last was recent, or there is nothing more. A source
-     * can show the second only if it was asked, at {@code endAskedNs}, not long before the reader's last progress.
+     * can show the second only if it was asked, at {@code endAskedNs}, not long before the reader's last progress. Both times are by the host's monotonic clock.
      */
-    boolean isLevel(long position, long endAskedNs) {
-        long nowNs = clock.nanoTime();
+    boolean isLevel(long position, long endAskedNs, long nowNs) {
         movedNs = position != lastPosition ? nowNs : movedNs;
         lastPosition = position;
         return (position >= times.end() && endAskedNs > movedNs - limitNs / 2) || isRecent(position - 1);
@@ -133,17 +139,5 @@ final class Backlog {
 
     private long ageNs(CommitTimes known, long position, long nowNs) {
         return known.find(position, sample) ? Math.max(0, nowNs - sample.timeNs) : 0;
-    }
-
-    private void pace(long nowNs) {
-        roundMessages += unchecked;
-        unchecked = 0;
-        isCheckDue = false;
-        boolean isSlow = nowNs - roundStartNs >= FAST_WITHIN_NS;
-        if (isSlow || roundMessages >= FAST_MESSAGES) {
-            messagesPerCheck = isSlow ? 1 : FAST_MESSAGES_PER_CHECK;
-            roundMessages = 0;
-            roundStartNs = nowNs;
-        }
     }
 }

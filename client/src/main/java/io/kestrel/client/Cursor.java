@@ -6,6 +6,7 @@ import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.log.History;
 import io.kestrel.log.UnknownFormatException;
+import org.agrona.concurrent.NanoClock;
 
 /**
  * How far a {@link Subscriber}'s handler has got, wherever the bytes come from. Every call of the handler is made here,
@@ -16,6 +17,7 @@ final class Cursor {
     private final From from;
     private final Message message;
     private final Backlog backlog;
+    private final NanoClock clock;
 
     /** Everything before this has been handled or was not wanted. */
     private long position;
@@ -34,7 +36,8 @@ final class Cursor {
     private KestrelException unreadable;
 
     /** {@code batch} is the view that the subscriber's chain moves to each batch that it has verified. */
-    Cursor(Batch batch, From from, Backlog backlog) {
+    Cursor(Batch batch, From from, Backlog backlog, NanoClock clock) {
+        this.clock = clock;
         this.backlog = backlog;
         this.batch = batch;
         this.from = from;
@@ -78,6 +81,11 @@ final class Cursor {
 
     boolean isLive() {
         return live;
+    }
+
+    /** Whether the handler has been told that it fell behind, and not yet that it has caught up. */
+    boolean isBehind() {
+        return behind;
     }
 
     boolean isClosed() {
@@ -150,7 +158,7 @@ final class Cursor {
             return;
         }
         liveAt = Math.min(liveAt, commit);
-        if (position >= liveAt && backlog.isLevel(position, endAskedNs)) {
+        if (position >= liveAt && backlog.isLevel(position, endAskedNs, clock.nanoTime())) {
             live = true;
             if (behind) {
                 behind = false;

@@ -22,6 +22,9 @@ final class Demands {
     /** The ID of the history that is asked for. */
     long history;
 
+    /** How far the reader has handled the stream, or negative if its source is not to be told. */
+    long readPosition = -1;
+
     private long toldReceived;
     private long toldLimit;
     private long toldNs;
@@ -70,6 +73,7 @@ final class Demands {
     void send(Source active, int flow, long limit, boolean wantsOffer, long nowNs) {
         begin(active, flow, wantsOffer, nowNs)
                 .received(inflow.received())
+                .reportsPosition(Wire.flag(readPosition >= 0))
                 .window((int) Math.max(0, limit - inflow.received()))
                 .borrows(Wire.flag(borrower != null && borrower.borrowsFrom(active, nowNs)));
         inflow.writeGaps(wire, nowNs);
@@ -81,8 +85,12 @@ final class Demands {
     }
 
     /** Asks only what the source has to offer. */
-    void sendWithoutFlow(Source source, int flow, long nowNs) {
-        begin(source, flow, true, nowNs).received(-1).window(0).borrows(Wire.flag(false));
+    void sendWithoutFlow(Source source, boolean isActive, int flow, long nowNs) {
+        begin(source, flow, true, nowNs)
+                .reportsPosition(Wire.flag(isActive && readPosition >= 0))
+                .received(-1)
+                .window(0)
+                .borrows(Wire.flag(false));
         source.session.send(wire, socket);
     }
 
@@ -91,6 +99,7 @@ final class Demands {
                 .session(source.session.id())
                 .flow(flow)
                 .history(history)
+                .readPosition(readPosition)
                 .wantsOffer(Wire.flag(wantsOffer))
                 .wasAway(Wire.flag(wasAway))
                 .timeNs(nowNs);

@@ -177,7 +177,7 @@ final class Source {
         return nowNs < shunnedUntilNs;
     }
 
-    void onOffer(OfferDecoder offer, long socketEmptyNs, long nowNs) {
+    void onOffer(OfferDecoder offer, long socketEmptyNs, long nowNs, long bootNs) {
         serial = offer.serial();
         heardNs = nowNs;
         askedSinceNs = Long.MAX_VALUE;
@@ -188,8 +188,10 @@ final class Source {
         flags = offer.flags();
         offerAskedNs = offer.echoNs();
         roundTripNs = Math.clamp(socketEmptyNs - offerAskedNs, 0, MAX_ROUND_TRIP_NS);
-        clock.onAnswer(offer.echoNs(), offer.timeNs(), nowNs);
-        offeredNs = clock.toLocalNs(offer.timeNs());
+        // The two boot clocks keep their offset when either host sleeps.
+        long sleptNs = bootNs - nowNs;
+        clock.onAnswer(offer.echoNs() + sleptNs, offer.bootTimeNs(), bootNs);
+        offeredNs = clock.toLocalNs(offer.bootTimeNs()) - sleptNs;
         currentForNs = TimeUnit.MILLISECONDS.toNanos(offer.currentForMs());
         exchanges.onAnswer(offer.echoNs(), offer.timeNs());
         confirmedNs = offer.confirmedAgoMs() < 0

@@ -35,6 +35,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class Subscriber implements AutoCloseable {
     private static final int POLL_BYTES = 256 << 10;
+    /** A poll begins no further batch after this long, so that a slow handler stays in touch with its source. */
+    private static final long POLL_NS = TimeUnit.SECONDS.toNanos(1);
     /** A node that is not current but still moves is given this long, as all its readers would otherwise cross the network for a hiccup. */
     private static final long TRAILING_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
@@ -89,6 +91,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private final NanoClock clock;
+    private final NanoClock tick;
     private final long createdNs;
     private final long standstillNs;
     private final From from;
@@ -114,9 +117,11 @@ public final class Subscriber implements AutoCloseable {
     private long pass;
 
     private long trustedRelay;
+    private long reportDueNs = Long.MIN_VALUE;
     private long passAskedForNs;
     private long passDueNs = Long.MIN_VALUE;
     private long polledNs;
+    private long pollTickNs;
     private long returnedNs = NOT_RETURNING;
     private boolean polling;
     private long busyNs;
@@ -127,6 +132,7 @@ public final class Subscriber implements AutoCloseable {
         }
         FeedChoice feeds = FeedChoice.of(cluster, options.feeds(), host.random());
         this.clock = host.clock();
+        this.tick = host.ticks().get();
         Geometry geometry = cluster.settings().geometry();
         this.standstillNs = 4 * cluster.settings().electionTimeoutNs();
         this.from = from;
@@ -147,8 +153,8 @@ public final class Subscriber implements AutoCloseable {
         this.local = new LocalStream(host, via == Via.UDP ? List.of() : feeds.mapped(), geometry, standstillNs);
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.chain = new Chain(geometry);
-        this.backlog = new Backlog(clock, cluster.settings().behindAfterNs());
-        this.cursor = new Cursor(chain.batch(), from, backlog);
+        this.backlog = new Backlog(host.bootClock(), tick, cluster.settings().behindAfterNs());
+        this.cursor = new Cursor(chain.batch(), from, backlog, clock);
     }
 
     /**
@@ -176,6 +182,7 @@ public final class Subscriber implements AutoCloseable {
 
     private int cycle(Handler handler, long nowNs) {
         backlog.onPoll();
+        pollTickNs = tick.nanoTime();
         if (upstream != null) {
             upstream.requireSameStrides();
         }
@@ -408,7 +415,11 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private int pollMemory(Handler handler, long nowNs) {
-        if (pass == 0 && nowNs >= passDueNs) {
+        if (cursor.isBehind()) {
+            reportPosition(nowNs);
+        } else if (upstream != null && upstream.reportsPosition()) {
+            stopUpstream();
+        } else if (pass == 0 && nowNs >= passDueNs) {
             askForPass(nowNs);
         }
         TermBuffers terms = local.terms();
@@ -435,7 +446,7 @@ public final class Subscriber implements AutoCloseable {
             }
             return 0;
         }
-        while (!cursor.isClosed() && chain.position() < commit && chain.position() - start < POLL_BYTES) {
+        while (chain.position() < commit && mayGoOnFrom(start)) {
             if (!copyAndDeliver(handler, commit)) {
                 boolean lapped = terms.hasLapped(chain.position());
                 if (!lapped) {
@@ -450,6 +461,26 @@ public final class Subscriber implements AutoCloseable {
         }
         cursor.noteProgress(handler, commit, endAskedNs);
         return 1;
+    }
+
+    private boolean mayGoOnFrom(long pollStart) {
+        return !cursor.isClosed()
+                && chain.position() - pollStart < POLL_BYTES
+                && tick.nanoTime() - pollTickNs < POLL_NS;
+    }
+
+    /** A node cannot see who reads its shared memory, so a reader that is behind there says so over UDP, for the operator's gauge. */
+    private void reportPosition(long nowNs) {
+        if (nowNs < reportDueNs) {
+            return;
+        }
+        try {
+            upstream().setReadPosition(chain.position());
+        } catch (KestrelException noSocket) {
+            reportDueNs = nowNs + PASS_REST_NS;
+            return;
+        }
+        upstream.poll(0, nowNs);
     }
 
     /** A reader that has only ever used shared memory would be new to every node, should its own die with the majority. */
@@ -509,8 +540,9 @@ public final class Subscriber implements AutoCloseable {
             return 1;
         }
         long start = chain.position();
+        upstream.setReadPosition(start);
         int work = upstream.poll(start + ring.capacity(), nowNs);
-        while (!cursor.isClosed() && chain.position() - start < POLL_BYTES && chain.position() < upstream.received()) {
+        while (chain.position() < upstream.received() && mayGoOnFrom(start)) {
             long at = chain.position();
             if (cursor.isLive() && upstream.cameFromArchive(at)) {
                 cursor.fallBehind(handler);

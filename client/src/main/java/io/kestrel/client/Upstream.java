@@ -44,6 +44,7 @@ public final class Upstream implements AutoCloseable {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final NanoClock clock;
+    private final NanoClock bootClock;
     private final RandomGenerator random;
     private final Progress progress;
     private final boolean keepsCopy;
@@ -98,6 +99,7 @@ public final class Upstream implements AutoCloseable {
             Borrower borrower) {
         this.random = new SplittableRandom(host.random().nextLong());
         this.clock = host.clock();
+        this.bootClock = host.bootClock();
         this.segmentBytes = settings.segmentBytes();
         this.progress = new Progress(random);
         this.keepsCopy = key.grant().keepsCopy();
@@ -176,6 +178,7 @@ public final class Upstream implements AutoCloseable {
     /** Stops any flow and looks for a place, which {@link #place} then returns. */
     public void seek(From from, long atNs) {
         restart(null, atNs);
+        demands.readPosition = -1;
         search.start(from);
     }
 
@@ -191,9 +194,19 @@ public final class Upstream implements AutoCloseable {
         restart(into, atNs);
     }
 
+    /** From now on the present source is told how far the owner has handled the stream, even if no bytes are asked for. */
+    public void setReadPosition(long position) {
+        demands.readPosition = position;
+    }
+
+    boolean reportsPosition() {
+        return demands.readPosition >= 0;
+    }
+
     /** Stops, and tells the sources to forget this reader. */
     public void stop() {
         ring = null;
+        demands.readPosition = -1;
         search.stop();
         for (Source source : scout.sources) {
             source.leave(wire, socket);
@@ -243,7 +256,7 @@ public final class Upstream implements AutoCloseable {
         return scout.active().commit;
     }
 
-    /** When what has been received was committed, by this host's clock, and how far the stream is known to go. */
+    /** When what has been received was committed, by this host's boot clock, and how far the stream is known to go. */
     public CommitTimes commitTimes() {
         return commitTimes;
     }
@@ -390,7 +403,7 @@ public final class Upstream implements AutoCloseable {
     }
 
     private boolean isWanted() {
-        return ring != null || search.isOn();
+        return ring != null || search.isOn() || reportsPosition();
     }
 
     private long needed() {
@@ -404,7 +417,7 @@ public final class Upstream implements AutoCloseable {
     /** Keeps in touch with the present source, and with the others while that one is less than ideal. */
     private void review() {
         Source left = scout.active();
-        boolean isOwed = ring == null || (left.holds(inflow.received()) && limit > inflow.received());
+        boolean isOwed = ring == null ? search.isOn() : left.holds(inflow.received()) && limit > inflow.received();
         if (progress.isStalled(isOwed && judge().fitness() != Source.Fitness.SILENT, inflow.received(), nowNs)) {
             left.onStalled(nowNs);
         }
@@ -439,7 +452,7 @@ public final class Upstream implements AutoCloseable {
         if (source == scout.active() && ring != null) {
             demands.send(source, flow, limit, true, nowNs);
         } else {
-            demands.sendWithoutFlow(source, flow, nowNs);
+            demands.sendWithoutFlow(source, source == scout.active(), flow, nowNs);
         }
         if (source == scout.active() && search.isOn()) {
             search.send(source.session, demands.history, wire, socket);
@@ -555,7 +568,7 @@ public final class Upstream implements AutoCloseable {
             reviewDueNs = Long.MIN_VALUE;
         }
         // This thread may have been paused since its poll began, and the source's clock would then seem to be ahead.
-        source.onOffer(offer, socketEmptyNs, clock.nanoTime());
+        source.onOffer(offer, socketEmptyNs, clock.nanoTime(), bootClock.nanoTime());
         source.isDownstream = ownRelay != 0 && source.comesThrough(ownRelay);
 
         if (!source.isOfOtherHistory) {

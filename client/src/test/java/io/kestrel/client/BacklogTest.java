@@ -12,7 +12,7 @@ class BacklogTest {
     private static final long LIMIT_NS = 1000 * MS;
 
     private final CommitTimes times = new CommitTimes();
-    private final Backlog backlog = new Backlog(this::readClock, LIMIT_NS);
+    private final Backlog backlog = new Backlog(this::readClock, this::tick, LIMIT_NS);
     private long nowNs = 5000 * MS;
     private int clockReads;
 
@@ -24,7 +24,7 @@ class BacklogTest {
     @Test
     void whatTheLastSourceKnewToBeOldIsNotRecentForANewOne() {
         long secondNs = 1_000_000_000;
-        Backlog moving = new Backlog(() -> 10 * secondNs, secondNs);
+        Backlog moving = new Backlog(() -> 10 * secondNs, () -> 0, secondNs);
         CommitTimes left = new CommitTimes();
         left.record(1000, 3 * secondNs);
         moving.readFrom(left);
@@ -34,13 +34,13 @@ class BacklogTest {
 
         moving.readFrom(firstOffer);
 
-        assertThat(moving.isLevel(500, 10 * secondNs)).isFalse();
+        assertThat(moving.isLevel(500, 10 * secondNs, 10 * secondNs)).isFalse();
         assertThat(moving.isStale(500)).isTrue();
         assertThat(moving.downstream().isStale(500)).isTrue();
     }
 
     @Test
-    void aFastReaderReadsTheClockOnceInSixteenMessagesAndAllocatesNothing() {
+    void aFastReaderReadsTheClockOnceInATickAndAllocatesNothing() {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         handleFast(1000);
         clockReads = 0;
@@ -50,16 +50,16 @@ class BacklogTest {
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(100_000);
         assertThat(stale).isZero();
-        assertThat(clockReads).isEqualTo(100_000);
+        assertThat(clockReads).isEqualTo(40);
     }
 
     @Test
-    void aFastReaderThatStallsWithinAPollIsToldWithinSixteenMessages() {
+    void aFastReaderThatStallsWithinAPollIsToldBeforeItsNextMessage() {
         handleFast(1000);
 
         nowNs += 2 * LIMIT_NS;
 
-        assertThat(handleFast(16)).isPositive();
+        assertThat(handleFast(1)).isPositive();
     }
 
     /** A node that was cut off publishes old messages as new, and the next source knows better. */
@@ -116,6 +116,10 @@ class BacklogTest {
             stale += backlog.isStale(i) ? 1 : 0;
         }
         return stale;
+    }
+
+    private long tick() {
+        return nowNs / (4 * MS);
     }
 
     private long readClock() {

@@ -28,7 +28,7 @@ class CursorTest {
         appender.flush();
         List<Long> delivered = new ArrayList<>();
         Subscriber.Handler handler = message -> delivered.add(message.seq());
-        Cursor cursor = new Cursor(chain.batch(), From.START, null);
+        Cursor cursor = new Cursor(chain.batch(), From.START, null, () -> 0);
 
         assertThatThrownBy(() -> cursor.beginBatch(handler))
                 .isInstanceOf(KestrelException.class)

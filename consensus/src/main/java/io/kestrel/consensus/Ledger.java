@@ -29,6 +29,7 @@ public final class Ledger implements Appender.Checkpoints {
     private final StreamIdState streamId = new StreamIdState();
     private final Revocations revocations = new Revocations(revokedKeys);
     private final LoggedTime time = new LoggedTime();
+    private final LoggedCommits commits = new LoggedCommits();
 
     /** In the order in which they get each record, and in which their sections are written and read. */
     private final LogState[] states;
@@ -66,6 +67,10 @@ public final class Ledger implements Appender.Checkpoints {
 
     public Epochs epochs() {
         return epochs;
+    }
+
+    public LoggedCommits commits() {
+        return commits;
     }
 
     public LoggedTime time() {
@@ -119,6 +124,7 @@ public final class Ledger implements Appender.Checkpoints {
         for (LogState state : states) {
             state.clear();
         }
+        commits.clear(start);
         loaded = false;
         commit = start;
         onCommit(start);
@@ -145,6 +151,7 @@ public final class Ledger implements Appender.Checkpoints {
             if (batch.type() == Frame.MESSAGE) {
                 clients.undoMessage(batch);
             } else {
+                commits.undo(batch);
                 for (LogState state : states) {
                     state.undo(batch);
                 }
@@ -159,16 +166,19 @@ public final class Ledger implements Appender.Checkpoints {
     }
 
     /** Returns false, having appended nothing, if the clock gives no reading just now. */
-    public boolean appendMarker(Appender appender, int epoch, MarkerMac mac, LeaderClock clock) {
+    public boolean appendMarker(
+            Appender appender, int epoch, MarkerMac mac, LeaderClock clock, long datedEnd, long commitAgeNs) {
         long readingNs = clock.markerReadingNs();
         if (readingNs == LogClock.UNKNOWN) {
             return false;
         }
         long position = claimMarker(appender, epoch, mac, Marker.PAYLOAD_BYTES);
         Marker.write(appender.buffer(), appender.payloadOffset(position), clock.timeline(), readingNs, clock.owesGap());
+        Marker.writeCommitAge(appender.buffer(), appender.payloadOffset(position), datedEnd, commitAgeNs);
         time.onMarker(position, clock.timeline(), readingNs, clock.owesGap());
         clock.onMarker();
         appender.flush();
+        commits.onMarker(epoch, appender.position(), readingNs, datedEnd, commitAgeNs);
         return true;
     }
 
@@ -255,6 +265,7 @@ public final class Ledger implements Appender.Checkpoints {
         for (LogState state : states) {
             state.apply(record);
         }
+        commits.apply(record);
     }
 
     private void loadAll(Batch checkpoint) {

@@ -67,7 +67,12 @@ public final class LogClock {
 
     /** The present reading, less at most the delay of the quickest heartbeat; or {@link #UNKNOWN}. */
     public long nowNs() {
-        return offsetNs == UNKNOWN ? UNKNOWN : bootNs() + offsetNs;
+        return readingAt(bootNs());
+    }
+
+    /** As {@link #nowNs}, at that time by the boot clock. */
+    public long readingAt(long bootNs) {
+        return offsetNs == UNKNOWN ? UNKNOWN : bootNs + offsetNs;
     }
 
     /** As {@link LoggedTime#gapNs} of the latest leader's log, which this node's may not have reached; 0 until it has had a leader. */

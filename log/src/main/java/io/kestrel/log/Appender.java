@@ -13,6 +13,12 @@ public final class Appender {
         void writeCheckpoint(MutableDirectBuffer buffer, int offset);
     }
 
+    /** Supplies the {@link Frame#TIME} records. */
+    public interface Readings {
+        /** The reading with which the batch at that position must begin, or a negative if it needs none. */
+        long dueAt(long batchPosition);
+    }
+
     private final Geometry geometry;
     private final TermBuffers terms;
     private final UnsafeBuffer buffer;
@@ -26,6 +32,7 @@ public final class Appender {
     private long next;
 
     private int messages;
+    private Readings readings = _ -> -1;
 
     /** For a writer that has only one clock. */
     public Appender(
@@ -58,17 +65,25 @@ public final class Appender {
         this.next = chain.position();
     }
 
+    public void setReadings(Readings newReadings) {
+        readings = newReadings;
+    }
+
     /** Writes a frame's header and returns its position. The caller then fills in {@link #payloadOffset}. */
     public long claim(int type, int client, long seq, int payloadBytes) {
-        reserve(Frame.bytes(payloadBytes));
+        reserve(Frame.bytes(payloadBytes), type != Frame.MARKER);
         messages += type == Frame.MESSAGE ? 1 : 0;
         return place(type, client, seq, payloadBytes);
     }
 
     /** Sees to it that the next frames, of that many bytes together, lie in one batch from {@link #position} on. */
     public void reserve(int bytes) {
+        reserve(bytes, true);
+    }
+
+    private void reserve(int bytes, boolean mayNeedReading) {
         if (next == chain.position() || next + bytes > geometry.strideEnd(chain.position())) {
-            makeRoom(bytes);
+            makeRoom(bytes, mayNeedReading);
         }
     }
 
@@ -92,10 +107,13 @@ public final class Appender {
         }
     }
 
-    private void makeRoom(int frameBytes) {
+    private void makeRoom(int frameBytes, boolean mayNeedReading) {
         while (true) {
             if (next == chain.position()) {
                 open();
+                if (mayNeedReading) {
+                    placeReading();
+                }
             }
             if (next + frameBytes <= geometry.strideEnd(chain.position())) {
                 return;
@@ -111,6 +129,14 @@ public final class Appender {
         if (startsSegment) {
             long position = place(Frame.CHECKPOINT, 0, dates.nanoTime(), checkpoints.checkpointBytes());
             checkpoints.writeCheckpoint(buffer, payloadOffset(position));
+        }
+    }
+
+    private void placeReading() {
+        boolean fits = next + Frame.HEADER_BYTES <= geometry.strideEnd(chain.position());
+        long readingNs = fits ? readings.dueAt(chain.position()) : -1;
+        if (readingNs >= 0) {
+            place(Frame.TIME, 0, readingNs, 0);
         }
     }
 

@@ -1,12 +1,13 @@
 package io.kestrel.log;
 
 import java.lang.invoke.VarHandle;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * When the stream was committed, by this host's monotonic clock. Each sample says "all before this position was
- * committed by this time", so an age that is read from here may be too low, but is never too high. The one exception is
- * what a new leader inherits, which is given the earliest time at which that leader thinks it may have been committed.
+ * When the stream was committed, by this host's boot clock unless the owner says otherwise. Each sample says "all before this position was
+ * committed by this time", so an age that is read from here may be too low, but is never too high. The exceptions are
+ * what a new leader inherits, which counts from its append, and what has no known age, which counts as stale.
  *
  * <p>The samples are kept as in a round-robin database: in rings of 32 slots, where a slot of the first ring covers 17 ms
  * and one of each later ring four times as long. An age of up to eight minutes is thus low by at most 17 ms or about an eighth.
@@ -28,6 +29,9 @@ public final class CommitTimes {
 
     /** Commits that are closer together than this may be given the same time. */
     public static final long RESOLUTION_NS = 1L << FIRST_RING_SHIFT;
+
+    /** An older sample could share a slot with a new one, and pass for new. */
+    public static final long MAX_AGE_NS = TimeUnit.MINUTES.toNanos(8);
 
     public static final int BYTES = GENERATION + Long.BYTES;
 

@@ -51,6 +51,9 @@ public final class Frame {
     /** Allotted: tells the subscribers that ask that time has passed. */
     public static final int TIME_EVENT = FIRST_OPTIONAL + 1;
 
+    /** Begins a batch of messages if the last reading of the log's clock is 20 ms old, or in another segment. Its number is a new reading. */
+    public static final int TIME = FIRST_OPTIONAL + 2;
+
     private static final int CLIENT = 4;
     private static final int SEQ = 8;
     private static final int LENGTH_BITS = 24;

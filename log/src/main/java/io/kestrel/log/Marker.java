@@ -3,19 +3,22 @@ package io.kestrel.log;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * The payload of a {@link Frame#MARKER}: what the log's clock showed when the marker was appended. The markers of file format 1 have
+ * The payload of a {@link Frame#MARKER}: what the log's clock showed when the marker was appended, and when the
+ * commits since the last marker were made. The markers of file format 1 have
  * no payload. They read as 0, which is where the clock starts.
  *
  * <p>Each reader takes a batch whose current frame is a marker.
  */
 public final class Marker {
-    public static final int PAYLOAD_BYTES = 16;
+    public static final int PAYLOAD_BYTES = 32;
 
     /** The length of a batch that holds nothing but a marker. */
     public static final int BATCH_BYTES = Batch.HEADER_BYTES + Frame.HEADER_BYTES + PAYLOAD_BYTES;
 
     private static final int READING = 0;
     private static final int TIMELINE = 8;
+    private static final int DATED_END = 16;
+    private static final int COMMIT_AGE = 24;
 
     /** Shares a word with the reading, which is never negative. */
     private static final long GAP_FLAG = Long.MIN_VALUE;
@@ -34,6 +37,20 @@ public final class Marker {
     /** A random ID, which changes whenever a leader has to restart the clock because no node has kept it running. */
     public static long timeline(Batch marker) {
         return word(marker, TIMELINE);
+    }
+
+    /** All before this position had been committed for {@link #commitAgeNs} when the marker was appended. */
+    public static long datedEnd(Batch marker) {
+        return marker.payloadBytes() < PAYLOAD_BYTES ? marker.seq() : word(marker, DATED_END);
+    }
+
+    public static long commitAgeNs(Batch marker) {
+        return word(marker, COMMIT_AGE);
+    }
+
+    public static void writeCommitAge(MutableDirectBuffer buffer, int at, long datedEnd, long ageNs) {
+        buffer.putLong(at + DATED_END, datedEnd);
+        buffer.putLong(at + COMMIT_AGE, ageNs);
     }
 
     public static void write(MutableDirectBuffer buffer, int at, long timeline, long readingNs, boolean followsGap) {

@@ -99,7 +99,7 @@ final class CatchUp {
         long before = replica.end();
         replica.terms.reserve(limit);
         upstream.poll(limit, nowNs);
-        Chain.Link link = replica.absorb(upstream.received(), Long.MAX_VALUE);
+        Chain.Link link = replica.absorb(upstream.received());
         boolean joins = !upstream.isBroken(link, replica.end());
         if (!joins) {
             upstream.distrust(replica.end(), nowNs);

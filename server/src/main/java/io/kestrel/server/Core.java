@@ -85,8 +85,6 @@ final class Core implements Worker, Election.Member {
     private long nowNs;
     /** When the cycle before this one began. What is read in this one has come since. */
     private long previousNs;
-    /** The same for a backlog that takes many cycles to read: {@link #previousNs} when the socket was last found empty. */
-    private long socketEmptyNs = Long.MIN_VALUE;
 
     private long leaderlessSinceNs;
     private long vitalsDueNs = Long.MIN_VALUE;
@@ -172,7 +170,6 @@ final class Core implements Worker, Election.Member {
         readClock();
         dataReceived = 0;
         int datagrams = peers.socket.receive(receiver);
-        socketEmptyNs = datagrams == 0 ? previousNs : socketEmptyNs;
         if (replica.poll()) {
             election.onSaved(nowNs);
         }
@@ -436,7 +433,7 @@ final class Core implements Worker, Election.Member {
         } else if (follower == null || sender != election.leader()) {
             return true;
         } else if (type == ReplicateDecoder.TEMPLATE_ID && wire.read(replicate)) {
-            follower.onReplicate(replicate, socketEmptyNs, nowNs);
+            follower.onReplicate(replicate, nowNs);
             dataReceived++;
         } else if (type == MatchDecoder.TEMPLATE_ID) {
             MatchDecoder match = new MatchDecoder();

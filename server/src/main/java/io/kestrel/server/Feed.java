@@ -94,6 +94,8 @@ final class Feed implements Worker {
     final LoanEncoder loan = new LoanEncoder();
 
     final NanoClock clock;
+    private final NanoClock bootClock;
+    private final long behindAfterNs;
     private final Network network;
     private final Station station;
     private final ArchiveReader archive;
@@ -128,6 +130,8 @@ final class Feed implements Worker {
             ArchiveReader archive,
             Counters counters) {
         this.clock = host.clock();
+        this.bootClock = host.bootClock();
+        this.behindAfterNs = settings.behindAfterNs();
         this.network = network;
         this.socket = socket;
         this.station = station;
@@ -280,6 +284,11 @@ final class Feed implements Worker {
         return Math.max(earlierCommit, terms.floor());
     }
 
+    /** Whether that position, which must have been published, was committed more than {@code behind_after} ago. */
+    boolean isStale(long position) {
+        return bootClock.nanoTime() - commitTimes.covering(position).timeNs > behindAfterNs;
+    }
+
     boolean leads() {
         return station.leads.getAsBoolean();
     }
@@ -299,6 +308,7 @@ final class Feed implements Worker {
         long knownCommit = terms.commitTimes().end();
         long confirmedNs = terms.confirmedNs();
         long confirmedEnd = terms.confirmedEnd();
+        long bootTimeNs = bootClock.nanoTime();
         long timeNs = clock.nanoTime();
         long currentForNs = terms.currentForNs(timeNs);
         long commit = terms.commit();
@@ -321,6 +331,7 @@ final class Feed implements Worker {
                 .flags((byte) flags)
                 .knownCommit(knownCommit)
                 .timeNs(timeNs)
+                .bootTimeNs(bootTimeNs)
                 .currentForMs((short) Math.min(Short.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(currentForNs)))
                 .confirmedAgoMs((short) (isConfirmed ? Math.ceilDiv(timeNs - confirmedNs, MILLISECOND_NS) : -1))
                 .echoNs(echoNs)

@@ -2,7 +2,6 @@ package io.kestrel.server;
 
 import io.kestrel.archive.Retention;
 import io.kestrel.client.CausalClock;
-import io.kestrel.client.RemoteClock;
 import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogClock;
@@ -32,8 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
-    /** Two of the longest gaps between heartbeats. */
-    private static final long AGES_LAST_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final int MAX_WINDOW_BYTES = 8 << 20;
     private static final int WANT_BYTES = 128 << 10;
@@ -67,10 +64,10 @@ final class Follower {
     private final ReportEncoder report = new ReportEncoder();
     private final WantEncoder want = new WantEncoder();
     private final BaseDelay heartbeatDelay = new BaseDelay();
-    private final RemoteClock leadersClock = new RemoteClock();
+
     private final CausalClock exchanges = new CausalClock();
     private final ReadLease lease = new ReadLease();
-    private final CommitAges commitAges;
+
     private final long replicatorAddress;
 
     private Stage stage = Stage.MATCHING;
@@ -80,13 +77,6 @@ final class Follower {
     private long bootEchoNs;
     private long heartbeatQueueNs = -1;
     private long leaderCommit;
-    /** A heartbeat has come since the leader's first commit, with the ages of what it inherited. Until then only heartbeats commit. */
-    private boolean hasAges;
-
-    private long heartbeatSentNs;
-
-    /** The latest data had come by this time, however long it then waited in the socket. */
-    private long dataCameByNs = NEVER;
 
     private long leaderFloor;
     private long offeredEnd;
@@ -120,7 +110,7 @@ final class Follower {
         this.node = node;
         this.replica = parts.replica();
         this.retention = parts.retention();
-        this.commitAges = new CommitAges(replica.terms.commitTimes());
+
         this.custody = parts.custody();
         this.coldTierCheck = parts.coldTierCheck();
         this.peers = peers;
@@ -182,7 +172,9 @@ final class Follower {
             isProvisional = heartbeat.isProvisional() != 0;
         }
         followClock(heartbeat);
-        date(heartbeat);
+        renewLease(heartbeat);
+        replica.dater.onHeartbeat(
+                heartbeat.commit(), heartbeat.clockReadingNs(), heartbeat.confirmedNs() != Long.MIN_VALUE);
     }
 
     private void followClock(HeartbeatDecoder heartbeat) {
@@ -224,36 +216,19 @@ final class Follower {
     }
 
     /** A heartbeat may have waited in the socket through a pause, so what it says counts from when it was sent. */
-    private void date(HeartbeatDecoder heartbeat) {
-        long sentNs = node.nowNs();
+    private void renewLease(HeartbeatDecoder heartbeat) {
         if (heartbeat.incarnation() == election.incarnation()) {
-            leadersClock.onAnswer(heartbeat.receiversTimeNs(), heartbeat.timeNs(), sentNs);
-            sentNs = leadersClock.toLocalNs(heartbeat.timeNs());
             exchanges.onAnswer(heartbeat.reportEchoNs(), heartbeat.timeNs());
             lease.offer(
                     heartbeat.commit(),
                     heartbeat.receiversTimeNs() + heartbeat.currentForNs(),
                     exchanges.localNsBefore(heartbeat.confirmedNs()));
         }
-        heartbeatSentNs = sentNs;
-        if (heartbeat.commit() > replica.terms.commitTimes().end()) {
-            replica.terms.commitTimes().record(heartbeat.commit(), sentNs);
-        }
-        commitAges.read(peers.wire, sentNs);
-        if (heartbeat.confirmedNs() != Long.MIN_VALUE) {
-            hasAges = true;
-            replica.inheritedAge.onTold();
-        }
     }
 
-    /**
-     * The bytes are next in the wire. They came within a timeout of the last heartbeat, or another would be ahead of them; unless
-     * heartbeats were lost, which is why it also counts when the socket was last found empty.
-     */
-    void onReplicate(ReplicateDecoder data, long socketEmptyNs, long nowNs) {
-        dataCameByNs =
-                Math.max(heartbeatSentNs, socketEmptyNs) + node.settings().electionTimeoutNs();
-        leaderCommit = knowsAges(nowNs) ? Math.max(leaderCommit, data.commit()) : leaderCommit;
+    /** The bytes are next in the wire. */
+    void onReplicate(ReplicateDecoder data, long nowNs) {
+        leaderCommit = Math.max(leaderCommit, data.commit());
         Wire wire = peers.wire;
         if (stage == Stage.LIVE && wire.restBytes() == 0) {
             inflow.onSent(Math.min(data.position(), limit()), nowNs);
@@ -295,7 +270,7 @@ final class Follower {
         }
         long committed = replica.commit();
         if (stage != Stage.MATCHING) {
-            replica.commitTo(leaderCommit, knowsAges(nowNs) ? Long.MAX_VALUE : leaderCommit);
+            replica.commitTo(leaderCommit);
             seekStanding();
             if (replica.hasStanding()) {
                 lease.passOn(replica.terms, nowNs);
@@ -316,17 +291,13 @@ final class Follower {
     }
 
     void resign() {
+        replica.dater.onRoleEnded();
         catchUp.stop();
-    }
-
-    /** Data and the markers in it tell of commits, but not of when they were made. Unless a heartbeat shows them to be new, readers wait for one. */
-    private boolean knowsAges(long nowNs) {
-        return hasAges && nowNs - heartbeatSentNs < AGES_LAST_NS;
     }
 
     private void absorb(long nowNs) {
         long before = replica.end();
-        if (replica.absorb(inflow.received(), dataCameByNs) == Chain.Link.BROKEN) {
+        if (replica.absorb(inflow.received()) == Chain.Link.BROKEN) {
             if (matching.isRefuted()) {
                 enter(Stage.MATCHING, nowNs);
                 return;

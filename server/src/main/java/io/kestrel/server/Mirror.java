@@ -197,6 +197,7 @@ final class Mirror implements Worker {
     private int copy() {
         long before = chain.position();
         terms.reserve(before + windowBytes);
+        upstream.setReadPosition(before);
         int work = upstream.poll(before + windowBytes, nowNs);
         Ring ring = terms.ring();
         Chain.Link link;

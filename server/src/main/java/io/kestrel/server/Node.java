@@ -65,6 +65,8 @@ public final class Node implements AutoCloseable {
     private Core core;
     private Vitals vitals;
     private Chain chain;
+    private Ledger ledger;
+    private CommitDater dater;
     private RevokedKeys revoked;
 
     /**
@@ -127,6 +129,16 @@ public final class Node implements AutoCloseable {
         return chain.position();
     }
 
+    /** For the core's thread: how far the log is known to be committed. */
+    public long logCommit() {
+        return ledger.commit();
+    }
+
+    /** For the core's thread: the end of what has counted as stale because of a gap in the log's clock. */
+    public long unknownAgeEnd() {
+        return dater.gapEnd();
+    }
+
     /** For any thread: the operator's word that those keys were revoked, whatever the log says. */
     public void rememberRevoked(long[] keyIds) {
         revoked.remember(keyIds);
@@ -168,6 +180,7 @@ public final class Node implements AutoCloseable {
         Storage storage = new Storage(node, disk, store, mode);
         peers.enter(storage.history());
         chain = storage.chain;
+        this.ledger = storage.ledger;
         revoked = storage.ledger.revokedKeys();
         resources.add(storage::close);
         Segments segments = storage.segments;
@@ -212,11 +225,18 @@ public final class Node implements AutoCloseable {
         ClockFile clockFile = new ClockFile(node, segments, resources.network());
         workers.add(clockFile.worker());
         Replica replica = new Replica(
-                node.host().clock(), clockFile.clock, storage, writer, counters, writerNetwork::wake, () -> {
+                clockFile.clock,
+                node.settings().behindAfterNs(),
+                storage,
+                writer,
+                counters,
+                writerNetwork::wake,
+                () -> {
                     for (Feed feed : feeds) {
                         feed.onPublished();
                     }
                 });
+        dater = replica.dater;
         RecallBuffers pool = new RecallBuffers(node.geometry(), host.memory());
         PeerRecalls peerRecalls = new PeerRecalls(node, pool, resources.network(), terms, archives);
         resources.add(peerRecalls::close);

@@ -2,6 +2,7 @@ package io.kestrel.server;
 
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
+import io.kestrel.log.Marker;
 import io.kestrel.server.egress.ReaderDelay;
 import io.kestrel.server.egress.TrafficClass;
 import io.kestrel.server.replay.StrideCache;
@@ -52,6 +53,9 @@ final class Outlet implements Outflow.Source {
     /** The ID of the history whose bytes the reader expects. */
     private long history;
 
+    /** How far the reader has handled the stream; negative if it does not say, as a node does not. */
+    private long readPosition = -1;
+
     private boolean flowing;
     private boolean borrows;
     private boolean stuck;
@@ -95,8 +99,20 @@ final class Outlet implements Outflow.Source {
         return stuck && nowNs < missingUntilNs;
     }
 
-    boolean isBehind() {
+    boolean needsArchive() {
         return flowing && outflow.sent() < feed.terms.floor();
+    }
+
+    /** Whether this is a reader of shared memory, which has the session only to say that it is behind. */
+    boolean onlyReports() {
+        return !flowing && readPosition >= 0;
+    }
+
+    /** Whether what the reader must handle next, when it last said, has left memory or is stale. A last marker is no message. */
+    boolean isBehind() {
+        return readPosition >= 0
+                && readPosition < feed.terms.commit() - Marker.BATCH_BYTES
+                && (readPosition < feed.terms.floor() || feed.isStale(readPosition + Marker.BATCH_BYTES));
     }
 
     /** Null if what it is sent does not wait for the link. */
@@ -135,6 +151,9 @@ final class Outlet implements Outflow.Source {
             joinedNs = atNs + JOINING_NS;
             leaveQueues();
             outflow.restartAt(Math.max(0, demand.received()));
+        }
+        if (demand.flow() == flow) {
+            readPosition = demand.reportsPosition() != 0 ? demand.readPosition() : -1;
         }
         if (demand.flow() == flow && flowing) {
             borrows = demand.borrows() != 0;

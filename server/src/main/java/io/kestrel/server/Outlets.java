@@ -52,6 +52,7 @@ final class Outlets implements Gate.Sessions {
     private volatile long gatherNs;
     private boolean waitsForLink;
     private int readers;
+    private int readersOfMemory;
     private int readersBehind;
 
     Outlets(Feed feed, Ledger ledger, int segmentBytes) {
@@ -91,7 +92,7 @@ final class Outlets implements Gate.Sessions {
 
     /** The most that this reader may have on its way. One that trails is held by a rate, and may be far away. */
     int windowBytesFor(Outlet outlet) {
-        boolean inCrowd = readers > PROMPT_READERS && !outlet.session.grant().keepsCopy() && !outlet.isBehind();
+        boolean inCrowd = readers > PROMPT_READERS && !outlet.session.grant().keepsCopy() && !outlet.needsArchive();
         return inCrowd && outlet.trafficClass() != TrafficClass.BULK
                 ? Math.max(MIN_WINDOW_BYTES, CROWD_WINDOW_BYTES / readers)
                 : Integer.MAX_VALUE;
@@ -161,12 +162,14 @@ final class Outlets implements Gate.Sessions {
     void sweep(long nowNs) {
         int behind = 0;
         int flowing = 0;
+        int reporting = 0;
         Arrays.fill(isInUse, false);
         OptionalLong displaced = feed.switchboard.keyToDisplace();
         for (int i = inTurn.size() - 1; i >= 0; i--) {
             Outlet outlet = inTurn.get(i);
             behind += outlet.isBehind() ? 1 : 0;
             flowing += outlet.isFlowing() ? 1 : 0;
+            reporting += outlet.onlyReports() ? 1 : 0;
             noteClassOf(outlet);
             boolean isDisplaced = displaced.isPresent()
                     && displaced.getAsLong() == outlet.session.grant().keyId();
@@ -177,9 +180,10 @@ final class Outlets implements Gate.Sessions {
                 displaced = feed.switchboard.keyToDisplace();
             }
         }
-        feed.counters.add(Counter.SUBSCRIBERS, flowing - readers);
+        feed.counters.add(Counter.SUBSCRIBERS, flowing + reporting - readers - readersOfMemory);
         feed.counters.add(Counter.SUBSCRIBERS_BEHIND, behind - readersBehind);
         readers = flowing;
+        readersOfMemory = reporting;
         readersBehind = behind;
         gatherNs = readers > PROMPT_READERS ? TimeUnit.MICROSECONDS.toNanos(spreadUs()) : 0;
         onChanged();

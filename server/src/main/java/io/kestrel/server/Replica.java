@@ -18,7 +18,6 @@ import io.kestrel.log.History;
 import io.kestrel.log.MarkerMac;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
-import org.agrona.concurrent.NanoClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,11 +32,10 @@ final class Replica {
     final TermBuffers terms;
     final Chain chain;
     final Ledger ledger;
-    final InheritedAge inheritedAge;
+    final CommitDater dater;
     final MarkerMac markerMac;
     final LogClock logClock;
 
-    private final NanoClock clock;
     private final Storage storage;
     private final DiskWriter writer;
     private final Counters counters;
@@ -58,8 +56,8 @@ final class Replica {
     private long published;
 
     Replica(
-            NanoClock clock,
             LogClock logClock,
+            long behindAfterNs,
             Storage storage,
             DiskWriter writer,
             Counters counters,
@@ -68,9 +66,9 @@ final class Replica {
         this.terms = storage.terms;
         this.chain = storage.chain;
         this.ledger = storage.ledger;
-        this.inheritedAge = new InheritedAge(chain.position(), chain.timeNs(), clock.nanoTime());
+        this.dater = new CommitDater(logClock, ledger, terms, this::messagesBefore, behindAfterNs);
         this.markerMac = storage.markerMac;
-        this.clock = clock;
+
         this.logClock = logClock;
         this.storage = storage;
         this.writer = writer;
@@ -176,6 +174,7 @@ final class Replica {
             savingState = null;
             if (savedState.history().id() != history().id()) {
                 storage.setHistory(savedState.history());
+                dater.reset();
                 cut = Cut.NONE;
             }
         }
@@ -276,10 +275,10 @@ final class Replica {
         return position == end() ? chain.messages() : batchAt(position).messagesBefore();
     }
 
-    /** Verifies and applies the whole batches that lie between the log's end and {@code received}, and had come by that time. */
-    Chain.Link absorb(long received, long receivedNs) {
+    /** Verifies and applies the whole batches that lie between the log's end and {@code received}. */
+    Chain.Link absorb(long received) {
         long before = end();
-        long messagesBefore = chain.messages();
+
         Chain.Link link;
         while ((link = chain.extend(terms.ring().buffer(), terms.ring().offset(end()), received - end()))
                 == Chain.Link.JOINED) {
@@ -287,7 +286,7 @@ final class Replica {
         }
         if (end() > before) {
             onJoined();
-            inheritedAge.onReceived(end(), chain.messages() > messagesBefore, Math.min(receivedNs, clock.nanoTime()));
+            dater.onReceived();
             onAppended();
         }
         return link;
@@ -309,18 +308,14 @@ final class Replica {
 
     /** The position must be a batch's end, in a log that is known to match the leader's. */
     void commitTo(long position) {
-        commitTo(position, Long.MAX_VALUE);
-    }
 
-    /** Readers get nothing new beyond {@code datedEnd}, a batch's end, whatever the log's own markers say. */
-    void commitTo(long position, long datedEnd) {
         ledger.onCommit(Math.min(position, end()));
         storage.setKnownCommit(commit());
-        long end = Math.min(commit(), datedEnd);
+
         // A fresh copy knows of no revocation until it has its first checkpoint.
-        if (standing && end > published && ledger.epochs().last() != 0) {
+        long end = standing && ledger.epochs().last() != 0 ? dater.date() : 0;
+        if (end > published) {
             published = end;
-            terms.commitTimes().record(published, clock.nanoTime());
             terms.publish(published);
             onPublished.run();
         }
@@ -338,7 +333,7 @@ final class Replica {
         }
         LOG.info("Dropping {} uncommitted bytes from position {}", end() - position, position);
         counters.increment(Counter.TRUNCATIONS);
-        inheritedAge.onCut();
+        dater.onReceived();
         long end = end();
         chain.rewindTo(batchAt(position));
         for (long at = position; at < end; at = batch.end()) {
@@ -374,7 +369,7 @@ final class Replica {
     private void restartAt(long segment, long tailStart) {
         LOG.info("Copying the log afresh from position {}", segment);
         counters.increment(Counter.RESETS);
-        inheritedAge.onCut();
+        dater.reset();
         storage.setKnownCommit(0);
         terms.restartAt(segment);
         published = 0;

@@ -5,6 +5,7 @@ import io.kestrel.consensus.Ledger;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.log.Appender;
 import io.kestrel.log.Bottleneck;
+import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Frame;
@@ -80,10 +81,9 @@ final class Sequencer {
      */
     private long restateAt = Long.MAX_VALUE;
 
-    /** The commit position in the last marker, and the end of what needs one: everything but the markers after this epoch's first. */
-    private long statedCommit;
-
+    /** The end of what a marker must state to be committed: everything but the markers after this epoch's first. */
     private long unstatedEnd;
+
     private long restateDueNs = Long.MAX_VALUE;
     private long restUntilNs = Long.MIN_VALUE;
     private Bottleneck heldBy = Bottleneck.NONE;
@@ -115,6 +115,7 @@ final class Sequencer {
         this.epoch = reign.epoch;
         this.queue = new FairQueue(node.settings().keyBytesPerSecond(), geometry.maxPayloadBytes(), node.nowNs());
         this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, stamps, stamps::latestNs, epoch);
+        appender.setReadings(this::dueReadingNs);
         this.registrar = new Registrar(node, parts, room, appender, stamps, epoch, stepDown);
         this.maxUncommittedBytes = geometry.segmentBytes() / 2;
 
@@ -128,13 +129,17 @@ final class Sequencer {
 
     /** Returns false if the disk or the followers must first make room, or the followers must first confirm the time. */
     boolean appendMarker() {
-        if (appender.position() >= bufferLimit()
-                || !ledger.appendMarker(appender, epoch, replica.markerMac, logClock)) {
+        if (appender.position() >= bufferLimit()) {
             return false;
         }
-        statedCommit = replica.commit();
+        CommitTimes.Sample dated = replica.dater.nextForMarker();
+        long ageNs = replica.logClock.bootNs() - dated.timeNs;
+        if (!ledger.appendMarker(appender, epoch, replica.markerMac, logClock, dated.end, ageNs)) {
+            return false;
+        }
+
         unstatedEnd = unstatedEnd == 0 ? replica.end() : unstatedEnd;
-        restateDueNs = Long.MAX_VALUE;
+        restateDueNs = dated.end < replica.commit() ? Long.MIN_VALUE : Long.MAX_VALUE;
         boolean isStale = geometry.segmentStart(replica.end()) - geometry.segmentStart(replica.commit())
                 > geometry.segmentBytes();
         restateAt = isStale ? Math.min(restateAt, replica.end()) : Long.MAX_VALUE;
@@ -273,12 +278,18 @@ final class Sequencer {
 
     /** Only together with messages, or when none is under way, so that it seldom costs any of them a sync. */
     private void restateIfDue(long nowNs) {
-        if (statedCommit < Math.min(unstatedEnd, replica.commit())) {
+        if (ledger.commits().datedEnd() < Math.min(unstatedEnd, replica.commit())) {
             restateDueNs = Math.min(restateDueNs, nowNs + RESTATE_NS);
         }
         if (nowNs >= restateDueNs) {
             appendMarker();
         }
+    }
+
+    private long dueReadingNs(long batchPosition) {
+        long readingNs = logClock.upperBoundNs();
+        boolean startsSegment = batchPosition == geometry.segmentStart(batchPosition);
+        return ledger.commits().claimReading(batchPosition, startsSegment, readingNs) ? readingNs : -1;
     }
 
     private long bufferLimit() {

@@ -45,8 +45,8 @@ final class EmptyNode implements AutoCloseable {
                 DiskWriter.Listener.NONE,
                 () -> {});
         this.replica = new Replica(
-                () -> 0,
                 new LogClock(() -> 0, LogClock.State.NONE, () -> {}),
+                Settings.DEFAULT_BEHIND_AFTER_NS,
                 storage,
                 writer,
                 counters,

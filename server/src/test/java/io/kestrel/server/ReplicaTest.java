@@ -30,7 +30,7 @@ class ReplicaTest {
             assertThat(replica.terms.commit()).isZero();
 
             long end = receiveCheckpointWithRevocation(node);
-            replica.absorb(end, Long.MAX_VALUE);
+            replica.absorb(end);
             replica.commitTo(end);
             assertThat(replica.terms.commit()).isEqualTo(end);
             assertThat(revokedWhenPublished).containsExactly(true);

@@ -112,7 +112,7 @@ final class Member {
             standing.onStarted();
             node.workers().forEach(program::run);
             afterEachCoreCycle(this::observe);
-            venue.commits.watchNode(program, node::logEnd);
+            venue.commits.watchNode(program, node);
         }
     }
 

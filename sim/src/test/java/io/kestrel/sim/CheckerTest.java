@@ -112,7 +112,7 @@ class CheckerTest {
     }
 
     @Test
-    void afterARestartAnAlarmMayGoByTheClockOfTheLeaderThatInheritedTheMessageAndNoFurther() {
+    void afterARestartAnAlarmMayCountFromTheAppendButNotByAWallClock() {
         long position = venue.chronicle.entries().getLast().position();
         venue.members.forEach(Member::kill);
         venue.fabric.machines().forEach(host -> host.jumpWallClock(SECOND));
@@ -124,8 +124,8 @@ class CheckerTest {
         venue.leader().orElseThrow().kill();
         stage.world.runFor(SECOND / 2);
 
-        new Timeliness(venue.commits, 2 * SECOND, From.LIVE, _ -> {}).onFellBehind(position);
-        assertThatThrownBy(() -> new Timeliness(venue.commits, 3 * SECOND, From.LIVE, _ -> {}).onFellBehind(position))
+        new Timeliness(venue.commits, 3 * SECOND / 2, From.LIVE, _ -> {}).onFellBehind(position);
+        assertThatThrownBy(() -> new Timeliness(venue.commits, 2 * SECOND, From.LIVE, _ -> {}).onFellBehind(position))
                 .hasMessageContaining("was told that it fell behind");
     }
 

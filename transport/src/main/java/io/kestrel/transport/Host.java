@@ -12,6 +12,7 @@ import org.agrona.concurrent.NanoClock;
  *
  * @param clock monotonic; it stands still while the host sleeps
  * @param bootClock monotonic, and it counts sleep too. It is dearer to read, so it is not for each message.
+ * @param ticks makes a very cheap clock for one thread. It may step, and changes only every few ms, so it only shows that time has passed.
  * @param random safe for any thread, and fit for nonces on a real host
  * @param networks makes a new {@link Network} for each thread
  * @param resolver where an {@link Address} that was written as a host name points now; it never waits
@@ -19,6 +20,7 @@ import org.agrona.concurrent.NanoClock;
 public record Host(
         NanoClock clock,
         NanoClock bootClock,
+        Supplier<NanoClock> ticks,
         EpochNanoClock wallClock,
         RandomGenerator random,
         Memory memory,
@@ -31,7 +33,7 @@ public record Host(
             RandomGenerator random,
             Memory memory,
             Supplier<Network> networks) {
-        this(clock, clock, wallClock, random, memory, networks, LongUnaryOperator.identity());
+        this(clock, clock, () -> clock, wallClock, random, memory, networks, LongUnaryOperator.identity());
     }
 
     /** The address at which that node or relay listens now, and after which it names its shared memory. */
@@ -40,6 +42,6 @@ public record Host(
     }
 
     public Host with(Memory other) {
-        return new Host(clock, bootClock, wallClock, random, other, networks, resolver);
+        return new Host(clock, bootClock, ticks, wallClock, random, other, networks, resolver);
     }
 }

@@ -3,6 +3,7 @@ package io.kestrel.client.os;
 import io.kestrel.client.Cluster;
 import io.kestrel.log.os.BootClock;
 import io.kestrel.log.os.HostMemory;
+import io.kestrel.log.os.KernelTick;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Impairment;
@@ -47,6 +48,7 @@ public final class Hosts {
         return new Host(
                 clock,
                 new BootClock(),
+                KernelTick::new,
                 new WallClock(clock, InstantSource.system()),
                 random,
                 new HostMemory(sharedMemoryFolder(cluster)),

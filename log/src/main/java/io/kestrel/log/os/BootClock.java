@@ -13,7 +13,7 @@ import org.agrona.concurrent.NanoClock;
  */
 public final class BootClock implements NanoClock {
     private static final int CLOCK_BOOTTIME = 7;
-    private static final LibcFunction CLOCK_GETTIME = LibcFunction.named("clock_gettime");
+    private static final LibcFunction CLOCK_GETTIME = LibcFunction.critical("clock_gettime");
     private static final ThreadLocal<MemorySegment> TIMESPEC =
             ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, 2));
 

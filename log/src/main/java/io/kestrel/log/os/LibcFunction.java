@@ -39,6 +39,11 @@ public record LibcFunction(String name, MethodHandle handle) {
         return new LibcFunction(name, LINKER.downcallHandle(address(name), SIX_WORDS));
     }
 
+    /** For a function that returns within nanoseconds and never blocks. Its caller stays a Java thread, which saves about 7 ns. */
+    public static LibcFunction critical(String name) {
+        return new LibcFunction(name, LINKER.downcallHandle(address(name), SIX_WORDS, Linker.Option.critical(false)));
+    }
+
     /** Calls a function that returns a {@code long} or a pointer. Allocates nothing, even when interpreted. */
     public long callLong(long a, long b, long c, long d, long e, long f) {
         try {

@@ -1,6 +1,8 @@
 package io.kestrel.sim.check;
 
+import io.kestrel.log.Counter;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.Node;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import java.util.ArrayList;
@@ -9,23 +11,25 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 
-/** When each position truly became available to readers, by the world's own clock, and what has left any memory. */
+/** When each position was truly committed, by the world's own clock, and what has left any memory. */
 public final class CommitHistory {
     private final World world;
     private final Chronicle chronicle;
     private final int nodes;
-    /** From a commit position to the time at which any node first published it. */
+    /** From a commit position to the time at which any node first knew of it. */
     private final NavigableMap<Long, Long> first = new TreeMap<>();
-    /** The same for each life of each node. */
+    /** For each life of each node, from a commit position to when it was published there. */
     private final List<NavigableMap<Long, Long>> lives = new ArrayList<>();
 
     /** From a position to the time at which any node's log first reached it. */
     private final NavigableMap<Long, Long> appended = new TreeMap<>();
 
     private long highestFloor;
+    private long highestPublished;
     private long lastStartNs;
+    private long lastElectionNs;
+    private long unknownAgeEnd;
 
     public CommitHistory(World world, Chronicle chronicle, int nodes) {
         this.nodes = nodes;
@@ -34,23 +38,30 @@ public final class CommitHistory {
     }
 
     /** Once its workers have been started. */
-    public void watchNode(Program node, LongSupplier logEnd) {
+    public void watchNode(Program program, Node node) {
         lastStartNs = world.nowNs();
         NavigableMap<Long, Long> life = new TreeMap<>();
         lives.add(life);
-        TermBuffers terms = termsOf(node);
+        TermBuffers terms = termsOf(program);
         long[] seen = {0};
-        watch(node, () -> {
+        long[] electionsWon = {0};
+        watch(program, () -> {
+            if (node.counters().get(Counter.ELECTIONS_WON) > electionsWon[0]) {
+                electionsWon[0]++;
+                lastElectionNs = world.nowNs();
+            }
+            if (node.logCommit() > (first.isEmpty() ? 0 : first.lastKey())) {
+                first.put(node.logCommit(), world.nowNs());
+            }
             highestFloor = Math.max(highestFloor, terms.floor());
-            if (appended.isEmpty() || logEnd.getAsLong() > appended.lastKey()) {
-                appended.put(logEnd.getAsLong(), world.nowNs());
+            unknownAgeEnd = Math.max(unknownAgeEnd, node.unknownAgeEnd());
+            if (appended.isEmpty() || node.logEnd() > appended.lastKey()) {
+                appended.put(node.logEnd(), world.nowNs());
             }
             if (terms.commit() > seen[0]) {
                 seen[0] = terms.commit();
                 life.put(seen[0], world.nowNs());
-                if (first.isEmpty() || seen[0] > first.lastKey()) {
-                    first.put(seen[0], world.nowNs());
-                }
+                highestPublished = Math.max(highestPublished, seen[0]);
             }
         });
     }
@@ -61,53 +72,42 @@ public final class CommitHistory {
         watch(relay, () -> highestFloor = Math.max(highestFloor, terms.floor()));
     }
 
-    /** Since the first node published it. */
+    /** Since it was committed. */
     long ageNs(long position) {
         return ageNs(first, position, 0);
     }
 
     /**
      * The most that a subscriber may be told. That is its true age, unless a later leader may have inherited it without having heard of its
-     * commit. That leader counts from when it was appended; or by the timestamps, if its process has started since.
+     * commit. That leader counts from when it was appended. What precedes a gap in the log's clock may have any age, but only a
+     * restart excuses a gap.
      */
     long greatestAgeNs(long position) {
-        chronicle.claim(first.isEmpty() ? 0 : first.lastKey(), this);
+        chronicle.claim(highestPublished, this);
         StoredBatch own = chronicle.batchAt(position);
         StoredBatch last = chronicle.batchAt(chronicle.end() - 1);
-        if (own == null || own.epoch() == last.epoch()) {
+        long sinceAppendedNs = ageNs(appended, position, 0);
+        boolean precedesAStart = world.nowNs() - sinceAppendedNs < lastStartNs;
+        if (precedesAStart && position < unknownAgeEnd) {
+            return Long.MAX_VALUE;
+        }
+        if (own == null || world.nowNs() - sinceAppendedNs > lastElectionNs) {
             return ageNs(position);
         }
-        long sinceAppendedNs = ageNs(appended, position, 0);
-        if (world.nowNs() - sinceAppendedNs < lastStartNs) {
-            long greatestNs = Math.max(sinceAppendedNs, ageByStampsNs(own, last));
-            // Any later leader may have dated it, by its own clock as that was when it began.
-            for (StoredBatch opening = own; opening.epoch() < last.epoch(); ) {
-                opening = chronicle.batchAt(chronicle.endOfEpochAt(opening.position()));
-                greatestNs = Math.max(greatestNs, ageByStampsNs(own, opening));
-            }
-            return greatestNs;
+        if (precedesAStart) {
+            return sinceAppendedNs;
         }
-        long sinceInheritedNs = ageNs(appended, chronicle.endOfEpochAt(position), 0);
+        long sinceInheritedNs = own.epoch() == last.epoch()
+                ? world.nowNs() - lastElectionNs
+                : ageNs(appended, chronicle.endOfEpochAt(position), 0);
         long knewOfIt = lives.stream()
                 .filter(life -> ageNs(life, position, 0) > sinceInheritedNs)
                 .count();
         return knewOfIt == nodes ? ageNs(position) : sinceAppendedNs;
     }
 
-    /** Since the last node did, of those that have. A reader cannot know of more, as that node may be its source. */
-    long leastAgeNs(long position) {
-        return lives.stream()
-                .mapToLong(life -> ageNs(life, position, Long.MAX_VALUE))
-                .min()
-                .orElseThrow();
-    }
-
     boolean hasLeftSomeMemory(long position) {
         return position < highestFloor;
-    }
-
-    private long ageByStampsNs(StoredBatch own, StoredBatch later) {
-        return later.timeNs() - own.timeNs() + ageNs(appended, later.position(), 0);
     }
 
     private long ageNs(NavigableMap<Long, Long> commits, long position, long ifAbsent) {

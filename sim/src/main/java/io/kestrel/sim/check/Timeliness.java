@@ -27,10 +27,10 @@ public final class Timeliness implements Subscriber.Handler {
         // Each hop may round the age down by an eighth, and does not see the least delay of its own link.
         long owedAfterNs = behindAfterNs + behindAfterNs / 2 + 50 * World.MS;
         long position = message.position();
-        if (live && commits.ageNs(position) > owedAfterNs && commits.leastAgeNs(position) > owedAfterNs) {
+        if (live && commits.ageNs(position) > owedAfterNs) {
             throw new Violation(
                     "%s was not told that it fell behind, and got the message at %d after %d ms",
-                    next, position, commits.leastAgeNs(position) / World.MS);
+                    next, position, commits.ageNs(position) / World.MS);
         }
         next.onMessage(message);
     }

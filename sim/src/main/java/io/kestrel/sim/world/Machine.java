@@ -9,6 +9,7 @@ import java.util.TreeMap;
 /** A host: an address, three clocks, and shared memory that outlives processes but not the power. */
 public final class Machine {
     private static final int FIRST_IP = 10 << 24 | 1;
+    private static final long TICK_NS = 4 * World.MS;
     private static final long WALL_START_NS = 1_800_000_000L * World.SECOND;
 
     final World world;
@@ -135,6 +136,10 @@ public final class Machine {
 
     long bootId() {
         return bootId;
+    }
+
+    long tickNs() {
+        return wallTimeNs() / TICK_NS * TICK_NS;
     }
 
     long wallTimeNs() {

@@ -35,6 +35,7 @@ public final class Program {
         this.host = new Host(
                 machine::nanoTime,
                 machine::bootTimeNs,
+                () -> machine::tickNs,
                 machine::wallTimeNs,
                 this::nextRandom,
                 memory,
