@@ -50,3 +50,7 @@ The compare-and-set is the one that tickets already had: the client library simp
 
 `SoupBinTcpIT` sends every earlier name late, with a message behind it and no close; races twelve logins; and loses a Login Accepted. `PublisherNameTest` gives a successor the same code.
 In the model, taking out any of the three parts of the rule breaks a promise.
+
+The tunnel that showed wrong-40 fenced the live session at 6fb37ca6, and no longer does. In one run of 30 s on real processes, six clients reconnected all the time, 882 of their logins were
+repeated up to 2 s late, and the leader was killed four times. Of 1,486 accepted logins, 196 were told to log in again, and no client was told that it was fenced. All 684,050 acknowledged messages
+were in the stream once, at their positions.

@@ -2,9 +2,23 @@ package io.kestrel.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.History;
+import io.kestrel.transport.wire.AccountEncoder;
+import io.kestrel.transport.wire.AnnouncementEncoder;
+import io.kestrel.transport.wire.ChallengeEncoder;
+import io.kestrel.transport.wire.HelloEncoder;
+import io.kestrel.transport.wire.InquiryEncoder;
 import io.kestrel.transport.wire.MessageHeaderEncoder;
+import io.kestrel.transport.wire.OfferEncoder;
+import io.kestrel.transport.wire.QueryEncoder;
+import io.kestrel.transport.wire.ReferralEncoder;
+import io.kestrel.transport.wire.StateEncoder;
 import io.kestrel.transport.wire.SupplyDecoder;
 import io.kestrel.transport.wire.SupplyEncoder;
+import io.kestrel.transport.wire.TicketEncoder;
+import io.kestrel.transport.wire.TicketRequestEncoder;
+import io.kestrel.transport.wire.WelcomeEncoder;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -83,6 +97,31 @@ class WireTest {
 
         assertThat(present.read(supply)).isTrue();
         assertThat(supply.committedNs()).isZero();
+    }
+
+    /** Otherwise a forged source address would make a server amplify traffic. */
+    @Test
+    void noAnswerIsLongerThanTheRequestThatDrawsIt() {
+        assertThat(List.of(ChallengeEncoder.BLOCK_LENGTH, WelcomeEncoder.BLOCK_LENGTH, ReferralEncoder.BLOCK_LENGTH))
+                .allMatch(bytes -> bytes <= HelloEncoder.BLOCK_LENGTH);
+        assertThat(TicketEncoder.BLOCK_LENGTH + Secret.WRAPPED_BYTES)
+                .isLessThanOrEqualTo(TicketRequestEncoder.BLOCK_LENGTH);
+        assertThat(StateEncoder.BLOCK_LENGTH).isLessThanOrEqualTo(InquiryEncoder.BLOCK_LENGTH);
+        assertThat(AccountEncoder.BLOCK_LENGTH).isLessThanOrEqualTo(QueryEncoder.BLOCK_LENGTH);
+    }
+
+    @Test
+    void longestMessagesFitTheLeastMtu() {
+        Wire narrow = new Wire(present.agreeOn(0));
+
+        narrow.begin(new AnnouncementEncoder());
+        assertThat(narrow.room()).isGreaterThanOrEqualTo(History.MAX_BYTES + Wire.TRAILER_BYTES);
+        narrow.begin(new OfferEncoder());
+        assertThat(narrow.room()).isGreaterThanOrEqualTo(History.MAX_BYTES + Feeds.MAX_HOPS * Integer.BYTES);
+        narrow.begin(new InquiryEncoder());
+        assertThat(narrow.room()).isNotNegative();
+        narrow.begin(new QueryEncoder());
+        assertThat(narrow.room()).isNotNegative();
     }
 
     private static void beginSupply(Wire wire, int blockBytes) {
