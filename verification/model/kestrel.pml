@@ -40,6 +40,9 @@
 #ifndef BACKUPS
 #define BACKUPS 0    /* 1: a loss may also be an old copy on a host that has not rebooted since it had standing */
 #endif
+#ifndef FILE_COPIES
+#define FILE_COPIES 0 /* 1: a loss may also be a copy, old or not, that the file system shows to be one, on a rebooted host */
+#endif
 #ifndef CUTS
 #define CUTS 0       /* 1: a loss may also be damage that ends the log before its recorded commit */
 #endif
@@ -101,6 +104,12 @@
 #endif
 #ifndef CUT_MARK
 #define CUT_MARK 1       /* A cut that no torn write explains marks the disk lost. */
+#endif
+#ifndef COPY_MARK
+#define COPY_MARK 1      /* A folder that is a copy counts in a unanimous election as one that is marked lost does. */
+#endif
+#ifndef COPY_UNTRUSTED
+#define COPY_UNTRUSTED 1 /* The operator can vouch for a copy only by saying, truly, that it is the node's latest folder. */
 #endif
 #ifndef KEPT_WITNESS
 #define KEPT_WITNESS 1   /* A witness that has contradicted a disk is held against later ones too. */
@@ -735,6 +744,15 @@ inline putBackOldCopy(i, newLength) {
     node[i].epoch = LAST_EPOCH(node[i]); node[i].standing = 0; node[i].vouched = 0; node[i].faulty = 1
 }
 
+/*
+ * The mark of a copy differs from that of a lost disk in that the operator can lift it. That is true only of a copy that is not
+ * faulty, so one bit serves for both marks.
+ */
+inline putBackFileCopy(i, newLength) {
+    reboot(i); putBackOldCopy(i, newLength);
+    node[i].lost = COPY_MARK
+}
+
 inline leaveTheStreamToTheColdTier() {
     EACH_NODE(n) { WHEN(node[n].log[0] == committed[0], reboot(n); wipe(n); node[n].lost = 0) }
     EACH_ENTRY(p) { committed[p] = 0; committedIn[p] = 0 }
@@ -957,6 +975,18 @@ end:
     :: STEP(MAY_GET_OLD_COPY, "node %d is given a blank old copy, with no reboot", losses--; putBackOldCopy(I, 0))
     :: STEP(MAY_GET_OLD_COPY && DURABLE(node[I]) > 1, "node %d is given a recent old copy, with no reboot",
             losses--; shared = DURABLE(node[I]) - 1; putBackOldCopy(I, shared))
+#endif
+#if FILE_COPIES
+#define MAY_GET_FILE_COPY (losses > 0 && (!COPY_MARK || MAY_BE_WIPED(I)))
+    :: STEP(MAY_GET_FILE_COPY, "node %d reboots with a blank old copy of its files", losses--; putBackFileCopy(I, 0))
+    :: STEP(MAY_GET_FILE_COPY && DURABLE(node[I]) > 1, "node %d reboots with a recent old copy of its files",
+            losses--; shared = DURABLE(node[I]) - 1; putBackFileCopy(I, shared))
+    :: STEP(losses > 0, "node %d reboots with a current copy of its files",
+            losses--; reboot(I); node[I].lost = node[I].lost || COPY_MARK)
+    :: STEP(node[I].lost && !node[I].faulty, "node %d is restarted with the operator's word that it was only moved",
+            crash(I); node[I].lost = 0)
+    :: STEP(!COPY_UNTRUSTED && node[I].lost && node[I].length > 0, "node %d is vouched for, by an operator who knows of no copy",
+            crash(I); node[I].lost = 0; node[I].standing = 1; node[I].vouched = UNNUMBERED)
 #endif
 #if COLD
     :: STEP(!forked && committed[0] != 0 && I == 0, "node %d and all others get an old copy if they have the first entry",

@@ -74,6 +74,11 @@ public final class CommitRecord implements AutoCloseable {
         return true;
     }
 
+    /** For the start, before any other thread runs. */
+    public Slots<?> file() {
+        return file;
+    }
+
     /** Before the log is set aside. That may be for want of room, and deleting takes none. */
     synchronized void clear() {
         if (commit.position != 0) {

@@ -77,6 +77,12 @@ public interface Disk {
         /** Whether the name that it was opened by is seen to lead to this file still. If that cannot be told, false. */
         boolean hasItsName();
 
+        /**
+         * A number that the file keeps through renames, changes of owner and reboots, and that a copy of it does not get, unless
+         * its whole file system is copied block for block. Never 0.
+         */
+        long id();
+
         @Override
         void close();
     }

@@ -40,6 +40,8 @@ public final class Slots<T> {
     private final Checksum checksum = new Checksum();
 
     private long serial;
+    private long fileId;
+    private boolean isCopy;
     private Disk.File kept;
 
     Slots(SmallFiles folder, RecordType<T> type) {
@@ -72,6 +74,18 @@ public final class Slots<T> {
                             .filter(slot -> isOwn(slot) && slot.isPristine())
                             .count()
                     == COUNT;
+        }
+    }
+
+    /** Whether a read has found a record that was written to another file, of which this one is a copy. */
+    public boolean isCopy() {
+        return isCopy;
+    }
+
+    /** Once whatever follows from {@link #isCopy} is durable: has the next start take the file for an original. */
+    public void adopt() {
+        if (isCopy) {
+            rewrite();
         }
     }
 
@@ -147,6 +161,7 @@ public final class Slots<T> {
         Disk.File existing = serial == 0 ? null : disk.open(type.name());
         serial = existing == null ? 0 : serial;
         try (Disk.File file = existing != null ? existing : disk.create(type.name(), (long) COUNT * block.capacity())) {
+            fileId = existing == null ? file.id() : fileId;
             writeNextSlot(file, length);
             if (existing == null) {
                 file.write(0, block, 0, block.capacity());
@@ -160,7 +175,7 @@ public final class Slots<T> {
     }
 
     private void writeNextSlot(Disk.File file, int length) {
-        Slot.enclose(block, length, serial + 1, folder.owner(), type, checksum);
+        Slot.enclose(block, length, serial + 1, folder.owner(), type, fileId, checksum);
         file.write((serial + 1) % COUNT * block.capacity(), block, 0, block.capacity());
     }
 
@@ -181,6 +196,8 @@ public final class Slots<T> {
             }
             file.sync();
             serial = latest.serial();
+            fileId = file.id();
+            isCopy |= latest.fileId() != 0 && latest.fileId() != fileId;
             return latest;
         }
     }

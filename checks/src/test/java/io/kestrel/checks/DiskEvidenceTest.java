@@ -242,20 +242,6 @@ class DiskEvidenceTest extends LossScenario {
         requireEverythingAcknowledged();
     }
 
-    /** The nodes see just what they would after a power loss at the time of the backups. */
-    @Test
-    @KnownIssue("loss-25")
-    void backupsThatArePutBackOnRebootedHostsAreFoundOut() {
-        begin(1, false);
-        List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();
-        writer.publish(100);
-
-        cluster.sites.forEach(site -> site.comeBackWith(backups.get(site.id)));
-        cluster.sites.forEach(Site::start);
-
-        cluster.requireNoLeaderForAWhile();
-    }
-
     @Test
     void witnessThatIsOnlyOutOfDateIsNotHeldAgainstTheDisk() {
         begin(1, false);
@@ -274,23 +260,6 @@ class DiskEvidenceTest extends LossScenario {
         cluster.sites.forEach(Site::start);
 
         requireEverythingAcknowledged();
-    }
-
-    /** Node 1 alone has what node 0 has lost, and is down. */
-    @Test
-    @KnownIssue("loss-22")
-    void oldCopyThatIsVouchedForOnARebootedHostMakesNoMajority() {
-        begin(1, false);
-        site(2).kill();
-        Folder old = site(0).backUp();
-        writer.publish(10);
-        site(1).kill();
-        site(0).comeBackWith(old);
-
-        site(0).start(cluster.cluster, StartMode.TRUST_DISK);
-        site(2).start();
-
-        cluster.requireNoLeaderForAWhile();
     }
 
     @Test

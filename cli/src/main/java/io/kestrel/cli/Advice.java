@@ -127,6 +127,14 @@ record Advice(Cluster cluster, Operator.Answers answers) {
                     + ", start it on an empty one,"
                     + " and give a node `--accept-loss=" + latest + "`; whatever only that folder holds is then lost.");
         }
+        if (lost().size() < majority() && lost().size() + copied().size() >= majority()) {
+            return Optional.of(
+                    "The data folder of " + names(copied()) + " is a copy, which may be an old one, and too few"
+                            + " originals are left to show that nothing is missing, so nothing starts by itself. If each was"
+                            + " copied after its node last ran, restart those nodes once with `kestrel node --moved`: nothing is then"
+                            + " lost, and positions go on as they were. If any is an older backup, put back the latest folders if"
+                            + " you can. Otherwise " + acceptLoss());
+        }
         if (lost().size() >= majority()) {
             return Optional.of(
                     "The disks of " + names(lost()) + " are empty or old, and they are a majority, so acknowledged"
@@ -175,7 +183,7 @@ record Advice(Cluster cluster, Operator.Answers answers) {
         }
         String waits = "The cluster waits for " + names(awaited) + ": it needs " + missing
                 + " more in good standing, or every node. ";
-        if (lost().size() + awaited.size() < majority()) {
+        if (lost().size() + copied().size() + awaited.size() < majority()) {
             return waits + "Restart what is down, on an empty folder if its own is lost." + onTrust(missing);
         }
         if (lost().isEmpty()) {
@@ -186,20 +194,28 @@ record Advice(Cluster cluster, Operator.Answers answers) {
                 + acceptLoss();
     }
 
-    /** Only a disk against which nothing is known can be vouched for. */
+    /** Only a disk against which nothing is known can be vouched for, and a copy only by an operator who knows that it is one. */
     private String onTrust(int missing) {
-        List<Integer> unproven =
-                those(state -> state.role() == NodeState.Role.RECOVERING && state.disk() == DiskState.INTACT);
+        List<Integer> unproven = those(state -> state.role() == NodeState.Role.RECOVERING
+                && (state.disk() == DiskState.INTACT || state.disk() == DiskState.COPIED));
         return unproven.size() < missing
                 ? ""
                 : " If a host cannot come back, and you are sure that the disk of " + names(unproven)
                         + " is as it last wrote"
-                        + " it, restart that with `kestrel node --trust-disk`; if you are wrong, sequenced messages may be lost.";
+                        + " it, restart that with `kestrel node --trust-disk`; if you are wrong, sequenced messages may be lost."
+                        + (copied().isEmpty()
+                                ? ""
+                                : " The data folder of " + names(copied())
+                                        + " is a copy, so it would need `--moved` too.");
     }
 
     private List<Integer> lost() {
         boolean hasStream = states().anyMatch(state -> state.durable() > 0);
-        return those(state -> !state.disk().isCredible(hasStream));
+        return those(state -> !state.disk().isCredible(hasStream) && state.disk() != DiskState.COPIED);
+    }
+
+    private List<Integer> copied() {
+        return those(state -> state.disk() == DiskState.COPIED);
     }
 
     private static long count(NodeState state, Counter counter) {

@@ -70,8 +70,15 @@ final class NodeCommand implements Runnable {
             names = "--from-backup",
             description =
                     "The folder was put back from a backup. Give it to each such node, at its first start: after a"
-                            + " reboot, backups on a majority would pass for current disks, even with --accept-loss.")
+                            + " reboot, snapshots of a majority's volumes would pass for current disks, even with --accept-loss.")
     boolean isFromBackup;
+
+    @Option(
+            names = "--moved",
+            description =
+                    "The folder is a copy that was made after the node last ran, and the original will not run again."
+                            + " Give it once, if `status` asks for it. If it is an older copy, sequenced messages may be lost.")
+    boolean wasMoved;
 
     @Option(
             names = "--accept-loss",
@@ -103,7 +110,7 @@ final class NodeCommand implements Runnable {
     @Override
     public void run() {
         StartMode mode = skipColdCheck ? mode().skippingColdCheck() : mode();
-        mode = isFromBackup ? mode.fromBackup() : mode;
+        mode = isFromBackup ? mode.fromBackup() : wasMoved ? mode.moved() : mode;
         Cluster cluster = ClusterFile.forNode(options.cluster(), options.node("--id", id));
         mode = mode.acceptsLoss() ? withOperatorsRecords(mode, cluster) : mode;
         HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
@@ -198,6 +205,10 @@ final class NodeCommand implements Runnable {
         }
         if (trustHistory && lostHistory == null) {
             throw new UsageException("--trust-history goes only with --accept-loss; leave it out.");
+        }
+        if (wasMoved && isFromBackup) {
+            throw new UsageException(
+                    "Give --moved for the node's latest folder, or --from-backup for an older one, but not both.");
         }
         if (trustDisk && isFromBackup) {
             throw new UsageException("A backup is not as the node last wrote it; leave out --trust-disk.");

@@ -140,6 +140,7 @@ record Status(Cluster cluster, Operator.Answers answers) {
         if (!catchingUp || state.behindBytes() <= 0) {
             return switch (state.disk()) {
                 case LOST -> "its disk is empty or old";
+                case COPIED -> "its folder is a copy, not yet shown to be current";
                 case RESTORED -> "waits for --accept-loss";
                 case FORMATTED, INTACT ->
                     state.role() == NodeState.Role.RECOVERING ? "not yet shown to be current" : "";

@@ -6,10 +6,15 @@ public enum DiskState {
     LOST,
     /** It was made by {@code format}, and has yet to meet a leader. */
     FORMATTED,
-    /** Nothing is known against it. That does not make it current: a restored copy may look just the same. */
+    /** Nothing is known against it. That does not make it current: a disk that was rolled back block for block looks just the same. */
     INTACT,
     /** It holds, or is behind, what the cold tier has of the stream. The node takes no part in elections. */
-    RESTORED;
+    RESTORED,
+    /**
+     * The file system shows the folder to be a copy, and nothing shows whether it is the latest. The node rejoins as after a reboot,
+     * but is not {@linkplain #isCredible credible} until it has, or until the operator says that the folder was only moved.
+     */
+    COPIED;
 
     private static final DiskState[] ALL = values();
 

@@ -99,6 +99,7 @@ public final class FormatOne {
                                 name.equals(Identity.FILE) ? new Owner(values[CLUSTER], (int) values[NODE]) : owner,
                                 name,
                                 RecordType.FIRST_VERSION,
+                                0,
                                 new UnsafeBuffer(body(name, values)),
                                 Slot.isZeroFrom(block, length + Checksum.BYTES));
             }

@@ -102,6 +102,10 @@ public final class Identity {
         return found == null ? null : found.state();
     }
 
+    Slots<?> file() {
+        return slots;
+    }
+
     void save(HardState state) {
         slots.write(new Contents(cluster.settings().segmentBytes(), cluster.size(), false, state));
     }

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Anchor;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.RecordType;
 import io.kestrel.archive.Slots;
@@ -35,8 +36,13 @@ final class Migration {
         if (ballot != null && !ballot.isMigrating()) {
             return;
         }
-        FormatOne.names().forEach(name -> rewrite(files, name));
         Disk disk = files.disk();
+        if (ballot != null) {
+            // An anchor is made only after the migration, so a backup from before that has been written over this
+            // folder.
+            new Anchor(disk).disown();
+        }
+        FormatOne.names().forEach(name -> rewrite(files, name));
         OBSOLETE.forEach(disk::delete);
         disk.syncFolder();
         if (ballot != null) {

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Anchor;
 import io.kestrel.archive.CommitRecord;
 import io.kestrel.archive.Cut;
 import io.kestrel.archive.Disk;
@@ -35,6 +36,8 @@ import io.kestrel.server.tiering.ColdAccess;
 import io.kestrel.server.tiering.HistoryToRestore;
 import io.kestrel.server.tiering.StoreGuard;
 import io.kestrel.transport.Network;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -70,6 +73,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     private final SharedStream stream;
     private final AtomicLong knownCommit = new AtomicLong();
 
+    private Anchor anchor;
     private HardState state;
     private boolean witnessed;
     private Vouching vouching = Vouching.NONE;
@@ -247,6 +251,13 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         segments.commitRecord().close();
         witness.close();
         stream.close();
+        try {
+            if (anchor != null) {
+                anchor.renew();
+            }
+        } catch (UncheckedIOException e) {
+            LOG.debug("The anchor keeps its name: {}", e.getMessage());
+        }
     }
 
     private int storeHash() {
@@ -259,46 +270,18 @@ final class Storage implements Recovery.Listener, AutoCloseable {
             segments.setUnexpiredAside();
         }
         Recovery recovery = recover();
-        HardState found = identity.found();
-        state = found != null ? found : HardState.blank(DiskState.LOST);
-        setHistory(state.history());
-        Witness.Testimony testimony = witness.resume();
-        witnessed = found != null && testimony != null && bearsOut(testimony);
-        if (witnessed && mode.isFromBackup() && witness.mayBeBackup()) {
-            witnessed = false;
-            LOG.warn(
-                    "Node {} has already run on this backup without --from-backup. If the others have too, stop them all before any is"
-                            + " started with the flag, and accept the loss: what was published since has used lost positions again, and the runbook says how to give that up",
-                    node.id());
-        }
-        if (witnessed) {
-            vouching = testimony.vouching();
-            if (mode.isFromBackup()) {
-                LOG.warn(
-                        "--from-backup changes nothing, as this host has seen node {} bring its folder up to date; leave the flag out",
-                        node.id());
-            }
-            if (guard != null && witness.clearedStore() == storeHash()) {
-                guard.resumeWriting();
-            }
-        } else {
-            witness.withdraw();
-            witness.setOwesComparison(true);
-            witness.setClearedStore(0);
-            weighEvidence(testimony, recovery);
-            if (found != null && found.disk() != state.disk()) {
-                identity.save(state);
-            }
-            witness.setMayBeBackup(state.disk() == DiskState.INTACT);
-        }
+        Anchor found = new Anchor(segments.smallFiles().disk());
+        List<Slots<?>> bound = List.of(identity.file(), segments.commitRecord().file());
+        Standing verdict = judge(recovery, found.showsCopy() || bound.stream().anyMatch(Slots::isCopy));
+        // The verdict is on disk, so the evidence for it may go.
+        bound.forEach(Slots::adopt);
+        found.dropCopies();
+        found.renew();
+        anchor = found;
         recovery.finish(cut);
+        announce(verdict);
         takeRecordedCommit();
-        if (state.lacksHistoryOf(logEnd())) {
-            state = state.with(DiskState.RESTORED);
-        }
-        if (mode.trustsDisk() && !witnessed) {
-            vouch();
-        } else if (mode.acceptsLoss() && store != null) {
+        if (mode.acceptsLoss() && store != null) {
             lookInColdTier();
         }
         int lastEpoch = ledger.epochs().last();
@@ -306,7 +289,7 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         if (witnessed) {
             node.counters().increment(Counter.WITNESSED_STARTS);
         } else {
-            save(found);
+            save(identity.found());
         }
     }
 
@@ -321,10 +304,39 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         }
     }
 
-    /** Marks the disk as lost if the witness, the disk itself or the operator says that it once held more. */
-    private void weighEvidence(Witness.Testimony testimony, Recovery recovery) {
-        cut = recovery.findCut(history.id());
-        knownEnd = cut.statedCommit();
+    /** Decides the node's standing, and saves any change to the mark against its disk. */
+    private Standing judge(Recovery recovery, boolean isCopy) {
+        HardState found = identity.found();
+        setHistory(found != null ? found.history() : History.ORIGINAL);
+        Standing verdict = Standing.decide(new Standing.Evidence(
+                node.id(),
+                found,
+                logEnd(),
+                ledger.epochs()::before,
+                () -> recovery.findCut(history.id()),
+                isCopy,
+                witness.resume(),
+                mode));
+        state = verdict.state();
+        witnessed = verdict.isWitnessed();
+        vouching = verdict.vouching();
+        cut = verdict.cut();
+        knownEnd = verdict.knownEnd();
+        if (!witnessed) {
+            witness.withdraw();
+            witness.setOwesComparison(true);
+            witness.setClearedStore(0);
+            if (found != null && found.disk() != state.disk()) {
+                identity.save(state);
+            }
+            witness.setMayBeBackup(state.disk() == DiskState.INTACT || state.disk() == DiskState.COPIED);
+        } else if (guard != null && witness.clearedStore() == storeHash()) {
+            guard.resumeWriting();
+        }
+        return verdict;
+    }
+
+    private void announce(Standing verdict) {
         if (!cut.equals(Cut.NONE)) {
             LOG.warn(
                     "The log is {} at position {}, in {}; the stream was committed beyond that, and must be copied from a peer",
@@ -332,16 +344,12 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                     cut.position(),
                     Segments.name(node.geometry().segmentStart(cut.position())));
         }
-        boolean isContradicted = testimony != null && contradicts(testimony);
-        if (isContradicted) {
-            LOG.warn("This disk holds less than node {} has written: it was replaced, restored or damaged", node.id());
-            knownEnd = Math.max(
-                    knownEnd,
-                    testimony.history() == history.id() ? testimony.durable().position() : 0);
+        for (Standing.Remark remark : verdict.remarks()) {
+            if (remark.refusesStart()) {
+                throw new KestrelException(remark.text);
+            }
+            LOG.warn(remark.text);
         }
-        // The mark of a copy from the cold tier says more, and outlasts a restart.
-        boolean isBackup = mode.isFromBackup() && state.disk() != DiskState.RESTORED;
-        state = isContradicted || cut.isDamage() || isBackup ? state.with(DiskState.LOST) : state;
     }
 
     /** The log's own markers may say less, and a log is sometimes cut back to what it knows to be committed. */
@@ -370,49 +378,6 @@ final class Storage implements Recovery.Listener, AutoCloseable {
                     "The data folder " + e.getMessage()
                             + "; do not empty it, as it may hold the only copy. Check the path, the release, and segment in the cluster file.");
         }
-    }
-
-    /**
-     * A node clears the mark against its disk before it makes a witness, so a marked ballot is an older one. A disk from
-     * a later admission than the witness's was written on another host, so the witness cannot say that it is current.
-     */
-    private boolean bearsOut(Witness.Testimony testimony) {
-        LogEnd durable = testimony.durable();
-        return testimony.givesStanding()
-                && state.disk() != DiskState.LOST
-                && state.ballot().covers(testimony.ballot())
-                && state.admissions().covers(testimony.admissions())
-                && state.admissions().of(node.id()) == testimony.admissions().of(node.id())
-                && state.history().id() == testimony.history()
-                && chain.position() >= durable.position()
-                && ledger.epochs().before(durable.position()) == durable.epoch();
-    }
-
-    /** Whether the disk is older than the witness. One that has gone on elsewhere is not, and then the witness proves nothing. */
-    private boolean contradicts(Witness.Testimony testimony) {
-        if (history.id() != testimony.history()) {
-            return history.id() < testimony.history();
-        }
-        Ballot ballot = state.ballot();
-        boolean lacksVote = !ballot.covers(testimony.ballot())
-                && (ballot.epoch() < testimony.ballot().epoch() || ballot.votedFor() == Ballot.NOBODY);
-        boolean lacksAdmission = !state.admissions().covers(testimony.admissions())
-                && state.admissions().of(node.id()) <= testimony.admissions().of(node.id());
-        return lacksVote || lacksAdmission || logEnd().isBehind(testimony.durable());
-    }
-
-    private void vouch() {
-        if (ledger.epochs().last() == 0) {
-            throw new KestrelException(
-                    "An empty disk cannot be trusted; start without --trust-disk to copy from the peers.");
-        }
-        if (state.disk() != DiskState.INTACT) {
-            throw new KestrelException(
-                    "This disk is known to lack what the node once had, so it cannot be trusted; start"
-                            + " without --trust-disk to copy from the peers, or see `kestrel status`.");
-        }
-        LOG.warn("Trusting this disk on the operator's word: if it is not current, sequenced messages may be lost");
-        vouching = Vouching.UNNUMBERED;
     }
 
     /** Takes the folder into a later history, if its log holds nothing that was given up, as with a backup that is restored again. */

@@ -50,6 +50,7 @@ final class Witness implements AutoCloseable {
     /**
      * @param durable {@link LogEnd#EMPTY} if the node has nothing that anyone relies on
      * @param givesStanding to a disk that it bears out
+     * @param mayBeBackup the folder came to this boot with a log, and nothing showed or said that it was old
      */
     record Testimony(
             Ballot ballot,
@@ -57,7 +58,8 @@ final class Witness implements AutoCloseable {
             long history,
             LogEnd durable,
             Vouching vouching,
-            boolean givesStanding) {}
+            boolean givesStanding,
+            boolean mayBeBackup) {}
 
     private final Memory memory;
     private final String name;
@@ -110,7 +112,8 @@ final class Witness implements AutoCloseable {
                 buffer.getLong(at + HISTORY),
                 new LogEnd(buffer.getInt(at + DURABLE_EPOCH), buffer.getLong(at + DURABLE)),
                 buffer.getInt(at + UNCONFIRMED) != 0 ? Vouching.UNCONFIRMED : Vouching.NONE,
-                isVolatile && isOfThisBoot && buffer.getInt(FORMAT) == GIVES_STANDING);
+                isVolatile && isOfThisBoot && buffer.getInt(FORMAT) == GIVES_STANDING,
+                mayBeBackup);
     }
 
     /** See {@link ColdTierCheck}. */
@@ -123,11 +126,6 @@ final class Witness implements AutoCloseable {
         if (region != null) {
             region.buffer().putInt(OWES_COMPARISON, owes ? 1 : 0);
         }
-    }
-
-    /** The folder came to this boot with a log, and nothing showed or said whether that was current. */
-    boolean mayBeBackup() {
-        return mayBeBackup;
     }
 
     void setMayBeBackup(boolean may) {

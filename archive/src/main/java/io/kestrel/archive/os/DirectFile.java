@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** An open file. Nothing here allocates or retries: after a failed sync, a second one may succeed and mean nothing. */
@@ -20,9 +21,12 @@ final class DirectFile implements Disk.File {
     private static final int AT_FDCWD = -100;
     private static final int AT_EMPTY_PATH = 0x1000;
     private static final int STATX_INO = 0x100;
+    private static final int STATX_BTIME = 0x800;
     // The layout of struct statx, which is the same on every processor.
     private static final int STATX_BYTES = 256;
+    private static final int MASK = 0;
     private static final int INODE = 32;
+    private static final int BIRTH = 80;
     private static final int DEVICE = 136;
 
     private final Path openedAs;
@@ -32,6 +36,8 @@ final class DirectFile implements Disk.File {
 
     private long inode;
     private long device;
+    /** 0 on a file system that keeps no birth times. */
+    private long birthNs;
 
     DirectFile(Path openedAs, int descriptor) {
         this.openedAs = openedAs;
@@ -90,6 +96,15 @@ final class DirectFile implements Disk.File {
                 && lookup.getLong(DEVICE) == device;
     }
 
+    /** A new file may get a deleted one's inode, but not its birth time. The device's number may change at a reboot. */
+    @Override
+    public long id() {
+        if (lookup == null) {
+            identify();
+        }
+        return (Long.rotateLeft(inode, Integer.SIZE) ^ birthNs) | 1;
+    }
+
     @Override
     public void close() {
         if (descriptor >= 0) {
@@ -103,11 +118,14 @@ final class DirectFile implements Disk.File {
         lookup = new UnsafeBuffer(ByteBuffer.allocateDirect(STATX_BYTES + path.length + 1));
         lookup.putBytes(STATX_BYTES, path);
         long emptyPath = lookup.addressOffset() + STATX_BYTES + path.length;
-        if (STATX.call(descriptor, emptyPath, AT_EMPTY_PATH, STATX_INO, lookup.addressOffset(), 0) < 0) {
+        if (STATX.call(descriptor, emptyPath, AT_EMPTY_PATH, STATX_INO | STATX_BTIME, lookup.addressOffset(), 0) < 0) {
             throw failure("examine");
         }
         inode = lookup.getLong(INODE);
         device = lookup.getLong(DEVICE);
+        if ((lookup.getInt(MASK) & STATX_BTIME) != 0) {
+            birthNs = TimeUnit.SECONDS.toNanos(lookup.getLong(BIRTH)) + lookup.getInt(BIRTH + Long.BYTES);
+        }
     }
 
     private int transfer(LibcFunction function, UnsafeBuffer owner, long address, int length, long offset) {

@@ -117,6 +117,11 @@ public final class SlowDisk implements Disk {
         }
 
         @Override
+        public long id() {
+            return file.id();
+        }
+
+        @Override
         public void close() {
             file.close();
         }

@@ -47,8 +47,15 @@ public final class Folder {
                 && (present == certain || present.holds(offset, bytes));
     }
 
-    /** A backup of what is synced. */
+    /** A snapshot of what is synced, block for block, so its files keep their IDs. */
     public Folder copy() {
+        Folder copy = copyFiles();
+        synced.forEach((name, file) -> copy.synced.get(name).id = file.id);
+        return copy;
+    }
+
+    /** A backup of what is synced, file by file, as {@code cp} or {@code tar} makes it. */
+    public Folder copyFiles() {
         Folder copy = new Folder(world);
         synced.forEach((name, file) -> copy.synced.put(name, new Inode(file.synced.clone())));
         copy.live.putAll(copy.synced);

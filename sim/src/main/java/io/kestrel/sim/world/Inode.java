@@ -8,6 +8,8 @@ import java.util.List;
 final class Inode {
     byte[] live;
     byte[] synced;
+    /** Drawn when it is first asked for. */
+    long id;
 
     private final List<Write> unsynced = new ArrayList<>();
 

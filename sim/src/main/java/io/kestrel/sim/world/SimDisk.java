@@ -219,6 +219,12 @@ final class SimDisk implements Disk {
         }
 
         @Override
+        public long id() {
+            inode.id = inode.id != 0 ? inode.id : world.stream("file IDs").nextLong() | 1;
+            return inode.id;
+        }
+
+        @Override
         public void close() {
             closed = true;
         }

@@ -1,0 +1,76 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.DiskState;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What real tools do to data folders on a real file system. Each script is given a node's folder as $0. */
+class CopiedFolderIT {
+    @ParameterizedTest
+    @ValueSource(strings = {"rm -r $0 && cp -a $0.old $0", "cp -a $0.old/. $0", "tar c -C $0.old . | tar x -C $0"})
+    void backupsThatArePutBackOnRebootedHostsAreRecognised(String restore) throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            cluster.publish(1, "kept\n");
+            rebootAll(cluster, "cp -a $0 $0.old");
+            cluster.awaitHealthy();
+            cluster.publish(1, "missing from the backups\n");
+
+            rebootAll(cluster, restore);
+
+            awaitCopies(cluster);
+        }
+    }
+
+    @Test
+    void movedFoldersWaitAsStatusExplainsAndGoOnWithoutAJumpOnTheOperatorsWord() throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            long before = cluster.publish(1, "before\n");
+            rebootAll(cluster, "mv $0 $0.old && cp -a $0.old $0");
+            awaitCopies(cluster);
+            assertThat(cluster.run("status").succeeds().stdout()).contains("is a copy", "--moved", "--accept-loss");
+
+            cluster.kill(cluster.ids());
+            cluster.start(0, "--trust-disk").failsWith(1, "is a copy");
+            cluster.ids().forEach(id -> cluster.start(id, "--moved"));
+            cluster.awaitHealthy();
+
+            assertThat(cluster.publish(1, "after\n") - before).isBetween(1L, 1L << 20);
+            assertThat(cluster.replay()).map(Entry::payload).containsExactly("before", "after");
+        }
+    }
+
+    @Test
+    void foldersThatWereOnlyRenamedOrGivenOtherPermissionsNeedNoOperator() throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            cluster.publish(1, "before\n");
+
+            rebootAll(cluster, "mv $0 $0.old && mkdir $0 && mv $0.old/* $0 && chmod -R g+w $0 && chown -R $(id -u) $0");
+
+            cluster.awaitHealthy();
+            assertThat(cluster.node(0).stderr()).doesNotContain("is a copy");
+        }
+    }
+
+    private static void rebootAll(ProcessCluster cluster, String script) throws Exception {
+        cluster.kill(cluster.ids());
+        for (int id : cluster.ids()) {
+            ProcessBuilder shell = new ProcessBuilder(
+                    "sh", "-c", script, cluster.data(id).getFileName().toString());
+            assertThat(shell.directory(cluster.folder.toFile()).start().waitFor())
+                    .isZero();
+            cluster.forgetWitness(id);
+        }
+        cluster.ids().forEach(cluster::start);
+    }
+
+    private static void awaitCopies(ProcessCluster cluster) {
+        cluster.await(
+                "every folder is known for a copy",
+                answers -> answers.nodes().stream()
+                        .allMatch(node -> node.filter(state -> state.disk() == DiskState.COPIED)
+                                .isPresent()));
+    }
+}
