@@ -228,9 +228,9 @@ class ColdRotTest extends ColdScenario {
         requireWholeStream();
     }
 
-    @KnownIssue("loss-31")
     @Test
-    void whatHasLeftEveryDiskOutlivesRotInTheStore() {
+    void whatHasLeftEveryDiskOutlivesRotInOneOfTwoStores() {
+        begin(Disaster.withMirror(1, Long.MAX_VALUE));
         publish(2000);
         assertThat(cluster.sites).allMatch(site -> site.state().oldest() > 0);
 

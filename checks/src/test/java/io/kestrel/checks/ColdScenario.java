@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
+import io.kestrel.client.Cluster;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Frame;
 import io.kestrel.log.From;
@@ -58,9 +59,12 @@ abstract class ColdScenario {
     }
 
     void loseEveryDiskAndAcceptThat() {
+        loseEveryDiskAndAcceptThat(cluster.cluster);
+    }
+
+    void loseEveryDiskAndAcceptThat(Cluster file) {
         cluster.sites.forEach(Site::wipe);
-        cluster.sites.forEach(
-                site -> site.start(cluster.cluster, site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL));
+        cluster.sites.forEach(site -> site.start(file, site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL));
         cluster.world.runFor(10 * SECOND);
     }
 

@@ -3,6 +3,8 @@ package io.kestrel.checks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.SmallFiles;
+import io.kestrel.archive.cold.MirroredStore;
+import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
@@ -40,6 +42,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -54,6 +57,9 @@ final class Disaster {
 
     final World world;
     final Bucket bucket;
+    /** The store that a cluster file calls "mirror". Every other name stands for {@link #bucket}. */
+    final Bucket mirror;
+
     final Fabric fabric;
     final List<Site> sites;
     final Machine outside;
@@ -71,6 +77,10 @@ final class Disaster {
     }
 
     Disaster(long seed, int nodes, boolean hasColdTier, long retentionNs) {
+        this(seed, nodes, settings(hasColdTier, retentionNs, SEGMENT_BYTES));
+    }
+
+    private Disaster(long seed, int nodes, Settings settings) {
         world = new World(
                 seed,
                 Boolean.getBoolean("sim.trace")
@@ -82,6 +92,7 @@ final class Disaster {
         TraceLogging.sendTo(world);
         fabric = new Fabric(world, 50 * World.US);
         bucket = new Bucket(world, 0);
+        mirror = new Bucket(world, 0);
         nodeKey = Key.found(42, world.random());
         sites = IntStream.range(0, nodes)
                 .mapToObj(id -> new Site(id, fabric.addMachine()))
@@ -90,8 +101,7 @@ final class Disaster {
         relayHost = fabric.addMachine();
         List<Long> addresses =
                 sites.stream().map(site -> site.host.address(7000)).toList();
-        cluster = new Cluster(
-                42, addresses, List.of(relayHost.address(8000)), settings(hasColdTier, retentionNs, SEGMENT_BYTES));
+        cluster = new Cluster(42, addresses, List.of(relayHost.address(8000)), settings);
         sites.forEach(Site::format);
         sites.forEach(Site::start);
         relay = relayHost.start("relay");
@@ -104,6 +114,31 @@ final class Disaster {
                 .workers()
                 .forEach(relay::run);
         awaitHealthy();
+    }
+
+    /** Three nodes whose cold tier is both {@link #bucket} and {@link #mirror}. */
+    static Disaster withMirror(long seed, long retentionNs) {
+        return new Disaster(seed, 3, withStores(settings(true, retentionNs, SEGMENT_BYTES), "bucket", "mirror"));
+    }
+
+    Cluster fileWithStores(String... names) {
+        return new Cluster(cluster.id(), cluster.nodes(), cluster.relays(), withStores(cluster.settings(), names));
+    }
+
+    private static Settings withStores(Settings settings, String... names) {
+        var stores = Stream.of(names)
+                .map(name -> new Settings.ColdStore(name, "", ""))
+                .toList();
+        Settings.Cold cold = settings.cold();
+        return settings.toBuilder()
+                .cold(new Settings.Cold(stores, cold.streams(), cold.scrubBytesPerSecond()))
+                .build();
+    }
+
+    private Store connect(Cluster file, Bucket mounted, Program program) {
+        return MirroredStore.of(file.settings().cold().stores().stream()
+                .map(store -> (store.location().equals("mirror") ? mirror : mounted).connect(program))
+                .toList());
     }
 
     /** One node's host and disk. */
@@ -130,7 +165,7 @@ final class Disaster {
 
         void format() {
             Program format = host.start("format");
-            var store = cluster.settings().cold().exists() ? mounted.connect(format) : null;
+            var store = connect(cluster, mounted, format);
             Node.format(cluster, id, drive.mount(format), store, format.host());
             format.kill();
         }
@@ -152,7 +187,7 @@ final class Disaster {
                 return failure instanceof KestrelException || (diskMayFail && failure instanceof UncheckedIOException);
             });
             program.execute(() -> {
-                var store = file.settings().cold().exists() ? mounted.connect(program) : null;
+                var store = connect(file, mounted, program);
                 node = new Node(program.host(), file, nodeKey, id, drive.mount(program), store, mode);
                 node.workers().forEach(program::run);
             });
@@ -334,7 +369,7 @@ final class Disaster {
 
     StoreClaims storeCommands(Cluster file) {
         Program tool = outside.start("claim-store");
-        return new StoreClaims(file, bucket.connect(tool), tool.host());
+        return new StoreClaims(file, connect(file, bucket, tool), tool.host());
     }
 
     /** As {@code claim-store} does while the cluster runs. */

@@ -9,6 +9,7 @@ import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.History;
 import io.kestrel.log.StreamId;
+import io.kestrel.server.tiering.ColdAccess;
 import io.kestrel.server.tiering.HandOverWatch;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
@@ -70,9 +71,7 @@ final class ColdTierCheck {
         this.handOver = storage.store == null ? null : new HandOverWatch(node, storage.guard);
         this.node = node;
         this.storage = storage;
-        this.cold = storage.store == null
-                ? null
-                : new ColdReader(storage.store, node.geometry(), node.host().memory());
+        this.cold = storage.store == null ? null : new ColdAccess(node, storage.segments).newReader(storage.store);
         this.catalog = storage.segments.catalog(node.host().memory());
         this.wantedFrom = new AtomicLong(storage.chain.position());
     }

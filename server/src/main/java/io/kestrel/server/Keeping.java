@@ -25,6 +25,7 @@ import io.kestrel.server.tiering.StoreScrubber;
 import io.kestrel.server.tiering.StoreSurvey;
 import io.kestrel.server.tiering.StoredRevocations;
 import io.kestrel.server.tiering.Tiering;
+import io.kestrel.server.tiering.UploadAhead;
 import io.kestrel.server.tiering.UploadLease;
 import io.kestrel.server.tiering.UploadTrial;
 import io.kestrel.server.tiering.UploadWindow;
@@ -65,7 +66,7 @@ final class Keeping implements Retention.Custody {
         this.store = storage.store;
         this.coldTierCheck = new ColdTierCheck(node, storage);
         this.headStart = new HeadStart(node.geometry().segmentBytes());
-        this.schedule = new ScrubSchedule(node, storage.segments);
+        this.schedule = new ScrubSchedule(node, storage.segments.smallFiles());
         this.scrub = new ColdScrub(node, peers, schedule.damage());
         this.notaryNetwork = resources.network();
         ReadGate gate = storage.scheduler.gate(ReadClass.RECLAIM, notaryNetwork);
@@ -123,6 +124,11 @@ final class Keeping implements Retention.Custody {
                     scrub,
                     schedule,
                     access);
+            for (int i = 0; store.copies().size() > 1 && i < store.copies().size(); i++) {
+                int number = i;
+                workers.add(chore(
+                        "disk-cold-ahead-" + i, network -> new UploadAhead(node, network, tiering, number)::advance));
+            }
             workers.add(chore("disk-cold-damage", _ -> tiering::reviewScrub));
             workers.add(chore("disk-cold-survey", _ -> new StoreSurvey(node, tiering)::advance));
             for (int i = 0; i < Math.ceilDiv(node.settings().cold().streams(), 2); i++) {

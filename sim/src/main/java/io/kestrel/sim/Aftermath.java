@@ -21,6 +21,9 @@ final class Aftermath {
     /** Less than a session's timeout, so that nothing may wait for a dead one to end. */
     static final long LIMIT_NS = 5 * SECOND;
 
+    /** The scrub pauses for 10 s after a failed call, and at the slowest pace five of its rounds take some 20 s. */
+    private static final long MENDING_LIMIT_NS = 40 * SECOND;
+
     private static final long RESTART_NS = SECOND / 20;
     private static final int PROBE_CLIENT = 900;
 
@@ -86,6 +89,8 @@ final class Aftermath {
         }
         if (venue.plan.settings().cold().exists()) {
             venue.await("the cold tier has it", LIMIT_NS, venue.chronicle::isOffloaded);
+            venue.storeRot.end();
+            venue.await("the stores have mended each other", MENDING_LIMIT_NS, venue.chronicle::isMirrored);
         }
     }
 

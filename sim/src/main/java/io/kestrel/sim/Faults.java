@@ -2,6 +2,7 @@ package io.kestrel.sim;
 
 import static io.kestrel.sim.world.World.MS;
 
+import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
@@ -132,15 +133,19 @@ final class Faults {
     }
 
     void troubleStore(List<Machine> hosts, double failures, long extraNs, long durationNs) {
-        world.note("the store fails %.0f%% of calls from %s for %d ms", 100 * failures, hosts, durationNs / MS);
-        venue.bucket.trouble(hosts::contains, failures, extraNs);
-        undoAfter(durationNs, venue.bucket::heal);
+        troubleStore(venue.bucket, hosts, failures, extraNs, durationNs);
     }
 
-    void unmountStore(List<Machine> hosts, long durationNs) {
+    void troubleStore(Bucket store, List<Machine> hosts, double failures, long extraNs, long durationNs) {
+        world.note("the store fails %.0f%% of calls from %s for %d ms", 100 * failures, hosts, durationNs / MS);
+        store.trouble(hosts::contains, failures, extraNs);
+        undoAfter(durationNs, store::heal);
+    }
+
+    void unmountStore(Bucket store, List<Machine> hosts, long durationNs) {
         world.note("the store is not mounted on %s for %d ms", hosts, durationNs / MS);
-        venue.bucket.unmount(hosts::contains);
-        undoAfter(durationNs, venue.bucket::heal);
+        store.unmount(hosts::contains);
+        undoAfter(durationNs, store::heal);
     }
 
     void fillDisk(Member member, long leftBytes, long durationNs) {

@@ -77,7 +77,7 @@ final class Member {
 
     void format() {
         Program format = machine.start("format");
-        Store store = venue.plan.settings().cold().exists() ? venue.bucket.connect(format) : null;
+        Store store = venue.connectStores(format);
         Node.format(venue.cluster, id, drive.mount(format), store, format.host());
         format.kill();
     }
@@ -100,7 +100,7 @@ final class Member {
         program = machine.start(toString());
         program.mayDieOf(this::isExcused);
         Disk disk = drive.mount(program);
-        Store store = venue.plan.settings().cold().exists() ? venue.bucket.connect(program) : null;
+        Store store = venue.connectStores(program);
         if (program.execute(() -> node = new Node(
                 program.host(),
                 ownCluster != null ? ownCluster : venue.cluster,

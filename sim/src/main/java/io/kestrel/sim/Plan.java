@@ -9,6 +9,7 @@ import io.kestrel.sim.world.RandomStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * The shape of one run. Everything is tiny, so that seconds of virtual time go round the terms and the archive.
@@ -38,7 +39,7 @@ record Plan(
         GO_COLD
     }
 
-    static Plan random(RandomStream random) {
+    static Plan random(RandomStream random, RandomStream stores) {
         Retention retention = random.oneOf(List.of(
                 Retention.KEEP_ALL,
                 Retention.KEEP_ALL,
@@ -71,7 +72,7 @@ record Plan(
                 .spareSegments(1 + random.nextInt(2))
                 .replayBytesPerSecond(random.spread(2 << 20, 1 << 30))
                 .scrubBytesPerSecond(segmentBytes / 4 * random.spread(400, 1500))
-                .cold(cold ? new Settings.Cold("bucket", "", 1 + random.nextInt(3)) : Settings.Cold.NONE)
+                .cold(cold ? randomStores(stores, 1 + random.nextInt(3)) : Settings.Cold.NONE)
                 .sharedMemory("")
                 .behindAfterNs(BEHIND_AFTER_NS)
                 .build();
@@ -83,6 +84,14 @@ record Plan(
                 random.spread(20 * US, 500 * US),
                 random.spread(30 * US, MS),
                 random.oneOf(List.of(0.0, 0.02, 0.2)));
+    }
+
+    /** The scrub is fast enough to get round within a run. */
+    private static Settings.Cold randomStores(RandomStream random, int streams) {
+        List<Settings.ColdStore> stores = IntStream.range(0, random.oneOf(List.of(1, 1, 1, 2, 2, 3)))
+                .mapToObj(i -> new Settings.ColdStore("bucket " + i, "", ""))
+                .toList();
+        return new Settings.Cold(stores, streams, random.spread(64 << 20, 1 << 30));
     }
 
     /** For scenarios: the default timing, and everything is kept. */

@@ -65,7 +65,7 @@ public final class Simulation {
         Venue venue = null;
         Violation violation = null;
         try {
-            venue = new Venue(world, Plan.random(world.stream("plan")));
+            venue = new Venue(world, Plan.random(world.stream("plan"), world.stream("stores")));
             addition.accept(venue);
             play(venue);
         } catch (Violation broken) {

@@ -3,6 +3,7 @@ package io.kestrel.sim;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 
+import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
@@ -280,12 +281,14 @@ final class Strikes {
         }
 
         private void troubleStore(List<Machine> alone) {
+            Bucket store = venue.buckets.size() > 1 ? random.oneOf(venue.buckets) : venue.bucket;
             if (venue.plan.settings().cold().exists() && random.chance(0.25)) {
-                faults.unmountStore(coin() ? alone : venue.fabric.machines(), duration());
+                faults.unmountStore(store, coin() ? alone : venue.fabric.machines(), duration());
                 return;
             }
-            venue.bucket.damageUploads(coin() ? 0.7 : 0);
+            store.damageUploads(coin() ? 0.7 : 0);
             faults.troubleStore(
+                    store,
                     coin() ? alone : venue.fabric.machines(),
                     random.oneOf(List.of(0.0, 0.2, 1.0)),
                     random.spread(MS, 500 * MS),

@@ -2,6 +2,8 @@ package io.kestrel.sim;
 
 import static io.kestrel.sim.world.World.MS;
 
+import io.kestrel.archive.cold.MirroredStore;
+import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
 import io.kestrel.log.Counter;
 import io.kestrel.server.Relay;
@@ -39,7 +41,11 @@ final class Venue {
     final World world;
     final Plan plan;
     final Fabric fabric;
+    /** The cold tier's stores, and the first of them. There is one even if the nodes use none. */
+    final List<Bucket> buckets;
+
     final Bucket bucket;
+    final StoreRot storeRot;
     final Key nodeKey;
     final List<Member> members = new ArrayList<>();
     final List<Machine> clientHosts = new ArrayList<>();
@@ -62,7 +68,12 @@ final class Venue {
         this.world = world;
         this.plan = plan;
         this.fabric = new Fabric(world, plan.networkLatencyNs());
-        this.bucket = new Bucket(world, plan.interleaving());
+        this.buckets = IntStream.range(
+                        0, Math.max(1, plan.settings().cold().stores().size()))
+                .mapToObj(_ -> new Bucket(world, plan.interleaving()))
+                .toList();
+        this.bucket = buckets.getFirst();
+        this.storeRot = new StoreRot(this);
         this.keys = world.stream("keys");
         this.audits = world.stream("audits");
         this.nodeKey = Key.found(keys.nextLong(), keys);
@@ -81,7 +92,7 @@ final class Venue {
         List<Holder> disks = members.stream().map(member -> member.holder).toList();
         this.chronicle = new Chronicle(
                 disks,
-                new Vault(bucket, plan.settings().segmentBytes()),
+                new Vault(buckets, plan.settings().segmentBytes()),
                 new Clocks(members.stream().map(member -> member.machine).toList()),
                 plan.settings().segmentBytes(),
                 plan::keptFrom);
@@ -95,6 +106,14 @@ final class Venue {
         members.forEach(Member::start);
         startRelays();
         audit();
+    }
+
+    /** Null without a cold tier. */
+    Store connectStores(Program program) {
+        return plan.settings().cold().exists()
+                ? MirroredStore.of(
+                        buckets.stream().map(each -> each.connect(program)).toList())
+                : null;
     }
 
     /** Starts those that are not running. Each prefers the one before it, so two make a chain. */

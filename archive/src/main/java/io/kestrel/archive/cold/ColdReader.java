@@ -59,6 +59,19 @@ public final class ColdReader {
         return firstIn(oldestNames(FIRST_NAMES));
     }
 
+    /** As {@link #first}, among the stores that answer. It says where a reader can start, and not what the others lack. */
+    public long firstWithinReach() {
+        long first = Long.MAX_VALUE;
+        for (StoreReader copy : copies) {
+            try {
+                first = Math.min(first, firstIn(oldestNames(copy.store(), FIRST_NAMES)));
+            } catch (UncheckedIOException _) {
+                // The caller has met that failure already.
+            }
+        }
+        return first;
+    }
+
     /** As {@link #first}, from what {@link #oldestNames} returned. */
     public static long firstIn(List<String> names) {
         return names.stream()
@@ -70,6 +83,10 @@ public final class ColdReader {
 
     /** Our names among the first {@code wanted} in the store, or among as many as it takes to reach an index. */
     public List<String> oldestNames(int wanted) {
+        return oldestNames(store, wanted);
+    }
+
+    private static List<String> oldestNames(Store store, int wanted) {
         for (int limit = wanted; ; limit *= 2) {
             List<String> names = store.list(limit);
             if (names.size() < limit || names.stream().anyMatch(Index::isName)) {

@@ -50,7 +50,12 @@ public final class ColdAccess {
     }
 
     public Packer newPacker(Runnable giveWay) {
-        return new Packer(node.geometry(), node.host().memory(), node.id(), newSigner(), giveWay);
+        return newPacker(node.id(), giveWay);
+    }
+
+    /** @param uploader the number in the names of its objects */
+    Packer newPacker(int uploader, Runnable giveWay) {
+        return new Packer(node.geometry(), node.host().memory(), uploader, newSigner(), giveWay);
     }
 
     private IndexSigner newSigner() {

@@ -63,7 +63,7 @@ public final class ColdExpiry {
         }
         reviewedExpiry = expired;
         long oldest = segments.oldest();
-        List<String> names = cold.oldestNames(NAMES_PER_SWEEP);
+        List<String> names = oldestNames(oldest);
         long first = ColdReader.firstIn(names);
         start.review(first, oldest);
         long limit = Math.min(oldest, parts.peers().oldest());
@@ -125,6 +125,21 @@ public final class ColdExpiry {
                         e.getMessage());
             }
             return false;
+        }
+    }
+
+    /** Nothing expires while a store of the list is down, but readers of the others must still learn what has expired before. */
+    private List<String> oldestNames(long oldest) {
+        try {
+            return cold.oldestNames(NAMES_PER_SWEEP);
+        } catch (UncheckedIOException e) {
+            long first = cold.copies().size() > 1 ? cold.firstWithinReach() : Long.MAX_VALUE;
+            if (first != Long.MAX_VALUE) {
+                long expiredEnd = Math.min(Math.min(first, oldest), parts.keptFrom());
+                segments.expiry().extendTo(expiredEnd);
+                parts.tier().setStart(Math.max(parts.tier().start(), expiredEnd));
+            }
+            throw e;
         }
     }
 }

@@ -25,6 +25,7 @@ public final class RecyclingCheck {
     private final Catalog catalog;
     private final StreamReader reader;
     private final Packer packer;
+    private final SegmentCopier copier;
     private final int segmentBytes;
     private final ColdJob vouching;
     private final ColdJob lookingAhead;
@@ -43,6 +44,7 @@ public final class RecyclingCheck {
         this.catalog = segments.catalog(node.host().memory());
         this.reader = parts.readers().apply(network);
         this.packer = parts.access().newPacker(network::giveWay);
+        this.copier = new SegmentCopier(node, network, parts, () -> {});
         this.segmentBytes = node.geometry().segmentBytes();
         this.vouching = new ColdJob(node, tier, () -> locateEnd() && vouch());
         this.lookingAhead = new ColdJob(node, tier, this::lookAhead);
@@ -145,6 +147,10 @@ public final class RecyclingCheck {
                 ? !packer.isAsSealed(index.imprint(), reader)
                 : !index.imprint().equals(ours)) {
             parts.sealer().doubt(segment);
+            // Room waits for this, so it cannot be left to the scrub, which gives way while room is wanting.
+            if (ours != null && cold.copies().size() > 1 && copier.scrub(segment)) {
+                return true;
+            }
             if (ours != null) {
                 tier.onFailure(otherHash(segment));
             }

@@ -2,7 +2,7 @@ package io.kestrel.server.tiering;
 
 import io.kestrel.archive.Bookmark;
 import io.kestrel.archive.RecordType;
-import io.kestrel.archive.Segments;
+import io.kestrel.archive.SmallFiles;
 import io.kestrel.server.Account.Span;
 import io.kestrel.server.Context;
 import java.util.HashSet;
@@ -67,12 +67,12 @@ public final class ScrubSchedule {
     private long saveDueNs;
     private int chargeBytes = LEAST_CHARGE_BYTES;
 
-    public ScrubSchedule(Context node, Segments segments) {
+    public ScrubSchedule(Context node, SmallFiles files) {
         this.node = node;
         this.segmentBytes = node.geometry().segmentBytes();
         this.nodes = node.cluster().size();
         this.bytesPerSecond = node.settings().cold().scrubBytesPerSecond();
-        this.file = segments.bookmark(Saved.TYPE);
+        this.file = files.bookmark(Saved.TYPE);
         this.damage = new StoreDamage(node, file.get().damaged);
         this.isResting = file.get().roundEnd == 0;
         this.roundEnd = isResting ? (long) (node.id() - nodes) * segmentBytes : file.get().roundEnd;

@@ -4,6 +4,7 @@ import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.MirroredStore;
 import io.kestrel.archive.cold.OwnObjectsStore;
+import io.kestrel.archive.cold.StallBreaker;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoredHistories;
@@ -50,7 +51,7 @@ public final class StoreGuard {
         this.history = history;
         this.streamId = streamId;
         this.record = new StoreRecord(disk, segments);
-        this.stores = cold.copies().stream()
+        this.stores = StallBreaker.aroundCopies(cold, node.host().clock()).stream()
                 .map(copy -> new GuardedStore(node, copy, this, record, segments))
                 .toList();
         this.adoption = new StoreAdoption(node, this, record, segments, stores);

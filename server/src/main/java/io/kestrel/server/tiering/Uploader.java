@@ -1,8 +1,8 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.archive.Imprint;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
-import io.kestrel.archive.cold.Index;
 import io.kestrel.server.Context;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
@@ -122,9 +122,9 @@ public final class Uploader {
         if (node.nowNs() >= anchorDueNs) {
             anchorDueNs = laterNs;
             try {
-                Index index = cold.index(segment);
-                if (index != null) {
-                    parts.sealer().offerAnchor(index.imprint());
+                Imprint seal = cold.seal(segment);
+                if (seal != null) {
+                    parts.sealer().offerAnchor(seal);
                 }
             } catch (UncheckedIOException e) {
                 tier.onFailure(e.getMessage());

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -90,6 +91,19 @@ public final class Chronicle {
     /** Whether the disk has the right hash for all the segments that are full. */
     public boolean isSealedOn(Holder holder) {
         return vault.isSealedOn(holder.folder(), batches);
+    }
+
+    /** Whether every store has a sound copy of the segment with that position. */
+    public boolean isInEveryStore(long position) {
+        long segment = position - position % segmentBytes;
+        return segment < end() && vault.holdsInEveryStore(batches.get(firstBatchFrom(segment)));
+    }
+
+    /** Whether no store lacks a sound copy of any full segment that must be kept. */
+    public boolean isMirrored() {
+        return LongStream.iterate(
+                        end() - end() % segmentBytes - segmentBytes, at -> at >= keptFrom(), at -> at - segmentBytes)
+                .allMatch(this::isInEveryStore);
     }
 
     /** Whether the cold tier has every full segment that must be kept. */

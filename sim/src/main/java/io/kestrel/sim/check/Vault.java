@@ -18,27 +18,42 @@ public final class Vault {
     private static final int IMPRINT_PREVIOUS = 24;
     private static final int HASH_BYTES = 32;
 
-    private final Bucket bucket;
+    private final List<Bucket> buckets;
     private final int segmentBytes;
     private final IdentityHashMap<byte[], byte[]> decoded = new IdentityHashMap<>();
 
-    public Vault(Bucket bucket, int segmentBytes) {
-        this.bucket = bucket;
+    public Vault(List<Bucket> buckets, int segmentBytes) {
+        this.buckets = buckets;
         this.segmentBytes = segmentBytes;
     }
 
-    /** Whether the store has an index for its segment, and the object that the index names has the batch. */
+    /** Whether every store has been given the batch, and at least one still has it. */
     boolean holds(StoredBatch batch) {
+        return buckets.stream().anyMatch(bucket -> holds(bucket, batch))
+                && buckets.stream()
+                        .allMatch(bucket -> holds(bucket, batch) || bucket.isDamaged(stem(batch) + ".index"));
+    }
+
+    boolean holdsInEveryStore(StoredBatch batch) {
+        return buckets.stream().allMatch(bucket -> holds(bucket, batch));
+    }
+
+    private static String stem(StoredBatch batch) {
+        return batch.file().substring(0, 7) + "/" + batch.file().substring(0, 16);
+    }
+
+    /** Whether the store has an index for its segment, and the object that the index names has the batch. */
+    private boolean holds(Bucket bucket, StoredBatch batch) {
         if (bucket.objects().isEmpty()) {
             return false;
         }
-        String stem = batch.file().substring(0, 7) + "/" + batch.file().substring(0, 16);
+        String stem = stem(batch);
         byte[] index = bucket.objects().get(stem + ".index");
         int uploader = index == null
                 ? -1
                 : ByteBuffer.wrap(index).order(ByteOrder.LITTLE_ENDIAN).getInt(IMPRINT_BYTES);
         byte[] object = bucket.objects().get(stem + "." + uploader + ".zst");
-        if (object == null) {
+        if (object == null || bucket.isDamaged(stem + ".index")) {
             return false;
         }
         byte[] segment = decoded.computeIfAbsent(object, frames -> Zstd.decompress(frames, segmentBytes));

@@ -34,6 +34,7 @@ public final class Bucket {
     /** What each host has under its mount. */
     private final Map<Machine, Map<String, byte[]>> mountPoints = new HashMap<>();
 
+    private final Map<String, byte[]> damagedIndexes = new HashMap<>();
     private final double interleaving;
     private final Set<Task> callers = new LinkedHashSet<>();
 
@@ -43,6 +44,7 @@ public final class Bucket {
     private Predicate<String> isHeld = name -> false;
     private Predicate<String> hangs = name -> false;
     private long hangsUntilNs;
+    private long callsHangUntilNs;
     private Predicate<byte[]> isUnreadable = bytes -> false;
     private Predicate<Machine> hasSlowDownloads = machine -> false;
     private long downloadNs;
@@ -106,6 +108,23 @@ public final class Bucket {
     public void hangWrites(Predicate<String> names, long durationNs) {
         hangs = names;
         hangsUntilNs = world.nowNs() + durationNs;
+    }
+
+    /** For that long, every call hangs. */
+    public void hangCalls(long durationNs) {
+        callsHangUntilNs = world.nowNs() + durationNs;
+    }
+
+    /** Damages the segment with that position, which counts as damaged until a node writes another index for it. */
+    public void damage(ObjectDamage kind, long position, int segmentBytes) {
+        kind.apply(objects, position, segmentBytes);
+        String index = Index.name(position - position % segmentBytes);
+        damagedIndexes.put(index, objects.get(index));
+    }
+
+    /** Whether {@link #damage} has struck the segment of that index, and that has not been mended. */
+    public boolean isDamaged(String index) {
+        return damagedIndexes.containsKey(index) && damagedIndexes.get(index) == objects.get(index);
     }
 
     /** Objects of those names can never be deleted. */
@@ -276,6 +295,9 @@ public final class Bucket {
 
         /** A slow call returns at once, and its thread pays before its next cycle. */
         private void step() {
+            if (world.nowNs() < callsHangUntilNs && world.running != null) {
+                world.running.blockUntil(callsHangUntilNs);
+            }
             Task caller = world.running;
             if (caller != null && program.isAlive() && caller.timing.chance(interleaving)) {
                 world.interleave();

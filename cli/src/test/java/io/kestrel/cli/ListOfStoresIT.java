@@ -1,0 +1,120 @@
+package io.kestrel.cli;
+
+import static io.kestrel.cli.Archives.SMALL_DISK;
+import static io.kestrel.cli.Archives.publish;
+import static io.kestrel.cli.Archives.verify;
+import static io.kestrel.cli.Tampering.SEGMENT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Gateway;
+import io.kestrel.client.Kestrel;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cold tier of a folder and a bucket, with real processes and an S3 server. */
+class ListOfStoresIT {
+    @TempDir
+    Path folder;
+
+    @TempDir
+    Path s3Folder;
+
+    @Test
+    void addedBucketIsFilledMendsTheFolderAndSufficesForARestore() throws IOException {
+        try (S3Proxy s3 = new S3Proxy(s3Folder);
+                ProcessCluster cluster = ProcessCluster.started(
+                        3, "cold_store=" + folder, "cold_endpoint=" + s3.endpoint(), SMALL_DISK)) {
+            publish(cluster, 1, 14);
+
+            setStores(cluster, "[\"" + folder + "\", \"s3://archive/orders\"]");
+            cluster.run("claim-store", "--empty").succeeds();
+            for (int id : cluster.ids()) {
+                cluster.kill(List.of(id));
+                cluster.start(id);
+                cluster.awaitHealthy();
+            }
+            publish(cluster, 2, 8);
+            awaitIntact(cluster);
+            assertThat(verify(cluster).get("ranges").findValuesAsText("start")).startsWith("0", "0");
+            List<Entry> stream = cluster.replay();
+
+            Tampering.flipBit(object(folder, 2), 100, 0);
+            Files.delete(object(s3.bucket, 3));
+            awaitIntact(cluster);
+
+            cluster.kill(cluster.ids());
+            cluster.ids().forEach(id -> IoUtil.delete(cluster.data(id).toFile(), false));
+            cluster.ids().forEach(cluster::forgetWitness);
+            setStores(cluster, "\"s3://archive/orders\"");
+            List.of(0, 2).forEach(cluster::start);
+            cluster.start(1, "--accept-loss");
+            cluster.awaitHealthy();
+
+            assertThat(cluster.replay())
+                    .isEqualTo(stream.stream()
+                            .filter(entry ->
+                                    entry.position() < (stream.getLast().position() & -SEGMENT))
+                            .toList());
+        }
+    }
+
+    /** Random bytes are stored as they are, so adding CRC32C's polynomial to them keeps the checksums of both the piece and the batch. */
+    @Test
+    void messageThatIsChangedInOneStoreUnderEveryChecksumIsServedFromTheOtherAndMended() throws IOException {
+        try (S3Proxy s3 = new S3Proxy(s3Folder);
+                ProcessCluster cluster = ProcessCluster.started(
+                        3,
+                        "cold_store=[\"" + folder + "\",\"s3://archive/orders\"]",
+                        "cold_endpoint=" + s3.endpoint(),
+                        SMALL_DISK);
+                Kestrel kestrel = Kestrel.connect(cluster.file)) {
+            Gateway gateway = kestrel.gateway(9);
+            Random random = new Random(1);
+            byte[][] messages = new byte[32][16 << 10];
+            for (byte[] message : messages) {
+                random.nextBytes(message);
+                gateway.publish(message);
+            }
+            publish(cluster, 1, 14);
+            List<Entry> stream = cluster.replay();
+
+            byte[] stored = Files.readAllBytes(object(folder, 0));
+            int at = new String(stored, ISO_8859_1).indexOf(new String(messages[2], ISO_8859_1));
+            ByteBuffer bytes = ByteBuffer.wrap(stored).order(ByteOrder.LITTLE_ENDIAN);
+            bytes.putLong(at, bytes.getLong(at) ^ 0x1_05EC_76F1L);
+            Files.write(object(folder, 0), stored);
+
+            assertThat(cluster.replay()).isEqualTo(stream);
+            awaitIntact(cluster);
+        }
+    }
+
+    private static void awaitIntact(ProcessCluster cluster) {
+        Run.until("both stores are intact", () -> cluster.run("verify").exitCode() == 0);
+    }
+
+    private static void setStores(ProcessCluster cluster, String value) throws IOException {
+        String text = Files.readString(cluster.file);
+        Files.writeString(cluster.file, text.replaceFirst("(?m)^cold_store = .*", "cold_store = " + value));
+    }
+
+    private static Path object(Path store, long segmentNumber) throws IOException {
+        String name = HexFormat.of().toHexDigits(segmentNumber * SEGMENT) + "\\.\\d+\\.zst";
+        try (Stream<Path> files = Files.walk(store)) {
+            return files.filter(file -> file.getFileName().toString().matches(name))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+}
