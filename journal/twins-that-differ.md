@@ -22,7 +22,9 @@ Each of those tests failed before the change. Only the first way had been report
 - **The leader tracks each twin's uncompared numbers.** Twins may skip numbers, so that is an unbounded set, and a fail-over loses it. One bit for each session is enough, because answers come in order.
 - **Send every later message as a repeat.** A twin whose pipeline never drains would then send repeats for ever, and on taking the lead would be told *unknown* for all of them. So it waits whenever the earlier message can be sent.
 - **Remember every shut-out.** A checkpoint's room is fixed, and a supervisor restarts a bad engine without end. Fencing all of a client's twins when the table is full would let that loop stop the good engine.
-  The latest 512 are kept. A forgotten twin has either ended, or resends the conflicting message first.
+- **Forget the oldest shut-outs.** This was built first, on the argument that a forgotten twin has either ended, or resends the conflicting message first. The simulator, whose checkpoints then held two, refuted that in
+  1 seed of 300. The argument has two holes: the twin may resend a higher number first, and the first copy may have expired. Bounded room must err one way, so it now errs by keeping out:
+  a client's oldest entries become a summary that spares only the twin that was publishing. An idle third twin is then told to open again.
 
 **A failed first version.** Timed-out messages were resent at once. With a stalled archive they then held up the connection for one timeout after another, and every message of a
 neighbour was *unknown*. Now one goes as a probe ten times a second, and is withdrawn as soon as the leader says that it is looking (`OldRetryTest`).

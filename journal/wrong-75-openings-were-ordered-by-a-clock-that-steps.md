@@ -15,3 +15,22 @@ Handing the holders' ages on would need room for each client in heartbeats or ch
 **Tests.** `FencingTest.openingThatBeganLaterIsNotFencedBecauseTheClocksWentBack` and `openingThatWasHeldUpFencesNoNewerOneBecauseTheClocksWentAhead`. `norDoesItIfTheLeaderChangesToo` is expected to fail.
 
 **Cost.** 16 bytes of heap for each client ID. No format changed.
+
+## Closed by the log's clock
+
+Fences and tickets now go by the log's clock, which every leader shares and which never steps. That deletes the two offsets and two flags of each client, and the 2 s of doubt at each change of leader.
+
+The clock can miss time, so a holder may be older than it looks, and never younger. A challenger that looks newer is therefore newer. For one that looks older across a gap there were three options:
+
+| answer | wrong when |
+|---|---|
+| It takes over | it is the older one, which is this bug |
+| *Fenced* | it is a restarted gateway that waited through a power loss, and now stops for a dead predecessor (`pub-fenced-at-gap` in the model) |
+| *Open again* | never, but somebody must decide |
+
+The library does not open again by itself, since that would be the first option. The case needs a holder that is younger, by the log's clock, than the challenger's wait, so a gateway that ran for hours is replaced as usual.
+
+A ticket's age is measured by the same clock, so one from just before a power loss looked fresh after it, and could have fenced for an opening that had long timed out. A ticket now counts only after the last gap,
+and a client voids its ticket at a change of leader, since a dead leader may have counted beyond what it logged. Each fence carries a reading, so that a gap always comes after it.
+
+**Tests.** In `FencingTest`, `openingThatWasHeldUpFencesNoNewerOneThoughTheClocksStepAndTheLeaderChanges`, which was the known issue, and the three with a power loss.

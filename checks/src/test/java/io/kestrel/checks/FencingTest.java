@@ -126,8 +126,7 @@ class FencingTest {
     }
 
     @Test
-    @KnownIssue("wrong-75")
-    void norDoesItIfTheLeaderChangesToo() {
+    void openingThatWasHeldUpFencesNoNewerOneThoughTheClocksStepAndTheLeaderChanges() {
         Desk patient = new Desk(rig, 60 * SECOND).cutOff();
         Caller older = patient.client.gateway(1);
         older.publish(Desk.message("stale"));
@@ -141,6 +140,59 @@ class FencingTest {
         patient.awaitLast(older);
 
         assertThat(second.publish(newer, "fresh")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    /** The outage is not counted, so the holder seems as young in both cases, though it is the older publisher in one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void openingThatCannotBeOrderedAcrossAPowerLossFencesNobodyAndIsToldToOpenAgain(boolean beganFirst) {
+        Desk patient = new Desk(rig, 60 * SECOND).cutOff();
+        Caller early = beganFirst ? patient.client.gateway(1) : null;
+        rig.world.runFor(SECOND);
+        Caller holder = first.awaitOpen(first.client.gateway(1));
+        rig.world.runFor(SECOND);
+        Caller waiting = beganFirst ? early : patient.client.gateway(1);
+        losePowerFor(10 * SECOND);
+
+        patient.mend();
+
+        assertThat(patient.publish(waiting, "unordered"))
+                .isEqualTo(new Outcome.Refused(Outcome.NO_SEQ, Failure.OPEN_AGAIN.reason()));
+        assertThat(waiting.endedBy()).contains(Failure.OPEN_AGAIN);
+        assertThat(first.publish(holder, "one")).isInstanceOf(Outcome.Sequenced.class);
+        assertThat(patient.publish(patient.client.gateway(1), "two")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void openingThatWaitedThroughAPowerLossFencesAHolderThatIsCertainlyOlder() {
+        first.awaitOpen(first.client.gateway(1));
+        rig.world.runFor(5 * SECOND);
+        second.publish(second.client.gateway(2), "time has passed");
+        Desk patient = new Desk(rig, 60 * SECOND).cutOff();
+        Caller newer = patient.client.gateway(1);
+        losePowerFor(3 * SECOND);
+
+        patient.mend();
+
+        assertThat(patient.publish(newer, "one")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void ticketFromBeforeAPowerLossFencesNobodyAfterItsOpeningHasTimedOut() {
+        Caller holder = first.awaitOpen(first.client.gateway(1));
+        rig.world.runFor(5 * SECOND);
+        first.publish(holder, "one");
+        rig.world.runFor(100 * MS);
+        Caller failed = second.client.gateway(1);
+        for (int step = 0; step < 1000 && !failed.mayFence(); step++) {
+            rig.world.runFor(MS / 100);
+        }
+        assertThat(failed.mayFence()).as("it has a ticket").isTrue();
+        assertThat(rig.nodes[rig.leader()].counters().get(Counter.FENCES)).isOne();
+
+        losePowerFor(10 * SECOND);
+
+        assertThat(first.publish(holder, "two")).isInstanceOf(Outcome.Sequenced.class);
     }
 
     @Test
@@ -357,6 +409,13 @@ class FencingTest {
         assertThat(second.publish(second.client.gateway(1, 5), 5, "skips"))
                 .isEqualTo(new Outcome.Unknown(5, "this number skips ahead; the client's next number is 1"));
         assertThat(first.publish(live, "one")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    private void losePowerFor(long durationNs) {
+        rig.hosts.forEach(Machine::losePower);
+        rig.world.runFor(durationNs);
+        IntStream.range(0, Rig.NODES).forEach(rig::start);
+        rig.world.runFor(2 * SECOND);
     }
 
     /** Its random numbers have the same high bits as any other such client's, as happens by chance now and then. */

@@ -75,6 +75,37 @@ class TwinConflictTest {
     }
 
     @Test
+    void goodTwinOutlivesMoreShutOutsThanACheckpointCanList() {
+        goodDesk.publish(good, 1, "good1");
+        badDesk.publish(bad, 1, "BAD1");
+
+        for (int restarts = 0; restarts < 50; restarts++) {
+            Caller again = badDesk.client.twin(1);
+            again.publish(1, Desk.message("BAD1"));
+            badDesk.publish(again, 2, "BAD2");
+            assertThat(again.endedBy()).contains(Failure.SHUT_OUT);
+        }
+
+        requireOnlyTheGoodTwinGoesOnFrom(2);
+    }
+
+    @Test
+    void twinWhoseShutOutFindsNoRoomGetsNothingInEither() {
+        for (int client = 2; client <= 9; client++) {
+            Caller right = goodDesk.client.twin(client);
+            goodDesk.publish(right, 1, "good1");
+            Caller wrong = badDesk.client.twin(client);
+            wrong.publish(1, Desk.message("BAD1"));
+            badDesk.publish(wrong, 2, "BAD2");
+            rig.world.runFor(SECOND);
+
+            assertThat(goodDesk.publish(right, 2, "good2")).isInstanceOf(Outcome.Sequenced.class);
+        }
+        assertThat(rig.nodes[rig.leader()].counters().get(Counter.REFUSED_FOR_ROOM))
+                .isPositive();
+    }
+
+    @Test
     void nobodyIsToldOfAShutOutUntilItIsCommitted() {
         goodDesk.publish(good, 1, "good1");
         rig.world.runFor(100 * MS);

@@ -360,6 +360,9 @@ public final class Connection implements AutoCloseable {
             leaderWithoutPipe = order >= 0 ? line : leaderWithoutPipe;
         } else if (order > 0 || (order == 0 && line.pipe() != leaderPipe)) {
             leaderWithoutPipe = null;
+            if (order > 0) {
+                requests.onNewLeader();
+            }
             history = line.history;
             epoch = leaderEpoch;
             leader = line;

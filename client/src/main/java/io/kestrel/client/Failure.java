@@ -34,7 +34,7 @@ public enum Failure {
             "an earlier message of this twin has yet to be compared with the stream; retry with the same number"),
     /** Only ever the end of a publisher. A message that was on its way has {@link #TIMED_OUT}. */
     REVOKED(false, "a node turned this client away, as " + Rejection.REVOKED.advice()),
-    /** Only ever the end of a publisher that never opened. */
+    /** An opening that cannot be ordered against the holder's, or an old twin of a client that has had hundreds shut out. */
     OPEN_AGAIN(
             false,
             "the cluster cannot tell whether this publisher should have the client ID; unless it has been replaced, open a new one");

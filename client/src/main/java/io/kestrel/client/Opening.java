@@ -37,6 +37,9 @@ final class Opening {
     volatile boolean isNotResumed;
 
     private long askedNs;
+
+    /** Where the request is in the outbox, while {@link #isAsking}. */
+    private long requestAt;
     /** A fence that another leader appended for it may be in the stream. */
     private boolean mayHaveWon;
     /** Set before a request with a ticket leaves. A ticket is void by the deadline, so whoever finds it false then may rely on it. */
@@ -85,7 +88,8 @@ final class Opening {
                 && ticket != Open.NO_TICKET
                 && Open.generation(value) != Open.generation(ticket);
         isNotResumed = kind == Answer.LOST || (kind == Answer.FENCED && value == Open.NOT_RESUMED);
-        mayFence = kind == Answer.OPENED || (mayHaveWon && kind != Answer.FENCED && kind != Answer.LOST);
+        mayFence = kind == Answer.OPENED
+                || (mayHaveWon && kind != Answer.FENCED && kind != Answer.LOST && kind != Answer.OPEN_AGAIN);
     }
 
     void putTerms(Ring ring, long request, boolean usesReserve, long nowNs) {
@@ -98,5 +102,13 @@ final class Opening {
                 ring, request, nowNs - beganNs, Math.min(nowNs + ticketNs, deadlineNs) - nowNs, firstSeq, options);
         isAsking = true;
         askedNs = nowNs;
+        requestAt = request;
+    }
+
+    /** The log's clock may have stood still between two leaders, so the new one cannot tell how old the last one's ticket is. */
+    void onNewLeader(Ring ring) {
+        if (isAsking) {
+            Open.voidTicket(ring, requestAt);
+        }
     }
 }

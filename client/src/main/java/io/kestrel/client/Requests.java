@@ -133,6 +133,10 @@ final class Requests {
         }
     }
 
+    void onNewLeader() {
+        publishers.forEach(publisher -> publisher.opening.onNewLeader(ring));
+    }
+
     void endAll(Failure why) {
         publishers.forEach(publisher -> publisher.end(why));
     }
@@ -305,7 +309,8 @@ final class Requests {
         if (kind == Answer.LOST || publisher.precedesLoss()) {
             publisher.end(Failure.LOST);
         }
-        boolean isEnd = kind == Answer.FENCED || kind == Answer.LOST || kind == Answer.SHUT_OUT;
+        boolean isEnd =
+                kind == Answer.FENCED || kind == Answer.LOST || kind == Answer.SHUT_OUT || kind == Answer.OPEN_AGAIN;
         Failure failure = isEnd ? onEnded(publisher, at, kind, value) : failureOf(publisher, at, kind, value);
         if (publisher.twin) {
             onTwinAnswered(publisher, at, kind);
@@ -351,7 +356,11 @@ final class Requests {
     private Failure onEnded(Publisher publisher, long at, Answer kind, long lastSeq) {
         publisher.lastSeqAtDenial = lastSeq;
         if (publisher.state() != Publisher.State.LOST) {
-            Failure why = kind == Answer.SHUT_OUT ? Failure.SHUT_OUT : Failure.FENCED;
+            Failure why = switch (kind) {
+                case SHUT_OUT -> Failure.SHUT_OUT;
+                case OPEN_AGAIN -> Failure.OPEN_AGAIN;
+                default -> Failure.FENCED;
+            };
             publisher.end(why);
             return why;
         }
@@ -422,6 +431,7 @@ final class Requests {
                     publisher.end(Failure.FENCED, publisher.whyFenced());
                 }
             }
+            case OPEN_AGAIN -> publisher.end(Failure.OPEN_AGAIN);
             case LOST -> publisher.end(Failure.LOST);
             case GAP -> publisher.onOpeningRefused(publisher.whySkipsAhead(value));
             case FULL -> publisher.onOpeningRefused(ARCHIVE_FULL);

@@ -19,7 +19,7 @@ record CheckpointLimits(
     private static final int STRIDE_BYTES_PER_CLIENT = 32;
 
     /** The shut-out twins take a quarter of the room for small sections. */
-    private static final int STRIDE_BYTES_PER_SHUT_OUT = 2048;
+    private static final int SHUT_OUTS_DIVISOR = 4;
 
     /** One part in this many of a stride, 16 KiB by default, is for all sections' headers and the bodies of those not named here. */
     private static final int SMALL_SECTIONS_DIVISOR = 64;
@@ -31,9 +31,10 @@ record CheckpointLimits(
         int strideBytes = geometry.strideBytes();
         int epochs = Math.min(MAX_EPOCHS, strideBytes / 8 / Epochs.ENTRY_BYTES);
         int revokedKeys = strideBytes / 16 / Long.BYTES;
+        int smallSectionsBytes = Math.max(MIN_SMALL_SECTIONS_BYTES, strideBytes / SMALL_SECTIONS_DIVISOR);
         int clientsBytes = maxPayloadBytes(geometry)
                 - Checkpoint.HEAD_BYTES
-                - Math.max(MIN_SMALL_SECTIONS_BYTES, strideBytes / SMALL_SECTIONS_DIVISOR)
+                - smallSectionsBytes
                 - epochs * Epochs.ENTRY_BYTES
                 - (revokedKeys + revokedKeys / 2) * Long.BYTES;
         int nominalClients = strideBytes / STRIDE_BYTES_PER_CLIENT;
@@ -41,7 +42,7 @@ record CheckpointLimits(
         return new CheckpointLimits(
                 epochs,
                 revokedKeys,
-                strideBytes / STRIDE_BYTES_PER_SHUT_OUT,
+                smallSectionsBytes / SHUT_OUTS_DIVISOR / ShutOutTwins.ENTRY_BYTES,
                 clients,
                 nominalClients / 8,
                 clientsBytes);

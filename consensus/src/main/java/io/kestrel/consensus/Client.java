@@ -6,7 +6,7 @@ public final class Client {
     public static final long FORGOTTEN = -1;
 
     /** When a holder began of which the log has no time. */
-    public static final long LONG_AGO = 0;
+    public static final long LONG_AGO = Long.MIN_VALUE;
 
     static final int FIRST_RECENT = 16;
 
@@ -17,16 +17,6 @@ public final class Client {
     long history;
 
     long beganNs;
-    /** False if {@code beganNs} was read from the log. */
-    boolean beganIsByOwnClock;
-    /** Whether this node appended the last fence. */
-    boolean fenceIsOwn;
-
-    /** This node's stamping clock less its monotonic one, when it noted {@code beganNs}, and at its last fence. */
-    private long beganOffsetNs;
-
-    private long fenceOffsetNs;
-
     /** As {@link Holder#opener}. */
     long opener;
     /** The position of the revocation that has freed it, if one has. */
@@ -96,28 +86,9 @@ public final class Client {
         return history != presentHistory || token == 0;
     }
 
-    /**
-     * By this node's clock, the newest holder did not begin to open before this time; 0 if an earlier release did not note
-     * it. Another leader's clock may have been as far ahead of the majority's as this node's is behind it. This node's own may have
-     * stepped since, and the time then moves with it.
-     *
-     * @param offsetNs the stamping clock less the monotonic one
-     */
-    public long beganNs(long offsetNs) {
-        return beganIsByOwnClock
-                ? beganNs + offsetNs - beganOffsetNs
-                : Math.max(0, beganNs - 2 * MajorityClock.TOLERANCE_NS);
-    }
-
-    /** The same for a time that came with the last fence. */
-    public long byOwnClockNs(long timeNs, long offsetNs) {
-        return fenceIsOwn ? timeNs + offsetNs - fenceOffsetNs : timeNs - 2 * MajorityClock.TOLERANCE_NS;
-    }
-
-    /** This node has appended a fence with its clocks that far apart. A resumption keeps the time that was noted before. */
-    public void onOwnFence(long offsetNs, boolean isResumption) {
-        fenceOffsetNs = offsetNs;
-        beganOffsetNs = isResumption ? beganOffsetNs : offsetNs;
+    /** A reading of the log's clock before which the newest holder did not begin to open, or {@link #LONG_AGO}. */
+    public long beganNs() {
+        return beganNs;
     }
 
     public long lastSeq() {
@@ -143,8 +114,6 @@ public final class Client {
         beganNs = holder.beganNs();
         opener = holder.opener();
         history = holder.history();
-        beganIsByOwnClock = false;
-        fenceIsOwn = false;
         twin = 0;
         onChanged();
     }

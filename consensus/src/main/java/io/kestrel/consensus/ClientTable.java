@@ -37,6 +37,7 @@ public final class ClientTable implements LogState {
 
     private final Geometry geometry;
     private final CheckpointLimits limits;
+    private final LoggedTime time;
     private final Int2ObjectHashMap<Client> byId = new Int2ObjectHashMap<>();
     private final List<Client> clients = new ArrayList<>();
     /** Taken out of the table by revocations that a new leader might yet cut from the log. */
@@ -45,9 +46,10 @@ public final class ClientTable implements LogState {
     private Client lastFound;
     private long recentInAll;
 
-    ClientTable(Geometry geometry, CheckpointLimits limits) {
+    ClientTable(Geometry geometry, CheckpointLimits limits, LoggedTime time) {
         this.geometry = geometry;
         this.limits = limits;
+        this.time = time;
     }
 
     /** Null for an ID that has never been opened. */
@@ -114,16 +116,13 @@ public final class ClientTable implements LogState {
         int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, generation, Ledger.FENCE_BYTES));
         holder.write(appender.buffer(), payload);
         (old == null ? Holder.NOBODY : old.holder()).write(appender.buffer(), payload + Holder.BYTES);
-        Client client = setHolder(id, generation, holder);
-        client.beganIsByOwnClock = true;
-        client.fenceIsOwn = true;
-        return client;
+        appender.buffer().putLong(payload + Holder.FENCE_READING, time.lastNs());
+        return setHolder(id, generation, holder);
     }
 
     /** A fence for the same publisher, which stays exactly as old as it was. */
     public void appendResumption(Appender appender, Client client, long token, long keyId) {
-        boolean isByOwnClock = client.beganIsByOwnClock;
-        appendFence(appender, client.id, token, client.beganNs, keyId, client.history).beganIsByOwnClock = isByOwnClock;
+        appendFence(appender, client.id, token, client.beganNs, keyId, client.history);
     }
 
     int size() {

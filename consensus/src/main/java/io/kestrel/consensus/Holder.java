@@ -15,6 +15,9 @@ import org.agrona.MutableDirectBuffer;
 record Holder(long token, long beganNs, long opener, long history) {
     static final int BYTES = 32;
 
+    /** Where in a fence's payload the reading of the log's clock follows the two holders. */
+    static final int FENCE_READING = 2 * BYTES;
+
     /** As an opener: the release that wrote the fence did not note the key, so the revocation of any key frees the unused ID. */
     static final long ANY_KEY = Long.MIN_VALUE;
 

@@ -17,7 +17,7 @@ import org.agrona.MutableDirectBuffer;
  */
 public final class Ledger implements Appender.Checkpoints {
     /** The length of a fence's payload. */
-    public static final int FENCE_BYTES = 2 * Holder.BYTES;
+    public static final int FENCE_BYTES = Holder.FENCE_READING + Long.BYTES;
 
     private final long clusterId;
     private final Geometry geometry;
@@ -41,7 +41,7 @@ public final class Ledger implements Appender.Checkpoints {
         this.clusterId = clusterId;
         this.geometry = geometry;
         this.limits = CheckpointLimits.of(geometry);
-        this.clients = new ClientTable(geometry, limits);
+        this.clients = new ClientTable(geometry, limits, time);
         this.shutOutTwins = new ShutOutTwins(limits.shutOutTwins());
         this.epochs = new Epochs(limits.epochs());
 

@@ -73,6 +73,8 @@ public final class LoggedTime implements LogState {
                     Marker.timeline(record),
                     Marker.readingNs(record),
                     Marker.followsGap(record));
+        } else if (record.type() == Frame.FENCE && record.payloadBytes() > Holder.FENCE_READING) {
+            onReading(record.buffer().getLong(record.payloadOffset() + Holder.FENCE_READING));
         }
     }
 

@@ -241,29 +241,29 @@ class LedgerTest {
     }
 
     @Test
-    void checkpointKeepsTheLatestShutOutsAndATruncationUndoesOne() {
+    void fullTableKeepsOutEveryShutOutTwinButNotTheSurvivorThroughCheckpointAndTruncation() {
         Geometry geometry = Geometry.of(16 << 10);
         TermBuffers terms =
                 TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(16 << 10, 4)]), 16 << 10);
         Ledger leader = new Ledger(42, geometry);
         Chain chain = new Chain(geometry);
         Appender appender = new Appender(geometry, terms, chain, leader, () -> 0, 1);
-        IntStream.rangeClosed(1, 3).forEach(generation -> leader.shutOutTwins().append(appender, 7, generation));
+        IntStream.rangeClosed(3, 20).forEach(generation -> leader.shutOutTwins().append(appender, 7, generation, 2));
         while (appender.position() <= geometry.segmentBytes()) {
             leader.appendMarker(appender, 1, (_, _) -> 0);
         }
         long tail = chain.position();
-        leader.shutOutTwins().append(appender, 7, 4);
+        leader.shutOutTwins().append(appender, 7, 2, 21);
         appender.flush();
         Ledger restored = new Ledger(42, geometry);
-        IntPredicate isShutOut = generation -> restored.shutOutTwins().contains(7, generation);
+        IntPredicate mayPublish = generation -> !restored.shutOutTwins().keepsOut(7, generation);
 
         restored.apply(new Batch().wrap(terms.ring().buffer(), geometry.segmentBytes()));
         restored.apply(new Batch().wrap(terms.ring().buffer(), (int) tail));
-        assertThat(IntStream.rangeClosed(1, 5).filter(isShutOut)).containsExactly(2, 3, 4);
+        assertThat(IntStream.rangeClosed(1, 21).filter(mayPublish)).containsExactly(21);
 
         restored.undo(new Batch().wrap(terms.ring().buffer(), (int) tail));
-        assertThat(IntStream.rangeClosed(1, 5).filter(isShutOut)).containsExactly(2, 3);
+        assertThat(IntStream.rangeClosed(1, 21).filter(mayPublish)).containsExactly(2, 21);
     }
 
     /** With IDs that no revocation frees. */

@@ -3,7 +3,9 @@ package io.kestrel.server;
 import io.kestrel.archive.Retention;
 import io.kestrel.consensus.Client;
 import io.kestrel.consensus.ClientTable;
+import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.Ledger;
+import io.kestrel.consensus.LogClock;
 import io.kestrel.log.Appender;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
@@ -11,6 +13,7 @@ import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.OpeningOrder.Challenger;
 import io.kestrel.server.tiering.RoomThrottle;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.HolderQuery;
@@ -19,8 +22,6 @@ import io.kestrel.transport.Request;
 import io.kestrel.transport.TokenBucket;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
-import org.agrona.concurrent.EpochNanoClock;
-import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -29,6 +30,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class Registrar {
     private static final int MAX_TURNED_AWAY = 4096;
+
+    /** A client can claim any wait. Within this, no difference of two times overflows. */
+    private static final long MAX_WAITED_NS = Long.MAX_VALUE / 4;
 
     /** Any publisher can cause conflicts, so checking them gets a few percent of the sequencer's time at most. */
     private static final long CHECKED_BYTES_PER_SECOND = 256 << 20;
@@ -50,8 +54,8 @@ final class Registrar {
     private final Counters counters;
     private final StepDown stepDown;
     private final Appender appender;
-    private final EpochNanoClock stamps;
-    private final NanoClock monotonic;
+    private final LeaderClock logClock;
+    private final OpeningOrder order;
     private final UnsafeBuffer terms;
     private final int epoch;
     /** How far fences may go on after messages are refused. Any publisher can cause them, so they too must end. */
@@ -76,12 +80,15 @@ final class Registrar {
     private int sequenced;
     private long value;
 
+    /** The generation of the twin whose copy a retry was last compared with, or 0. */
+    private int comparedAuthor;
+
     Registrar(
             Context node,
             Core.Parts parts,
             MajorityRoom majority,
             Appender appender,
-            EpochNanoClock stamps,
+            LeaderClock logClock,
             int epoch,
             StepDown stepDown) {
         this.majority = majority;
@@ -96,8 +103,8 @@ final class Registrar {
         this.counters = node.counters();
         this.stepDown = stepDown;
         this.appender = appender;
-        this.stamps = stamps;
-        this.monotonic = node.host().clock();
+        this.logClock = logClock;
+        this.order = new OpeningOrder(ledger.time());
         this.terms = appender.buffer();
         this.epoch = epoch;
         this.history = replica.history().id();
@@ -155,9 +162,10 @@ final class Registrar {
         if (client == null || !client.isHeldBy(token, history)) {
             return fromNonHolder(client, id, seq, keyId, session, in, at);
         }
-        if (token > 0 && twins.isShutOut(id, token)) {
+        Answer keptOut = token > 0 ? twins.whyKeptOut(id, token) : null;
+        if (keptOut != null) {
             value = client.lastSeq();
-            return Answer.SHUT_OUT;
+            return keptOut;
         }
         Answer answer;
         if (seq != client.lastSeq() + 1) {
@@ -180,19 +188,25 @@ final class Registrar {
             sequenced++;
             return Answer.SEQUENCED;
         }
-        return token > 0 ? answerTwin(answer, session, in, at) : answer;
+        return token > 0 ? answerTwin(client, answer, session, in, at) : answer;
     }
 
     /** A conflict is told only together with the record that shuts the twin out, so it waits if there is no room for that. */
-    private Answer answerTwin(Answer answer, int session, Ring in, long at) {
-        if (!Request.isRepeat(in, at)) {
+    private Answer answerTwin(Client client, Answer ruling, int session, Ring in, long at) {
+        int id = Request.client(in, at);
+        boolean lacksRoom = ruling == Answer.CONFLICT
+                && !(hasRoomForRecord() && ledger.shutOutTwins().hasRoomFor(id));
+        Answer answer = lacksRoom ? Answer.FULL : ruling;
+        if (answer == Answer.CONFLICT) {
+            long token = Request.token(in, at);
+            int latestAuthor = Open.generation(client.twinOf(client.lastSeq()));
+            boolean isAnother = latestAuthor != 0 && latestAuthor != Open.generation(token);
+            twins.shutOut(id, token, Request.seq(in, at), isAnother ? latestAuthor : comparedAuthor);
+        } else if (!Request.isRepeat(in, at)) {
             twins.onAnswer(session, answer);
         }
-        if (answer == Answer.CONFLICT) {
-            if (!hasRoomForRecord()) {
-                return Answer.FULL;
-            }
-            twins.shutOut(Request.client(in, at), Request.token(in, at), Request.seq(in, at));
+        if (lacksRoom) {
+            counters.increment(Counter.REFUSED_FOR_ROOM);
         }
         return answer;
     }
@@ -245,11 +259,12 @@ final class Registrar {
             value = client.lastSeq();
             return Answer.AGAIN;
         }
+        comparedAuthor = Open.generation(twin);
         counters.increment(same ? Counter.DUPLICATES : Counter.CONFLICTS);
         if (!same) {
             return Answer.CONFLICT;
         }
-        return twin != 0 && Open.generation(twin) == Open.generation(Request.token(in, at))
+        return twin != 0 && comparedAuthor == Open.generation(Request.token(in, at))
                 ? Answer.OWN_COPY
                 : Answer.DUPLICATE;
     }
@@ -278,13 +293,15 @@ final class Registrar {
         Client client = clients.get(id);
         int generation = client == null ? 0 : client.generation();
         long token = Request.token(in, at) > 0 ? Open.twinToken(generation + 1, history) : Request.token(in, at);
-        // The monotonic clock is read on both sides, so that a pause can only make a holder look older.
-        long beforeNs = monotonic.nanoTime();
-        long timeNs = stamps.nanoTime();
-        long offsetNs = timeNs - monotonic.nanoTime();
-        long issuedNs = Math.min(timeNs, Open.issuedNs(ticket, timeNs));
-        long waitedNs = Math.max(0, Open.waitedNs(in, at));
-        if (Open.generation(ticket) != generation || timeNs - issuedNs > Open.validNs(in, at)) {
+        long timeNs = logClock.readNs();
+        if (timeNs == LogClock.UNKNOWN) {
+            return Answer.AGAIN;
+        }
+        long issuedNs = Open.issuedNs(ticket, timeNs);
+        long waitedNs = Math.clamp(Open.waitedNs(in, at), 0, MAX_WAITED_NS);
+        boolean isTimely =
+                issuedNs >= ledger.time().gapNs() && issuedNs <= timeNs && timeNs - issuedNs <= Open.validNs(in, at);
+        if (Open.generation(ticket) != generation || !isTimely) {
             value = Open.ticket(generation, timeNs);
             return Answer.RACED;
         }
@@ -296,19 +313,15 @@ final class Registrar {
         // A twin joins the twins that hold the ID, and a repeated request finds its own token there.
         boolean isAkin = client != null && (client.token() == token || (token > 0 && client.token() > 0));
         boolean holds = isAkin && !isEnded;
-        // A time that is yet to come was from a wrong clock, and shows nothing.
-        long holderBeganNs = client == null || client.beganNs(offsetNs) > timeNs ? 0 : client.beganNs(offsetNs);
-        // To all others a resumed publisher is as old as ever. Only its own sessions are ordered by when they began.
         boolean resumes = Open.has(in, at, Open.RESUMES);
         boolean isResumed = resumes && hasResumeCodeOf(client, token);
-        long resumedNs = isResumed ? client.byOwnClockNs(Open.resumedNs(client.token(), timeNs), offsetNs) : 0;
-        long rivalBeganNs = Math.max(holderBeganNs, resumedNs > timeNs ? 0 : resumedNs);
-        // The holder may be this very resumption, under the token of an earlier ticket whose answer was lost.
-        long ownNs = Open.resumedNs(token, timeNs);
-        boolean beganTogether = isResumed && ownNs != 0 && ownNs == Open.resumedNs(client.token(), timeNs);
-        boolean isOlder = !beganTogether && rivalBeganNs > 0 && timeNs - waitedNs < rivalBeganNs;
-        if (!isAkin && isOlder) {
-            return Answer.FENCED;
+        if (client != null && !isAkin && resumes == isResumed) {
+            Challenger challenger = resumes
+                    ? order.ofResumption(client, token, timeNs - waitedNs, timeNs)
+                    : order.ofOpening(client, timeNs - waitedNs);
+            if (challenger != Challenger.NEWER) {
+                return challenger == Challenger.OLDER ? Answer.FENCED : Answer.OPEN_AGAIN;
+            }
         }
         if (Open.firstSeq(in, at) > value + 1) {
             return Answer.GAP;
@@ -327,14 +340,14 @@ final class Registrar {
         if (!hasRoomForRecord()) {
             return roomWasMeasuredFor(token) ? Answer.FULL : Answer.AGAIN;
         }
+        ledger.time().onReading(timeNs);
         // Even a repeated request appends a fence, because only its commit shows that the last number is final.
         if (isResumed) {
             clients.appendResumption(appender, client, token, keyId);
         } else {
-            long beganNs = Math.max(issuedNs - waitedNs, holds ? holderBeganNs : 0);
+            long beganNs = Math.max(issuedNs - waitedNs, holds ? client.beganNs() : Client.LONG_AGO);
             clients.appendFence(appender, id, holds ? client.token() : token, beganNs, keyId, history);
         }
-        clients.get(id).onOwnFence(timeNs - beforeNs, isResumed);
         counters.increment(Counter.FENCES);
         return Answer.OPENED;
     }

@@ -116,7 +116,7 @@ final class Sequencer {
         this.queue = new FairQueue(node.settings().keyBytesPerSecond(), geometry.maxPayloadBytes(), node.nowNs());
         this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, stamps, stamps::latestNs, epoch);
         appender.setReadings(this::dueReadingNs);
-        this.registrar = new Registrar(node, parts, room, appender, stamps, epoch, stepDown);
+        this.registrar = new Registrar(node, parts, room, appender, logClock, epoch, stepDown);
         this.maxUncommittedBytes = geometry.segmentBytes() / 2;
 
         this.slackBytes = 3 * geometry.strideBytes();

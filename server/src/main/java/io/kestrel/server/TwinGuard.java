@@ -44,18 +44,23 @@ final class TwinGuard {
         this.lines = new TokenBucket(LINES_PER_SECOND, BURST_LINES, nowNs);
     }
 
-    boolean isShutOut(int client, long token) {
-        return shutOut.contains(client, Open.generation(token));
+    /** The answer to every message of that twin, or null if it may publish. */
+    Answer whyKeptOut(int client, long token) {
+        if (!shutOut.keepsOut(client, Open.generation(token))) {
+            return null;
+        }
+        return shutOut.contains(client, Open.generation(token)) ? Answer.SHUT_OUT : Answer.OPEN_AGAIN;
     }
 
-    void shutOut(int client, long token, long seq) {
+    /** @param survivor as for {@link ShutOutTwins#append} */
+    void shutOut(int client, long token, long seq, int survivor) {
         int generation = Open.generation(token);
-        uncommitted.add(new ShutOut(shutOut.append(appender, client, generation), client, generation, seq));
+        uncommitted.add(new ShutOut(shutOut.append(appender, client, generation, survivor), client, generation, seq));
     }
 
     /** Takes the answer to a twin's message that was not marked as a repeat. */
     void onAnswer(int session, Answer answer) {
-        if (answer == Answer.GAP || answer == Answer.FULL || answer == Answer.MISSING || answer == Answer.CONFLICT) {
+        if (answer == Answer.GAP || answer == Answer.FULL || answer == Answer.MISSING) {
             sessionsWithUncompared.set(session);
         }
     }

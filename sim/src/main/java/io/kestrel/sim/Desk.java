@@ -59,8 +59,11 @@ final class Desk {
         offer(seq, again ? offered.get(seq) : twin ? resultOf(seq) : freshPayload());
     }
 
-    boolean isShutOut() {
-        return publisher.endedBy().orElse(null) == Failure.SHUT_OUT;
+    boolean mustOpenAgain() {
+        return publisher
+                .endedBy()
+                .filter(end -> end == Failure.SHUT_OUT || end == Failure.OPEN_AGAIN)
+                .isPresent();
     }
 
     /** Offers a used number again: an unanswered, a recent or an old one. A twin may instead run ahead, or work out a wrong result. */

@@ -21,7 +21,7 @@ final class Gateway extends Actor {
     final List<Desk> desks = new ArrayList<>();
 
     private final Connection connection;
-    /** What was acknowledged to twins that have been shut out and replaced. */
+    /** What was acknowledged to desks that have been replaced. */
     private long formerlyAcknowledged;
 
     private long burstDueNs;
@@ -121,13 +121,13 @@ final class Gateway extends Actor {
         return Math.min(connection.patienceNs(), burstDueNs - world.nowNs());
     }
 
-    /** A twin that is shut out rejoins as a new one, once it has all its outcomes. */
+    /** A publisher that is shut out, or told to open again, is replaced by a new one once it has all its outcomes. */
     private void rejoin() {
         for (int i = 0; i < desks.size(); i++) {
             Desk old = desks.get(i);
-            if (old.isShutOut() && old.isFinished()) {
+            if (old.mustOpenAgain() && old.isFinished()) {
                 try {
-                    desks.set(i, new Desk(venue, connection, load.firstClient + i, true));
+                    desks.set(i, new Desk(venue, connection, load.firstClient + i, load.twin));
                     formerlyAcknowledged += old.check.acknowledged();
                 } catch (KestrelException outboxIsFull) {
                     return;

@@ -48,6 +48,9 @@ public enum Answer {
     SHUT_OUT(19),
     /** The cluster has accepted a loss since the client ID was last opened, which ended its holder. The value is the client's last number. */
     LOST(20),
+    /** The log's clock has missed time since the holder began, so the opening may be older or newer. It displaces nobody.
+     * To a twin's message: so many of its client's twins have been shut out that the log no longer says whether this one was. */
+    OPEN_AGAIN(21),
     /** The value answers a {@link HolderQuery}. */
     HOLDER(25),
     /** Never sent: stands for a later version's kind that answers no request, and is skipped. */
@@ -110,6 +113,7 @@ public enum Answer {
                 || this == FULL
                 || this == FENCED
                 || this == LOST
+                || this == OPEN_AGAIN
                 || this == TABLE_FULL
                 || this == RACED
                 || this == HOLDER;

@@ -7,9 +7,9 @@ import java.util.concurrent.TimeUnit;
  * The terms of a {@link Request#OPEN}, which let only a live, newer publisher fence another.
  *
  * <p>The request's number is a <i>ticket</i> from an earlier {@link Answer#RACED}: the generation of the client's fence,
- * and the leader's time. The generation makes the take-over a compare-and-set, so a request that was delayed cannot fence a
+ * and a reading of the log's clock. The generation makes the take-over a compare-and-set, so a request that was delayed cannot fence a
  * successor. The time shows how old the request is, and with the wait in its payload, when its publisher began. No
- * client's wall clock is involved.
+ * wall clock is involved.
  */
 public final class Open {
     public static final int PAYLOAD_BYTES = 32;
@@ -62,6 +62,11 @@ public final class Open {
         ring.putLong(request + OPTIONS, options);
     }
 
+    /** The request then only fetches a new ticket. */
+    public static void voidTicket(Ring ring, long request) {
+        ring.putLong(request + VALID_NS, -1);
+    }
+
     public static boolean has(Ring ring, long request, int option) {
         return (ring.getLong(request + OPTIONS) & option) != 0;
     }
@@ -96,10 +101,9 @@ public final class Open {
                 | resumeCode(token);
     }
 
-    /** When the resumption with that token began at the earliest; 0 if it is none. After 24 days the time wraps round to the future. */
+    /** When the resumption with that token began at the earliest. After 24 days the time wraps round to the future. */
     public static long resumedNs(long token, long timeNs) {
-        long beganNs = issuedNs(token >>> RESUME_CODE_BITS << Integer.SIZE, timeNs);
-        return isResumption(token) ? beganNs : 0;
+        return issuedNs(token >>> RESUME_CODE_BITS << Integer.SIZE, timeNs);
     }
 
     public static boolean isResumption(long token) {

@@ -140,6 +140,10 @@ public final class Publishing implements Publisher.Listener {
         if (failure == Failure.SHUT_OUT || (twin && failure == Failure.CONFLICT)) {
             onShutOut();
         }
+        if (failure == Failure.OPEN_AGAIN) {
+            // Only a summary of two shut-outs or more can leave a twin in doubt.
+            chronicle.claimShutOuts(client, 2, this);
+        }
         if (failure.isRefusal()) {
             history.refuse(client, offer);
         }
