@@ -29,6 +29,11 @@ public final class Checksum {
                 && buffer.getInt(at + length) == of(buffer, at, length);
     }
 
+    /** The length of the content, or -1 unless those bytes are some content followed by its checksum. */
+    public int checkedBytes(DirectBuffer buffer, int at, int length) {
+        return length > BYTES && matches(buffer, at, length - BYTES) ? length - BYTES : -1;
+    }
+
     private int of(DirectBuffer buffer, int at, int length) {
         crc.reset();
         for (int done = 0; done < length; done += CHUNK_BYTES) {

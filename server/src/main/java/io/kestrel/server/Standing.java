@@ -121,6 +121,10 @@ record Standing(HardState state, boolean isWitnessed, Vouching vouching, Cut cut
         return isWitnessed || vouching != Vouching.NONE;
     }
 
+    Standing with(Ballot ballot) {
+        return new Standing(state.with(ballot), isWitnessed, vouching, cut, knownEnd, remarks);
+    }
+
     /** The verdict once the start has changed the log, so that neither witness nor operator speaks for it any more. */
     Standing forfeited(HardState newState, Cut newCut) {
         return new Standing(newState, false, Vouching.NONE, newCut, knownEnd, remarks);

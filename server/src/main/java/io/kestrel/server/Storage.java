@@ -1,54 +1,37 @@
 package io.kestrel.server;
 
-import io.kestrel.archive.Anchor;
-import io.kestrel.archive.CommitRecord;
 import io.kestrel.archive.Cut;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.ReadGate;
-import io.kestrel.archive.Recovery;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Slots;
 import io.kestrel.archive.SmallFiles;
 import io.kestrel.archive.StreamReader;
-import io.kestrel.archive.cold.ColdImport;
-import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
-import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
-import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
-import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Vouching;
-import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
-import io.kestrel.log.Counter;
-import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.log.MarkerMac;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
-import io.kestrel.server.tiering.ColdAccess;
-import io.kestrel.server.tiering.HistoryToRestore;
 import io.kestrel.server.tiering.StoreGuard;
 import io.kestrel.transport.Network;
-import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What a node finds when it starts: its log, its ballot, and whether they can be shown to be current. */
-final class Storage implements Recovery.Listener, AutoCloseable {
+/** A node's log, files and cold tier, which its workers share, and what its {@link Startup} found out about them. */
+final class Storage implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
-    /** Listing a whole store could take half an hour. */
-    private static final int SEGMENTS_SEARCHED_FOR_HISTORIES = 16_384;
 
     final Identity identity;
     /** Who was there when the history began, so that a founder that is restarted can still take the others in. */
@@ -72,18 +55,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     private final Context node;
     private final SharedStream stream;
     private final AtomicLong knownCommit = new AtomicLong();
+    private final Startup startup;
+    private final ColdRestore.Findings cold;
 
-    private Anchor anchor;
-    private HardState state;
-    private boolean witnessed;
-    private Vouching vouching = Vouching.NONE;
-    private Cut cut = Cut.NONE;
-    private LogEnd stored = LogEnd.EMPTY;
-    private Set<Long> holes = Set.of();
-    private LogEnd recordedCommit = LogEnd.EMPTY;
-    private long recordedHistory;
-    private long knownEnd;
-    private long highestStoredHistory;
     private volatile long sealsErasedFrom;
     private volatile boolean hasJoined;
     private volatile History history = History.ORIGINAL;
@@ -112,8 +86,9 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         segments.strideHashes()
                 .setKey(node.key().root().derive("strides", node.id()).firstWord());
         segments.checkEpochsWith(new EpochIndex(ledger.epochs(), segments, terms, this::knownCommit, memory));
+        this.startup = new Startup(node, this);
         try {
-            open();
+            this.cold = open();
         } catch (RuntimeException e) {
             close();
             throw e;
@@ -127,47 +102,47 @@ final class Storage implements Recovery.Listener, AutoCloseable {
 
     /** As of the start. It is on disk. */
     HardState state() {
-        return state;
+        return startup.standing().state();
     }
 
     /** As of the start. */
     boolean hasStanding() {
-        return witnessed || vouching != Vouching.NONE;
+        return startup.standing().isGood();
     }
 
     /** As of the start. */
     Vouching vouching() {
-        return vouching;
+        return startup.standing().vouching();
     }
 
     /** Of a log that was taken from the cold tier: recent segments that neither it nor the store has. */
     Set<Long> holes() {
-        return holes;
+        return cold.holes();
     }
 
     /** Where the cold tier ends, if a loss may be accepted and the log lacks some of that; otherwise empty. */
     LogEnd stored() {
-        return stored;
+        return cold.ahead();
     }
 
     /** As of the start. */
     Cut cut() {
-        return cut;
+        return startup.standing().cut();
     }
 
     /** How far a witness, the disk or the cold tier showed the stream to have reached, whatever is left of it. */
     long knownEnd() {
-        return knownEnd;
+        return Math.max(startup.standing().knownEnd(), cold.furthestEnd());
     }
 
     /** If a loss may be accepted: the highest ID of any history that has used the cold tier. Otherwise 0. */
     long highestStoredHistory() {
-        return highestStoredHistory;
+        return cold.highestHistory();
     }
 
     /** What the start found recorded as committed in the present history; or empty. */
     LogEnd recordedCommit() {
-        return recordedHistory == history.id() ? recordedCommit : LogEnd.EMPTY;
+        return startup.recordedCommit(history);
     }
 
     /** For any thread: the history that is on disk. */
@@ -237,27 +212,11 @@ final class Storage implements Recovery.Listener, AutoCloseable {
     }
 
     @Override
-    public void onStart(long segment) {
-        ledger.clear(segment);
-    }
-
-    @Override
-    public void onBatch(Batch batch) {
-        ledger.apply(batch);
-    }
-
-    @Override
     public void close() {
         segments.commitRecord().close();
         witness.close();
         stream.close();
-        try {
-            if (anchor != null) {
-                anchor.renew();
-            }
-        } catch (UncheckedIOException e) {
-            LOG.debug("The anchor keeps its name: {}", e.getMessage());
-        }
+        startup.onStop();
     }
 
     private int storeHash() {
@@ -265,216 +224,18 @@ final class Storage implements Recovery.Listener, AutoCloseable {
         return Objects.hash(cold.store(), cold.endpoint(), node.cluster().membersChecksum()) | 1;
     }
 
-    private void open() {
+    private ColdRestore.Findings open() {
         if (store == null) {
             segments.setUnexpiredAside();
         }
-        Recovery recovery = recover();
-        Anchor found = new Anchor(segments.smallFiles().disk());
-        List<Slots<?>> bound = List.of(identity.file(), segments.commitRecord().file());
-        Standing verdict = judge(recovery, found.showsCopy() || bound.stream().anyMatch(Slots::isCopy));
-        // The verdict is on disk, so the evidence for it may go.
-        bound.forEach(Slots::adopt);
-        found.dropCopies();
-        found.renew();
-        anchor = found;
-        recovery.finish(cut);
-        announce(verdict);
-        takeRecordedCommit();
-        if (mode.acceptsLoss() && store != null) {
-            lookInColdTier();
-        }
-        int lastEpoch = ledger.epochs().last();
-        state = state.ballot().epoch() >= lastEpoch ? state : state.with(Ballot.blank(lastEpoch));
-        if (witnessed) {
-            node.counters().increment(Counter.WITNESSED_STARTS);
-        } else {
-            save(identity.found());
-        }
-    }
-
-    /** A disk that takes no write for lack of room need not stop a start that has nothing new to record. */
-    private void save(HardState found) {
-        try {
-            identity.save(state);
-        } catch (Disk.NoRoom e) {
-            if (!state.equals(found)) {
-                throw e;
-            }
-        }
-    }
-
-    /** Decides the node's standing, and saves any change to the mark against its disk. */
-    private Standing judge(Recovery recovery, boolean isCopy) {
-        HardState found = identity.found();
-        setHistory(found != null ? found.history() : History.ORIGINAL);
-        Standing verdict = Standing.decide(new Standing.Evidence(
-                node.id(),
-                found,
-                logEnd(),
-                ledger.epochs()::before,
-                () -> recovery.findCut(history.id()),
-                isCopy,
-                witness.resume(),
-                mode));
-        state = verdict.state();
-        witnessed = verdict.isWitnessed();
-        vouching = verdict.vouching();
-        cut = verdict.cut();
-        knownEnd = verdict.knownEnd();
-        if (!witnessed) {
-            witness.withdraw();
-            witness.setOwesComparison(true);
-            witness.setClearedStore(0);
-            if (found != null && found.disk() != state.disk()) {
-                identity.save(state);
-            }
-            witness.setMayBeBackup(state.disk() == DiskState.INTACT || state.disk() == DiskState.COPIED);
-        } else if (guard != null && witness.clearedStore() == storeHash()) {
+        startup.begin();
+        if (guard != null && startup.standing().isWitnessed() && witness.clearedStore() == storeHash()) {
             guard.resumeWriting();
         }
-        return verdict;
-    }
-
-    private void announce(Standing verdict) {
-        if (!cut.equals(Cut.NONE)) {
-            LOG.warn(
-                    "The log is {} at position {}, in {}; the stream was committed beyond that, and must be copied from a peer",
-                    cut.isDamage() ? "damaged" : "torn or damaged",
-                    cut.position(),
-                    Segments.name(node.geometry().segmentStart(cut.position())));
-        }
-        for (Standing.Remark remark : verdict.remarks()) {
-            if (remark.refusesStart()) {
-                throw new KestrelException(remark.text);
-            }
-            LOG.warn(remark.text);
-        }
-    }
-
-    /** The log's own markers may say less, and a log is sometimes cut back to what it knows to be committed. */
-    private void takeRecordedCommit() {
-        CommitRecord record = segments.commitRecord();
-        long position = record.position(history.id());
-        if (position <= chain.position() && ledger.epochs().before(position) == record.epoch(history.id())) {
-            ledger.onCommit(position);
-            recordedCommit = new LogEnd(record.epoch(history.id()), position);
-            recordedHistory = history.id();
-        }
-    }
-
-    private LogEnd logEnd() {
-        return new LogEnd(ledger.epochs().last(), chain.position());
-    }
-
-    private Recovery recover() {
-        try {
-            Recovery recovery =
-                    new Recovery(segments, node.host().memory(), node.cluster().id(), markerMac);
-            recovery.run(terms, chain, this);
-            return recovery;
-        } catch (Recovery.ForeignData e) {
-            throw new KestrelException(
-                    "The data folder " + e.getMessage()
-                            + "; do not empty it, as it may hold the only copy. Check the path, the release, and segment in the cluster file.");
-        }
-    }
-
-    /** Takes the folder into a later history, if its log holds nothing that was given up, as with a backup that is restored again. */
-    private void enter(History latest) {
-        long sharedEnd = logEnd().epoch() == 0 ? 0 : latest.sharedEnd(history, logEnd().epoch());
-        if (logEnd().epoch() != 0 && state.lacksHistoryOf(logEnd())) {
-            throw new KestrelException(
-                    "This log goes on past an earlier loss, and without its own file named ballot its"
-                            + " positions are unknown; put that file back, or start the node on an empty folder.");
-        }
-        if (chain.position() > sharedEnd) {
-            long segment = node.geometry().segmentStart(sharedEnd);
-            throw new KestrelException("This disk holds messages that were given up when a loss was accepted earlier;"
-                    + " keep a copy of the folder aside. Then cut " + Segments.name(segment) + " to "
-                    + (sharedEnd - segment) + " bytes and move all later segments aside, which keeps what came before;"
-                    + " or accept the loss on an empty folder, which gives up what the cold tier lacks of that.");
-        }
-        witnessed = false;
-        vouching = Vouching.NONE;
-        witness.withdraw();
-        cut = cut.hasRemains() ? cut : Cut.NONE;
-        eraseSealsFrom(sharedEnd);
-        state = state.in(latest, DiskState.LOST);
-        setHistory(latest);
-    }
-
-    /** Copies what the store has beyond the log only once the peers have been heard, as that costs the node its standing. */
-    private void lookInColdTier() {
-        LOG.info("Looking in the cold tier for more of the stream than this disk has");
-        HistoryToRestore toRestore = new HistoryToRestore(node, guard);
-        History latest = toRestore.choose(history, mode.trustsHistory());
-        highestStoredHistory = toRestore.highestId();
-        if (latest.id() > history.id()) {
-            enter(latest);
-        }
-        long storedBytes = new ColdReader(store, node.geometry(), node.host().memory()).storedSegmentBytes();
-        if (storedBytes != 0 && storedBytes != node.geometry().segmentBytes()) {
-            throw new KestrelException(
-                    "The cold tier has segments of " + storedBytes + " bytes; set segment to that size in every"
-                            + " node's cluster file, as it cannot change, and use new data folders in place of any that were made with another.");
-        }
-        ColdAccess access = new ColdAccess(node, segments);
-        ColdImport cold =
-                new ColdImport(access.newReader(store), segments, node.host().memory(), ledger.commit());
-        StreamReader own = new StreamReader(terms, segments, node.geometry(), ReadGate.OPEN, ledger::commit);
-        if (cold.hasParted(own)) {
-            throw new KestrelException(
-                    "This disk and the cold tier hold different streams; keep the folder aside and accept"
-                            + " the loss on an empty one, or move the cold tier's objects aside to keep this disk's stream.");
-        }
-        long searchedBytes =
-                (long) SEGMENTS_SEARCHED_FOR_HISTORIES * node.geometry().segmentBytes();
-        toRestore.requireNoUnrecordedHistory(
-                history, Math.max(0, Math.max(cold.furthestEnd(), ledger.commit()) - searchedBytes));
-        if (cold.uploadWhatOnlyTheDiskHas(access.newPacker(() -> {}), own)) {
-            cold = new ColdImport(access.newReader(store), segments, node.host().memory(), ledger.commit());
-        }
-        knownEnd = Math.max(knownEnd, cold.furthestEnd());
-        boolean hasIt = cold.end() == 0
-                || (cold.end() <= chain.position() && ledger.epochs().before(cold.end()) == cold.lastEpoch());
-        if (!hasIt) {
-            long onlyHere = cold.firstOnlyOnDisk();
-            if (onlyHere >= 0) {
-                throw new KestrelException("This disk is behind the cold tier, but has messages in "
-                        + Segments.name(onlyHere) + ", which the"
-                        + " store lacks and copying would drop; put back " + Index.name(onlyHere) + " and its object."
-                        + " Otherwise, to end the stream with this disk, move the store's later objects aside; or, to"
-                        + " keep those, keep the folder aside, and accept the loss on an empty one.");
-            }
-            if (!mode.imports()) {
-                stored = new LogEnd(cold.lastEpoch(), cold.end());
-                return;
-            }
-            LOG.warn(
-                    "The cold tier reaches position {}, and this disk is committed only to {}; copying",
-                    cold.end(),
-                    ledger.commit());
-            witnessed = false;
-            vouching = Vouching.NONE;
-            witness.withdraw();
-            state = state.with(DiskState.RESTORED);
-            identity.save(state);
-            segments.aside()
-                    .copyFromLog(ledger.commit(), chain.position(), node.host().memory());
-            cold.copy();
-            Recovery recovery = recover();
-            cut = recovery.findCut(history.id());
-            recovery.finish(cut);
-        }
-        Set<Long> lacking = cold.holesBeforeTheLog();
-        lacking.stream()
-                .filter(segment -> segment >= segments.expiry().end())
-                .min(Long::compare)
-                .ifPresent(segment -> LOG.error(
-                        "The cold tier lacks {}, and replays will fail there until it is put back; run `kestrel verify`",
-                        Index.name(segment)));
-        holes = state.disk() == DiskState.RESTORED ? lacking : holes;
-        ledger.onCommit(Math.min(cold.end(), chain.position()));
+        ColdRestore.Findings findings = mode.acceptsLoss() && store != null
+                ? new ColdRestore(node, this, startup).run()
+                : ColdRestore.Findings.NONE;
+        startup.finish();
+        return findings;
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.archive.cold;
 
+import io.kestrel.archive.Checksum;
 import io.kestrel.log.History;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -28,8 +29,8 @@ public record HistoryObject(History history, State state) {
             return new HistoryObject(null, State.MISSING);
         }
         int half = length / 2;
-        History first = words(buffer, 0, ChecksumTrailer.checkedBytes(buffer, 0, half));
-        History second = words(buffer, half, ChecksumTrailer.checkedBytes(buffer, half, half));
+        History first = words(buffer, 0, new Checksum().checkedBytes(buffer, 0, half));
+        History second = words(buffer, half, new Checksum().checkedBytes(buffer, half, half));
         if (first != null || second != null) {
             boolean areBothSound = first != null && first.equals(second);
             return new HistoryObject(first != null ? first : second, areBothSound ? State.SOUND : State.ONE_COPY_SOUND);
@@ -43,7 +44,7 @@ public record HistoryObject(History history, State state) {
         int length = 0;
         for (int copy = 0; copy < 2; copy++) {
             history.write(buffer, length);
-            length += ChecksumTrailer.append(buffer, length, history.bytes());
+            length += new Checksum().append(buffer, length, history.bytes());
         }
         return length;
     }

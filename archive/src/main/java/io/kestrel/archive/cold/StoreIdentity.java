@@ -1,5 +1,6 @@
 package io.kestrel.archive.cold;
 
+import io.kestrel.archive.Checksum;
 import io.kestrel.log.Memory;
 import io.kestrel.log.StreamId;
 import java.util.Arrays;
@@ -53,7 +54,7 @@ public record StoreIdentity(
         if (length == Store.MISSING) {
             return null;
         }
-        int checkedBytes = ChecksumTrailer.checkedBytes(buffer, 0, length);
+        int checkedBytes = new Checksum().checkedBytes(buffer, 0, length);
         long[] word = new long[WORDS];
         Arrays.setAll(word, i -> buffer.getLong(i * Long.BYTES));
         if (checkedBytes == WORDS * Long.BYTES && word[0] == MAGIC) {
@@ -86,7 +87,7 @@ public record StoreIdentity(
         for (int i = 0; i < WORDS; i++) {
             buffer.putLong(i * Long.BYTES, words[i]);
         }
-        store.put(NAME, buffer, ChecksumTrailer.append(buffer, 0, WORDS * Long.BYTES));
+        store.put(NAME, buffer, new Checksum().append(buffer, 0, WORDS * Long.BYTES));
     }
 
     public StoreIdentity ownedBy(long history, long settled) {

@@ -1,6 +1,6 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.archive.cold.ChecksumTrailer;
+import io.kestrel.archive.Checksum;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.consensus.Admissions;
@@ -91,7 +91,7 @@ public final class StoredRevocations {
 
     private long[] read(String name) {
         int length = store.get(name, 0, buffer, buffer.capacity());
-        int listBytes = ChecksumTrailer.checkedBytes(buffer, 0, length);
+        int listBytes = new Checksum().checkedBytes(buffer, 0, length);
         if (listBytes < 0 || listBytes % Long.BYTES != 0) {
             if (length != Store.MISSING) {
                 LOG.warn("The cold tier's object named {} is damaged, and is ignored until its node restarts", name);
@@ -108,7 +108,7 @@ public final class StoredRevocations {
         for (int at = 0; at < listBytes; at += Long.BYTES) {
             buffer.putLong(at, keyIds[at / Long.BYTES]);
         }
-        store.put(name(node.id()), buffer, ChecksumTrailer.append(buffer, 0, listBytes));
+        store.put(name(node.id()), buffer, new Checksum().append(buffer, 0, listBytes));
         stored = keyIds;
     }
 

@@ -1,0 +1,206 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.Anchor;
+import io.kestrel.archive.CommitRecord;
+import io.kestrel.archive.Cut;
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.Recovery;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.Slots;
+import io.kestrel.client.KestrelException;
+import io.kestrel.consensus.Ballot;
+import io.kestrel.consensus.HardState;
+import io.kestrel.consensus.Ledger;
+import io.kestrel.consensus.LogEnd;
+import io.kestrel.log.Batch;
+import io.kestrel.log.Chain;
+import io.kestrel.log.Counter;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One start of a node: loads the log, gathers the evidence for its {@link Standing}, and makes the verdict durable. */
+final class Startup implements Recovery.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Startup.class);
+
+    private final Context node;
+    private final Storage storage;
+    private final Identity identity;
+    private final Segments segments;
+    private final Witness witness;
+    private final Chain chain;
+    private final Ledger ledger;
+
+    /** Null until the verdict is on disk. */
+    private Anchor anchor;
+
+    private Standing standing;
+    private LogEnd recordedCommit = LogEnd.EMPTY;
+    private long recordedHistory;
+
+    Startup(Context node, Storage storage) {
+        this.node = node;
+        this.storage = storage;
+        this.identity = storage.identity;
+        this.segments = storage.segments;
+        this.witness = storage.witness;
+        this.chain = storage.chain;
+        this.ledger = storage.ledger;
+    }
+
+    /** Throws if the verdict refuses the start. Otherwise {@link #finish} must follow. */
+    void begin() {
+        Recovery recovery = recover();
+        Anchor found = new Anchor(segments.smallFiles().disk());
+        List<Slots<?>> boundFiles =
+                List.of(identity.file(), segments.commitRecord().file());
+        judge(recovery, found.showsCopy() || boundFiles.stream().anyMatch(Slots::isCopy));
+
+        // The verdict is on disk, so the evidence for it may go.
+        boundFiles.forEach(Slots::adopt);
+        anchor = found;
+        anchor.dropCopies();
+        anchor.renew();
+        recovery.finish(standing.cut());
+
+        announce();
+        takeRecordedCommit();
+    }
+
+    /** Before the log or its history is changed: neither the witness nor the operator speaks for the disk any more. */
+    void forfeitStanding(HardState state, Cut cut) {
+        witness.withdraw();
+        standing = standing.forfeited(state, cut);
+    }
+
+    /** After {@link #forfeitStanding}: loads the log again, as its files have been replaced. */
+    void reload() {
+        Recovery recovery = recover();
+        standing = standing.forfeited(
+                standing.state(), recovery.findCut(storage.history().id()));
+        recovery.finish(standing.cut());
+    }
+
+    void finish() {
+        int lastEpoch = ledger.epochs().last();
+        if (standing.state().ballot().epoch() < lastEpoch) {
+            standing = standing.with(Ballot.blank(lastEpoch));
+        }
+        if (standing.isWitnessed()) {
+            node.counters().increment(Counter.WITNESSED_STARTS);
+            return;
+        }
+        try {
+            identity.save(standing.state());
+        } catch (Disk.NoRoom e) {
+            // A disk that takes no write for lack of room need not stop a start that has nothing new to record.
+            if (!standing.state().equals(identity.found())) {
+                throw e;
+            }
+        }
+    }
+
+    /** As the node stops: has a backup that was taken while it ran show as one. */
+    void onStop() {
+        try {
+            if (anchor != null) {
+                anchor.renew();
+            }
+        } catch (UncheckedIOException e) {
+            LOG.debug("The anchor keeps its name: {}", e.getMessage());
+        }
+    }
+
+    Standing standing() {
+        return standing;
+    }
+
+    /** What was found recorded as committed in that history; or empty. */
+    LogEnd recordedCommit(History history) {
+        return recordedHistory == history.id() ? recordedCommit : LogEnd.EMPTY;
+    }
+
+    LogEnd logEnd() {
+        return new LogEnd(ledger.epochs().last(), chain.position());
+    }
+
+    @Override
+    public void onStart(long segment) {
+        ledger.clear(segment);
+    }
+
+    @Override
+    public void onBatch(Batch batch) {
+        ledger.apply(batch);
+    }
+
+    private Recovery recover() {
+        try {
+            Recovery recovery =
+                    new Recovery(segments, node.host().memory(), node.cluster().id(), storage.markerMac);
+            recovery.run(storage.terms, chain, this);
+            return recovery;
+        } catch (Recovery.ForeignData e) {
+            throw new KestrelException(
+                    "The data folder " + e.getMessage()
+                            + "; do not empty it, as it may hold the only copy. Check the path, the release, and segment in the cluster file.");
+        }
+    }
+
+    private void judge(Recovery recovery, boolean isCopy) {
+        HardState found = identity.found();
+        History history = found != null ? found.history() : History.ORIGINAL;
+        storage.setHistory(history);
+        standing = Standing.decide(new Standing.Evidence(
+                node.id(),
+                found,
+                logEnd(),
+                ledger.epochs()::before,
+                () -> recovery.findCut(history.id()),
+                isCopy,
+                witness.resume(),
+                storage.mode));
+        if (!standing.isWitnessed()) {
+            DiskState mark = standing.state().disk();
+            witness.withdraw();
+            witness.setOwesComparison(true);
+            witness.setClearedStore(0);
+            if (found != null && found.disk() != mark) {
+                identity.save(standing.state());
+            }
+            witness.setMayBeBackup(mark == DiskState.INTACT || mark == DiskState.COPIED);
+        }
+    }
+
+    private void announce() {
+        Cut cut = standing.cut();
+        if (!cut.equals(Cut.NONE)) {
+            LOG.warn(
+                    "The log is {} at position {}, in {}; the stream was committed beyond that, and must be copied from a peer",
+                    cut.isDamage() ? "damaged" : "torn or damaged",
+                    cut.position(),
+                    Segments.name(node.geometry().segmentStart(cut.position())));
+        }
+        for (Standing.Remark remark : standing.remarks()) {
+            if (remark.refusesStart()) {
+                throw new KestrelException(remark.text);
+            }
+            LOG.warn(remark.text);
+        }
+    }
+
+    /** The log's own markers may say less, and a log is sometimes cut back to what it knows to be committed. */
+    private void takeRecordedCommit() {
+        long history = storage.history().id();
+        CommitRecord record = segments.commitRecord();
+        long position = record.position(history);
+        if (position <= chain.position() && ledger.epochs().before(position) == record.epoch(history)) {
+            ledger.onCommit(position);
+            recordedCommit = new LogEnd(record.epoch(history), position);
+            recordedHistory = history;
+        }
+    }
+}
