@@ -155,6 +155,7 @@
     <field name="currentForMs" id="13" type="int16"/>
     <field name="confirmedAgoMs" id="14" type="int16" description="The commit covers all that was committed until so long before timeNs; negative if that is not known"/>
     <field name="bootTimeNs" id="20" type="int64" description="As timeNs, by the clock that counts sleep, which committedNs goes by"/>
+    <field name="streamId" id="15" type="int64"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>
@@ -180,6 +181,7 @@
     <field name="members" id="3" type="int64"/>
     <field name="challenge" id="4" type="int64"/>
     <field name="step" id="5" type="int8"/>
+    <field name="streamId" id="6" type="int64"/>
   </sbe:message>
   <sbe:message name="SettingDigest" id="28" description="Never a datagram: an entry of the list that follows a Greeting, without a header">
     <field name="tag" id="1" type="uint8"/>
@@ -262,6 +264,7 @@
     <field name="freshStart" id="6" type="int64"/>
     <field name="sharedEpoch" id="7" type="int32"/>
     <field name="anchored" id="8" type="int8"/>
+    <field name="streamId" id="9" type="int64"/>
   </sbe:message>
   <sbe:message name="Canvass" id="35">
     <field name="sender" id="1" type="int32"/>
@@ -351,6 +354,7 @@
     <field name="history" id="14" type="int64"/>
     <field name="differences" id="15" type="perNode" description="By peer, a bit for the tag of each setting in which it differs from this node"/>
     <field name="stampedEnd" id="30" type="int64"/>
+    <field name="streamId" id="31" type="int64"/>
   </sbe:message>
 
   <!-- With a node's notary, without a session. The Query is padded to the size of its answer. -->
@@ -362,6 +366,7 @@
     <field name="role" id="5" type="int32"/>
     <field name="firstClient" id="6" type="int32"/>
     <field name="lastClient" id="7" type="int32"/>
+    <field name="streamId" id="8" type="int64"/>
   </sbe:message>
   <sbe:message name="Account" id="51">
     <field name="nonce" id="1" type="int64"/>

@@ -51,6 +51,7 @@ class CensusTest {
                 DiskState.INTACT,
                 0,
                 0,
+                0,
                 List.of(),
                 Map.of(Counter.HANDOVERS, handovers));
     }

@@ -17,6 +17,7 @@ import io.kestrel.client.Settings;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.log.History;
 import io.kestrel.server.ImportNeeded;
 import io.kestrel.server.Node;
 import io.kestrel.server.Relay;
@@ -235,6 +236,11 @@ final class Disaster {
 
         boolean runs() {
             return program.isAlive();
+        }
+
+        /** What the command line would note in the file last-loss. */
+        History begunHistory() {
+            return node.begunHistory();
         }
 
         NodeState state() {

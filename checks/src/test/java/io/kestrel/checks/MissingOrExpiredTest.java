@@ -697,7 +697,6 @@ class MissingOrExpiredTest {
         requireStartHasExpired(cluster.sites.getFirst().state().oldest());
     }
 
-    @KnownIssue("hang-47")
     @Test
     void relayThatHasSeenALossAcceptedFollowsAClusterThatIsFormattedAgain() {
         cluster = new Disaster(1, 3, false);

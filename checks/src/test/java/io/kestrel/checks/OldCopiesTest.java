@@ -9,6 +9,7 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
 import io.kestrel.client.PlainClient;
 import io.kestrel.log.From;
+import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Machine;
@@ -166,6 +167,39 @@ class OldCopiesTest extends LossScenario {
 
         assertThat(cluster.trace).anyMatch(line -> line.contains("Node 2 and the cold tier hold different streams"));
         assertThat(cluster.hasLeader()).as(describe()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, false"})
+    void messageWhoseCommitTheDiskHadNotRecordedOutlastsAnAcceptedLossOnAFork(boolean isCold, boolean hasTheFlag) {
+        begin(1, isCold);
+        List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
+        Site survivor = leader();
+        writer.retry(101, "acknowledged a moment ago").program.kill();
+        assertThat(writer.acknowledged).containsValue("acknowledged a moment ago");
+        survivor.host.losePower();
+        Folder latest = survivor.backUp();
+        startAllOn(old);
+        cluster.forgetStream();
+        cluster.writer(5).publish(150).program.kill();
+        cluster.world.runFor(5 * SECOND);
+        Site other = site((survivor.id + 1) % 3);
+        site((survivor.id + 2) % 3).wipe();
+        other.comeBackWith(isCold ? new Folder(cluster.world) : other.backUp());
+        survivor.comeBackWith(latest);
+
+        for (Site site : cluster.sites) {
+            StartMode mode = site == (hasTheFlag ? survivor : other) ? StartMode.ACCEPT_LOSS : StartMode.NORMAL;
+            site.start(cluster.cluster, mode.fromBackup());
+        }
+        cluster.awaitHealthy();
+        cluster.writer(6).publish(200);
+        cluster.world.runFor(20 * SECOND);
+
+        assertThat(survivor.state().history()).isPositive();
+        survivor.kill();
+        assertThat(textOf(survivor)).contains("acknowledged a moment ago");
+        assertThat(cluster.trace).anyMatch(line -> line.contains("holds another stream"));
     }
 
     private void requireFilesOutlastAnAcceptanceElsewhere(boolean isSameEpoch) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.os.HostNames;
+import io.kestrel.log.StreamId;
 import io.kestrel.transport.Address;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,6 +40,7 @@ record Status(Cluster cluster, Operator.Answers answers) {
                     .put("commit", known.commit())
                     .put("oldest", known.oldest())
                     .put("disk", known.disk().name().toLowerCase(Locale.ROOT))
+                    .put("stream", StreamId.toString(known.streamId()))
                     .put("history", known.history())
                     .put("behind_bytes", known.behindBytes())
                     .put("catch_up_ms", known.catchUpNs() == 0 ? null : Math.ceilDiv(known.catchUpNs(), 1_000_000L)));
@@ -113,9 +115,16 @@ record Status(Cluster cluster, Operator.Answers answers) {
     String role(int id) {
         return answers.nodes()
                 .get(id)
-                .map(state -> isOfOtherHistory(state) ? NodeState.Role.RECOVERING : state.role())
+                .map(state ->
+                        isOfOtherStream(state) || isOfOtherHistory(state) ? NodeState.Role.RECOVERING : state.role())
                 .map(role -> role.name().toLowerCase(Locale.ROOT))
                 .orElse("unreachable");
+    }
+
+    private boolean isOfOtherStream(NodeState state) {
+        return answers.leader()
+                .filter(leader -> StreamId.differ(leader.streamId(), state.streamId()))
+                .isPresent();
     }
 
     /** It has yet to hear of the leader's, and counts for nothing there whatever it believes. */
@@ -126,6 +135,9 @@ record Status(Cluster cluster, Operator.Answers answers) {
     }
 
     private String progress(NodeState state) {
+        if (isOfOtherStream(state)) {
+            return "its folder is of another stream; keep it aside, and start the node on an empty one";
+        }
         if (isOfOtherHistory(state)) {
             return "its disk is of another history";
         }

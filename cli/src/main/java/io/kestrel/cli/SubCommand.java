@@ -7,6 +7,7 @@ import io.kestrel.client.Via;
 import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.log.From;
+import io.kestrel.log.StreamId;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
@@ -14,6 +15,7 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Command;
@@ -46,6 +48,13 @@ final class SubCommand implements Runnable {
             paramLabel = "start|live|POSITION|ISO-TIME",
             description = "Where to start. Default: ${DEFAULT-VALUE}.")
     From from;
+
+    @Option(
+            names = "--stream",
+            paramLabel = "ID",
+            description =
+                    "Fail unless the cluster serves that stream, as `status --json` names it. Each `format` founds a new one.")
+    String stream;
 
     @Option(names = "--to", paramLabel = "POSITION|ISO-TIME", description = "Stop just before that.")
     From to;
@@ -113,6 +122,9 @@ final class SubCommand implements Runnable {
         if (From.START.equals(to) || From.LIVE.equals(to)) {
             throw new UsageException("--to takes a position or a time; to stop at the end, use --to-end.");
         }
+        if (stream != null && !stream.matches("\\p{XDigit}{16}")) {
+            throw new UsageException("Give --stream the 16 hexadecimal digits that `kestrel status --json` shows.");
+        }
         Subscriber.Options sources = new Subscriber.Options(via, feeds(), relay != null && node == null);
         Host host = Hosts.of(options.cluster(), sources.feeds());
         Stdout out = new Stdout();
@@ -126,6 +138,7 @@ final class SubCommand implements Runnable {
                 Network network = host.networks().get();
                 Subscriber subscriber =
                         new Subscriber(host, network, options.cluster(), options.key(), from, sources)) {
+            subscriber.keepToStream(stream == null ? StreamId.UNKNOWN : HexFormat.fromHexDigitsToLong(stream));
             if (toEnd) {
                 Duration patience = Objects.requireNonNullElse(timeout, LEADER_PATIENCE);
                 printer.stopBefore(options.operator().requireLeader(patience).commit());

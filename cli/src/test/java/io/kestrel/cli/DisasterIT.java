@@ -4,6 +4,7 @@ import static io.kestrel.cli.Archives.SMALL_DISK;
 import static io.kestrel.cli.Archives.publish;
 import static io.kestrel.cli.Archives.verify;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Cluster;
@@ -12,6 +13,8 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.log.From;
+import io.kestrel.log.StreamId;
 import io.kestrel.transport.Address;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,7 +68,8 @@ class DisasterIT {
             Run accepting = cluster.start(0, "--accept-loss");
             cluster.awaitHealthy();
 
-            assertThat(accepting.stderr()).contains("The loss is accepted", "has 1 messages");
+            assertThat(accepting.stderr()).contains("The loss is accepted", "has 1 messages", "revoked-keys");
+            Run.until("the loss is noted", () -> accepting.stderr().contains("The loss is noted in"));
             live.failsWith(1, "was lost");
             cluster.run("sub", "--from", lost).failsWith(1, "was lost");
             assertThat(gateway.publish(new byte[] {'y'}))
@@ -141,6 +145,72 @@ class DisasterIT {
     }
 
     @Test
+    void restoredClusterIsHandedItsStoreWhichOnceLeftIsRestoredFromOnlyIfClaimedAgain() {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + cold, SMALL_DISK)) {
+            publish(cluster, 1, 3);
+            Run.until("3 segments are stored", () -> cluster.metric("kestrel_cold_end") >= 3.0 * 3 * Tampering.SEGMENT);
+            loseEveryDisk(cluster);
+            List.of(0, 2).forEach(cluster::start);
+            cluster.start(1, "--accept-loss");
+            cluster.awaitHealthy();
+            Run.until("every node asks for the store", () -> cluster.metric("kestrel_cold_store_awaits_claim") == 3);
+            assertThat(cluster.status().get("advice").asText()).contains("claim-store");
+            long history = cluster.status().at("/nodes/0/history").asLong();
+
+            assertThat(cluster.run("claim-store").succeeds().stdout()).contains("in history " + history);
+
+            Run.until("no node does", () -> cluster.metric("kestrel_cold_store_awaits_claim") == 0);
+            long later = publish(cluster, 2, 3).getFirst().get("position").asLong();
+            Run.until("5 segments are stored", () -> cluster.metric("kestrel_cold_end") >= 3.0 * 5 * Tampering.SEGMENT);
+            verify(cluster);
+            cluster.run("leave-store").succeeds();
+            loseEveryDisk(cluster);
+            cluster.run("node", "--id=1", "--data", cluster.data(1), "--accept-loss")
+                    .failsWith(1, "leave-store");
+            cluster.run("claim-store").succeeds();
+            List.of(0, 2).forEach(cluster::start);
+            cluster.start(1, "--accept-loss");
+            cluster.awaitHealthy();
+            assertThat(cluster.replay()).extracting(Entry::position).contains(later);
+        }
+    }
+
+    @Test
+    void clientsOfAClusterThatIsFormattedAgainAreNotGivenTheNewStreamForTheOld() {
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                Kestrel kestrel = cluster.connect(Via.AUTO)) {
+            Gateway gateway = kestrel.gateway(1);
+            long position = ((Outcome.Sequenced) gateway.publish(new byte[] {'x'})).position();
+            long first = kestrel.subscribe(From.position(position)).streamId();
+            String shown = cluster.status().at("/nodes/0/stream").asText();
+            assertThat(shown).isEqualTo(StreamId.toString(first));
+            Run live = cluster.run("sub", "--json", "--from=start", "--stream", shown);
+            live.awaitJson(1);
+            loseEveryDisk(cluster);
+
+            for (int id : cluster.ids()) {
+                assertThat(cluster.run("format", "--id", id, "--data", cluster.data(id))
+                                .succeeds()
+                                .stdout())
+                        .contains("new stream");
+                cluster.start(id);
+            }
+            cluster.awaitHealthy();
+            cluster.publish(1, "y\n");
+
+            live.failsWith(1, "formatted again");
+            cluster.run("sub", "--from", position, "--stream", shown).failsWith(1, "formatted again");
+            assertThatThrownBy(() -> kestrel.subscribe(From.position(position), first))
+                    .hasMessageContaining("formatted again");
+            assertThat(gateway.publish(new byte[] {'z'}))
+                    .isNotInstanceOf(Outcome.Sequenced.class)
+                    .asString()
+                    .contains("formatted again");
+            assertThat(cluster.replay()).extracting(Entry::payload).containsExactly("y");
+        }
+    }
+
+    @Test
     void witnessThatIsRemovedIsReportedAndMadeAgain() {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             cluster.forgetWitness(1);
@@ -154,6 +224,12 @@ class DisasterIT {
             cluster.leader();
             cluster.publish(1, "with a bare majority\n");
         }
+    }
+
+    private static void loseEveryDisk(ProcessCluster cluster) {
+        cluster.kill(cluster.ids());
+        cluster.ids().forEach(id -> IoUtil.delete(cluster.data(id).toFile(), false));
+        cluster.ids().forEach(cluster::forgetWitness);
     }
 
     private static String adviceOnceUp(ProcessCluster cluster, int nodes) {

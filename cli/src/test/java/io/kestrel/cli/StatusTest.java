@@ -136,6 +136,7 @@ class StatusTest {
                     false,
                     DiskState.LOST,
                     CLUSTER.membersChecksum(),
+                    0,
                     77,
                     List.of(),
                     Map.of());
@@ -175,6 +176,7 @@ class StatusTest {
                 false,
                 DiskState.INTACT,
                 CLUSTER.membersChecksum(),
+                0,
                 history,
                 List.of(),
                 Map.of());
@@ -211,6 +213,7 @@ class StatusTest {
                 false,
                 DiskState.INTACT,
                 CLUSTER.membersChecksum(),
+                0,
                 0,
                 differences,
                 new EnumMap<>(Counter.class));

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.client.publish.UplinkLimit;
+import io.kestrel.log.StreamId;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Host;
@@ -62,6 +63,10 @@ public final class Connection implements AutoCloseable {
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
     private long history;
+    /** That of the first leader that has answered. Numbers and positions mean nothing in another stream. */
+    private long streamId = StreamId.UNKNOWN;
+
+    private boolean hasMetOtherStream;
     private int epoch;
     private Line leader;
     /** The pipe on which the leader announced itself; it is worthless once its line has another. */
@@ -152,6 +157,9 @@ public final class Connection implements AutoCloseable {
         }
         for (Line line : lines) {
             work += readAnswers(line);
+        }
+        if (hasMetOtherStream) {
+            requests.endAll(Failure.OTHER_STREAM);
         }
         if (requests.outbox.deadlineNs() <= atNs) {
             endPublishersIfRevoked();
@@ -335,6 +343,8 @@ public final class Connection implements AutoCloseable {
             }
             if (kind == Answer.HISTORY) {
                 line.history = value;
+            } else if (kind == Answer.STREAM) {
+                line.streamId = value;
             } else if (kind == Answer.LEADING) {
                 onLeading(line, (int) value);
             } else if (pipe == leaderPipe) {
@@ -355,6 +365,10 @@ public final class Connection implements AutoCloseable {
 
     /** Never back to an earlier history or epoch: that leader may not know of this connection's fences. */
     private void onLeading(Line line, int leaderEpoch) {
+        if (StreamId.differ(line.streamId, streamId)) {
+            hasMetOtherStream = true;
+            return;
+        }
         int order = line.history != history ? Long.compare(line.history, history) : Integer.compare(leaderEpoch, epoch);
         if (line.pipe() == null) {
             leaderWithoutPipe = order >= 0 ? line : leaderWithoutPipe;
@@ -376,6 +390,7 @@ public final class Connection implements AutoCloseable {
             requests.credit.onGranted(value);
         } else if (kind == Answer.BEGUN) {
             begun = value == attempt;
+            streamId = leader.streamId;
         } else if (begun && kind == Answer.AGAIN) {
             requests.onLookUp(value);
             beginAgain(nowNs + AGAIN_NS);

@@ -59,6 +59,10 @@ final class Cursor {
         return position;
     }
 
+    void forgetHistory() {
+        history = History.ORIGINAL;
+    }
+
     History history() {
         return history;
     }

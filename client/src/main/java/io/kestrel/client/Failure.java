@@ -12,6 +12,10 @@ public enum Failure {
     LOST(
             true,
             "the cluster has lost part of the stream, perhaps with messages of this client that it had acknowledged, and has ended every publisher; reconcile them, then open the client ID again, unless this publisher had been replaced, and go on from its last number"),
+    /** Ends every publisher of a connection, and any that is opened on it later. */
+    OTHER_STREAM(
+            false,
+            "the cluster has been formatted again, and its new stream has none of this client's messages; reconcile them, then connect again"),
     TIMED_OUT(false, "no majority confirmed it in time; check `kestrel status`, then retry with the same number"),
     FENCED(false, "a newer publisher has taken this client ID; stop this one"),
     UNSETTLED(false, "the cluster has no room, but an earlier copy may have got in; retry with the same number"),

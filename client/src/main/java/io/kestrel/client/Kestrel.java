@@ -4,6 +4,7 @@ import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.From;
+import io.kestrel.log.StreamId;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.os.WorkerThread;
@@ -161,11 +162,20 @@ public final class Kestrel implements AutoCloseable {
      * @throws KestrelException if it is not in the stream, or nothing answers within the timeout
      */
     public Subscription subscribe(From from) {
+        return subscribe(from, StreamId.UNKNOWN);
+    }
+
+    /**
+     * As {@link #subscribe(From)}, for a place that was saved together with its {@link Subscription#streamId}.
+     *
+     * @throws KestrelException also if the cluster has been formatted again since then
+     */
+    public Subscription subscribe(From from, long streamId) {
         Subscription subscription;
         synchronized (this) {
             requireOpen();
             subscriptions.removeIf(Subscription::isClosed);
-            subscription = new Subscription(host, cluster, key, from, options);
+            subscription = new Subscription(host, cluster, key, from, streamId, options);
             subscription.trustRelay(ownRelay);
             subscriptions.add(subscription);
         }

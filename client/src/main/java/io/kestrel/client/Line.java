@@ -38,6 +38,8 @@ final class Line {
 
     /** The ID of the history in which the node leads, if it has said so in this session. */
     long history;
+    /** The stream in which the node leads, if it has said so. */
+    long streamId;
     /** Null unless the node has sent, in this session, a mandatory answer that this client does not know. Then it says which. */
     String refusedAnswer;
 

@@ -4,6 +4,7 @@ import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
+import io.kestrel.log.StreamId;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Host;
 import java.io.UncheckedIOException;
@@ -36,6 +37,8 @@ final class LocalStream implements AutoCloseable {
     /** The ID of the reader's history. */
     private long history;
 
+    private long streamId = StreamId.UNKNOWN;
+
     private long retryDueNs = Long.MIN_VALUE;
     private long damagedAt = -1;
     private long tendedNs;
@@ -67,14 +70,23 @@ final class LocalStream implements AutoCloseable {
         history = historyId;
     }
 
+    /** Buffers of another stream are not attached to, and nothing is copied from them. */
+    void keepToStream(long id) {
+        streamId = id;
+    }
+
     /** That of the buffers, if it is later than the reader's and has a leader; otherwise null. */
     History laterHistory(long nowNs) {
         History theirs = terms.history();
-        return theirs != null && theirs.id() > history && terms.isCurrent(nowNs) ? theirs : null;
+        return theirs != null && theirs.id() > history && isOfOwnStream() && terms.isCurrent(nowNs) ? theirs : null;
     }
 
     boolean isOfOwnHistory() {
-        return terms.historyId() == history;
+        return terms.historyId() == history && isOfOwnStream();
+    }
+
+    private boolean isOfOwnStream() {
+        return !StreamId.differ(terms.streamId(), streamId);
     }
 
     /**

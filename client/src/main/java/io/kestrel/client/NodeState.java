@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
  * @param confirmed it leads, and a majority confirmed so after the inquiry: nothing beyond {@code commit} had been
  *     acknowledged before then
  * @param members the {@link Cluster#membersChecksum} of its cluster file
+ * @param streamId see {@link io.kestrel.log.StreamId}
  * @param history the position at which its history starts; 0 unless a loss has been accepted
  * @param differences by node ID, the settings in which each peer that it hears differs from it
  */
@@ -33,6 +34,7 @@ public record NodeState(
         boolean confirmed,
         DiskState disk,
         long members,
+        long streamId,
         long history,
         List<List<Setting>> differences,
         Map<Counter, Long> counters) {

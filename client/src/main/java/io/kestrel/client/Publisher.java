@@ -322,7 +322,7 @@ public final class Publisher {
         opening.obstacle = state == State.OPENING ? obstacle : null;
         state = switch (why) {
             case FENCED, SHUT_OUT -> State.FENCED;
-            case LOST -> State.LOST;
+            case LOST, OTHER_STREAM -> State.LOST;
             case CLOSED -> State.CLOSED;
             default -> State.REFUSED;
         };

@@ -73,6 +73,8 @@ final class Source {
     /** The reader is a relay, and this source takes the stream from it. */
     boolean isDownstream;
     /** Its last offer was of another history than the reader's. */
+    long streamId;
+    /** Or of another stream. */
     boolean isOfOtherHistory;
     /** The position that it last failed to read. */
     long stuckAt = -1;

@@ -1,10 +1,11 @@
 package io.kestrel.client;
 
+import io.kestrel.log.StreamId;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Notices that the cluster's stream does not go on from what a subscriber has read, as after the cluster is formatted again. Nothing
- * but its bytes names a stream, and each sign of another one also has passing causes, so a sign must last.
+ * Notices that the cluster's stream does not go on from what a subscriber has read, as when it runs on old copies. Those
+ * have the stream's ID, so only their bytes give them away. The same goes for a new founding, if the earlier stream had lost its ID. Each such sign also has passing causes, so a sign must last.
  */
 final class StreamCheck {
     /** Time to try every source, and for nodes on old copies to find themselves behind their cold tier. */
@@ -48,6 +49,14 @@ final class StreamCheck {
                 + position
                 + ": the cluster has been formatted again, or runs on old copies or on hosts that were given up."
                 + " Check `kestrel status`; if that is as intended, rebuild from the new stream's start.");
+    }
+
+    static KestrelException otherStream(long own, long served) {
+        return new KestrelException(
+                "The stream that the cluster serves does not go on from this subscriber's position: the cluster"
+                        + " has been formatted again, and serves stream " + StreamId.toString(served) + " in place of "
+                        + StreamId.toString(own)
+                        + ". If that is as intended, rebuild from the new stream's start.");
     }
 
     private void moveTo(long at) {

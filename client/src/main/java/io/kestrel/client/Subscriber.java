@@ -7,6 +7,7 @@ import io.kestrel.log.History;
 import io.kestrel.log.Marker;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
+import io.kestrel.log.StreamId;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -107,6 +108,7 @@ public final class Subscriber implements AutoCloseable {
 
     private Upstream upstream;
     private boolean located;
+    private volatile long streamId = StreamId.UNKNOWN;
     /** Its history has changed, and no batch of the new one has been joined to what it had read. */
     private boolean isUnjoined;
 
@@ -185,6 +187,9 @@ public final class Subscriber implements AutoCloseable {
         pollTickNs = tick.nanoTime();
         if (upstream != null) {
             upstream.requireSameStrides();
+            if (upstream.otherStream() != StreamId.UNKNOWN) {
+                turnToStream(upstream.otherStream());
+            }
         }
         int work;
         if (!cursor.isInBatch() && followHistory(nowNs)) {
@@ -339,6 +344,35 @@ public final class Subscriber implements AutoCloseable {
         }
     }
 
+    /** The {@link StreamId} that this subscriber's positions belong to, once it is located. Save it with them. */
+    public long streamId() {
+        return streamId;
+    }
+
+    /**
+     * Reads only the stream with that ID, and fails if the cluster serves another. Call it before the first poll, with the ID that
+     * was saved with the starting position. Otherwise the subscriber keeps to the first stream that it finds.
+     */
+    public void keepToStream(long id) {
+        streamId = id == StreamId.UNKNOWN ? streamId : id;
+        local.keepToStream(streamId);
+        if (upstream != null) {
+            upstream.keepToStream(streamId);
+        }
+    }
+
+    /** A subscriber that has no position yet may have learned the earlier stream's history from a relay, and forgets that. */
+    private void turnToStream(long id) {
+        if (located || streamId != StreamId.UNKNOWN) {
+            throw StreamCheck.otherStream(streamId, id);
+        }
+        cursor.forgetHistory();
+        locator.enter(cursor.history());
+        local.keepTo(cursor.history().id());
+        upstream.keepToStream(id);
+        upstream.keepTo(cursor.history().id());
+    }
+
     /** Returns whether a source has turned out to be of another history, so that reading had to begin again. */
     private boolean followHistory(long nowNs) {
         if (located && local.terms() != null && !local.isOfOwnHistory()) {
@@ -382,6 +416,7 @@ public final class Subscriber implements AutoCloseable {
         if (place == null) {
             return 0;
         }
+        keepToStream(upstream.activeStream());
         start(place);
         upstream.follow(ring, place.batch(), nowNs);
         return 1;
@@ -402,6 +437,7 @@ public final class Subscriber implements AutoCloseable {
         if (confirmedNs <= createdNs) {
             return 0;
         }
+        keepToStream(terms.streamId());
         start(Place.at(end));
         stopUpstream();
         return 1;
@@ -612,6 +648,7 @@ public final class Subscriber implements AutoCloseable {
                         e);
             }
             upstream.keepTo(cursor.history().id());
+            upstream.keepToStream(streamId);
             upstream.showPass(pass);
             upstream.trustRelay(trustedRelay);
         }

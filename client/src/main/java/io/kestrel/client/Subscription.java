@@ -54,7 +54,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     private volatile boolean behind;
     private volatile boolean closed;
 
-    Subscription(Host host, Cluster cluster, Key key, From from, Kestrel.Options options) {
+    Subscription(Host host, Cluster cluster, Key key, From from, long streamId, Kestrel.Options options) {
         this.clock = host.clock();
         this.timeoutNs = options.timeoutNs();
         this.live = from.kind() == From.Kind.LIVE;
@@ -67,6 +67,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
             network.close();
             throw e;
         }
+        subscriber.keepToStream(streamId);
         this.backlog = subscriber.backlog().downstream();
     }
 
@@ -131,6 +132,14 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         } finally {
             reading.unlock();
         }
+    }
+
+    /**
+     * The ID of the stream that this subscription's positions belong to. Each {@code kestrel format} founds a new stream, which uses
+     * the same positions again. So save this with a position, and give both to {@link Kestrel#subscribe(From, long)}.
+     */
+    public long streamId() {
+        return subscriber.streamId();
     }
 
     /** Any thread may close it, which ends the reader's wait. */

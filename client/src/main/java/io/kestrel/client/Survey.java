@@ -146,6 +146,7 @@ public final class Survey implements AutoCloseable {
                 decoder.confirmed() != 0,
                 DiskState.of(decoder.disk()),
                 decoder.members(),
+                decoder.streamId(),
                 decoder.history(),
                 NodeState.differences(states.length, decoder::differences),
                 counters);

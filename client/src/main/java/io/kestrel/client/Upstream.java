@@ -7,6 +7,7 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
+import io.kestrel.log.StreamId;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Handshake;
@@ -66,6 +67,8 @@ public final class Upstream implements AutoCloseable {
     private final Borrower borrower;
 
     private History latestHistory = History.ORIGINAL;
+    private long streamId = StreamId.UNKNOWN;
+    private long otherStream = StreamId.UNKNOWN;
 
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
@@ -128,6 +131,28 @@ public final class Upstream implements AutoCloseable {
                 source.isOfOtherHistory = true;
             }
         }
+    }
+
+    /** From now on, no source of another {@link StreamId} is used. Another stream's histories are forgotten. */
+    public void keepToStream(long id) {
+        if (StreamId.differ(id, streamId)) {
+            latestHistory = History.ORIGINAL;
+        }
+        streamId = id;
+        otherStream = StreamId.UNKNOWN;
+        for (Source source : scout.sources) {
+            source.isOfOtherHistory |= StreamId.differ(source.streamId, id);
+        }
+    }
+
+    /** The stream of the source that is in use, as when it has just answered a {@link #seek}. */
+    public long activeStream() {
+        return scout.active() == null ? StreamId.UNKNOWN : scout.active().streamId;
+    }
+
+    /** The stream of the last source to answer that has a leader, if that is not the one that this keeps to; otherwise unknown. */
+    public long otherStream() {
+        return otherStream;
     }
 
     /** Whether a node that is in touch with a leader has lately answered with another history than the one that this keeps to. */
@@ -562,8 +587,15 @@ public final class Upstream implements AutoCloseable {
         for (int at = 0; at < pathBytes; at += Integer.BYTES) {
             source.relays[at / Integer.BYTES] = wire.in().getInt(wire.restOffset() + at);
         }
-        onHistory(history);
-        source.isOfOtherHistory = history.id() != demands.history;
+        source.streamId = offer.streamId();
+        boolean isOfOtherStream = StreamId.differ(source.streamId, streamId);
+        if ((offer.flags() & Feeds.CURRENT) != 0) {
+            otherStream = isOfOtherStream ? source.streamId : StreamId.UNKNOWN;
+        }
+        if (!isOfOtherStream) {
+            onHistory(history);
+        }
+        source.isOfOtherHistory = isOfOtherStream || history.id() != demands.history;
         if (!source.hasOffered() || source != scout.active() || offer.flags() != source.flags) {
             reviewDueNs = Long.MIN_VALUE;
         }
@@ -590,6 +622,8 @@ public final class Upstream implements AutoCloseable {
         boolean isCurrent = (offer.flags() & Feeds.CURRENT) != 0;
         if (isCurrent && history.id() > latestHistory.id() && history.isBegunBy(offer.commit())) {
             latestHistory = history;
+            // A history means nothing outside its stream.
+            streamId = streamId == StreamId.UNKNOWN ? offer.streamId() : streamId;
         }
     }
 

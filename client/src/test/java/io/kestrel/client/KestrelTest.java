@@ -38,7 +38,8 @@ class KestrelTest {
         long beforeKib = residentKib();
         for (int i = 0; i < CLIENTS; i++) {
             try (Kestrel kestrel = Kestrel.connect(cluster, key, options);
-                    Subscription subscription = new Subscription(Hosts.of(cluster), cluster, key, From.LIVE, options)) {
+                    Subscription subscription =
+                            new Subscription(Hosts.of(cluster), cluster, key, From.LIVE, 0, options)) {
                 kestrel.gateway(1);
                 closed.add(kestrel);
                 left.add(subscription);

@@ -82,6 +82,11 @@ public final class Ledger implements Appender.Checkpoints {
         return streamId.committed();
     }
 
+    /** As {@link #streamId}, but committed or not. */
+    public long loggedStreamId() {
+        return streamId.logged();
+    }
+
     /** For the leader that is about to write position 0. */
     public void foundStream(long id) {
         streamId.set(id);

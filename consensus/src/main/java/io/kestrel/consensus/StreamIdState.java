@@ -19,6 +19,10 @@ final class StreamIdState implements LogState {
         return committed;
     }
 
+    long logged() {
+        return logged;
+    }
+
     void set(long id) {
         logged = id;
         committed = hasCommit ? id : StreamId.UNKNOWN;

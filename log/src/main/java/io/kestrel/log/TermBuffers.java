@@ -20,6 +20,7 @@ public final class TermBuffers {
     private static final int SERVED_UNTIL = 392;
     private static final int CONFIRMED_TIME = 400;
     private static final int CONFIRMED_END = 408;
+    private static final int STREAM_ID = 504;
     private static final int HISTORY_ID = 512;
     private static final int HISTORY = 520;
     private static final int COMMIT_TIMES = 960;
@@ -125,6 +126,16 @@ public final class TermBuffers {
     /** Whether the writer is a relay that is alive and has a source, however far it trails. */
     public boolean isServed(long nowNs) {
         return nowNs < header.getLongVolatile(SERVED_UNTIL);
+    }
+
+    /** Which {@link StreamId} the published bytes are of. */
+    public long streamId() {
+        return header.getLongVolatile(STREAM_ID);
+    }
+
+    /** Before the first byte of that stream is published. */
+    public void setStreamId(long id) {
+        header.putLongVolatile(STREAM_ID, id);
     }
 
     /** The writer changes this before it publishes a byte of the new history, so readers check it after they copy. */

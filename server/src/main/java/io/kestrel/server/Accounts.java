@@ -2,6 +2,7 @@ package io.kestrel.server;
 
 import io.kestrel.archive.Imprint;
 import io.kestrel.client.Cluster;
+import io.kestrel.log.StreamId;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -64,10 +65,16 @@ public final class Accounts {
 
     /** Asks every node but one, which may be -1. Nothing is sent again. */
     public void ask(long segment, int except) {
+        ask(segment, except, StreamId.UNKNOWN);
+    }
+
+    /** As the other {@link #ask}, but a node of another stream than that does not answer. */
+    void ask(long segment, int except, long streamId) {
         Grant grant = key.grant();
         wire.begin(query)
                 .clusterId(key.clusterId())
                 .nonce(++nonce)
+                .streamId(streamId)
                 .keyId(grant.keyId())
                 .segment(segment)
                 .role(grant.role().ordinal())

@@ -38,6 +38,7 @@ final class CatchUp {
     private final Network network;
 
     private Upstream upstream;
+    private long leadersStream;
     private long startedNs;
     private long startedAt;
     private long sampledNs;
@@ -80,11 +81,17 @@ final class CatchUp {
         return mayBeEarlier && nowNs - listeningSinceNs < patienceNs ? UNDECIDED : start;
     }
 
+    /** An empty log could be continued from any stream, so the leader says which. */
+    void keepToStream(long id) {
+        leadersStream = id;
+    }
+
     void start(long nowNs) {
         LOG.info("Node {} catches up from position {}", node.id(), replica.end());
         node.counters().increment(Counter.CATCH_UPS);
         upstream = node.peerUpstream(network);
         upstream.keepTo(replica.history().id());
+        upstream.keepToStream(leadersStream);
         upstream.follow(replica.terms.ring(), replica.end(), nowNs);
         startedNs = nowNs;
         progressNs = nowNs;

@@ -326,6 +326,7 @@ final class Feed implements Worker {
                 .commit(commit)
                 .sent(outlet.sent())
                 .serial(++serial)
+                .streamId(terms.streamId())
                 .flow(outlet.flow)
                 .spreadUs(outlets.spreadUs())
                 .flags((byte) flags)

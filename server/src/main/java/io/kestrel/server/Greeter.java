@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.client.Setting;
+import io.kestrel.log.StreamId;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Seal;
 import io.kestrel.transport.Wire;
@@ -8,6 +9,7 @@ import io.kestrel.transport.wire.GreetingDecoder;
 import io.kestrel.transport.wire.GreetingEncoder;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +35,7 @@ final class Greeter {
     private final Peers peers;
     private final Challenges challenges;
     private final Vitals vitals;
+    private final LongSupplier streamId;
     private final Seal seal;
     private final long members;
     private final SettingDigests digests;
@@ -49,7 +52,8 @@ final class Greeter {
     private final long[] heardEchoes;
     private long complaintDueNs = Long.MIN_VALUE;
 
-    Greeter(Context node, Peers peers, Vitals vitals) {
+    Greeter(Context node, Peers peers, Vitals vitals, LongSupplier streamId) {
+        this.streamId = streamId;
         long timeoutNs = node.settings().electionTimeoutNs();
         this.node = node;
         this.peers = peers;
@@ -122,6 +126,18 @@ final class Greeter {
         heardEchoes[sender] = echo;
         heardNs[sender] = nowNs;
         askDueNs[sender] = nowNs + renewalNs;
+        if (StreamId.differ(in.streamId(), streamId.getAsLong())) {
+            // Without the peer's challenge, nothing else that this node sends it is fresh. The peer does the same.
+            if (mayComplain(nowNs)) {
+                LOG.error(
+                        "Refusing node {}: its folder is of stream {}, and this one of stream {}, as each `kestrel format` founds a new one;"
+                                + " keep the unwanted stream's folder aside, and start that node on an empty one",
+                        sender,
+                        StreamId.toString(in.streamId()),
+                        StreamId.toString(streamId.getAsLong()));
+            }
+            return;
+        }
         challenges.hold(sender, in.challenge());
         peers.agreeOnVersion(sender);
 
@@ -169,6 +185,7 @@ final class Greeter {
                 .sender(node.id())
                 .segmentBytes(node.settings().segmentBytes())
                 .members(members)
+                .streamId(streamId.getAsLong())
                 .challenge(challenges.issue(nowNs))
                 .step(step);
         digests.appendTo(wire);

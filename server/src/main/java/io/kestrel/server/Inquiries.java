@@ -99,6 +99,7 @@ final class Inquiries {
                 .confirmed(Wire.flag(state.confirmed()))
                 .disk((byte) state.disk().ordinal())
                 .members(state.members())
+                .streamId(state.streamId())
                 .history(state.history());
         for (int peer = 0; peer < StateEncoder.differencesLength(); peer++) {
             out.differences(peer, vitals.differences(peer));

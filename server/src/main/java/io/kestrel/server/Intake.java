@@ -100,13 +100,14 @@ final class Intake {
 
     /** Tells the client, once, that this node leads. Returns whether it did so now. */
     boolean announce(Reign reign, long nowNs) {
-        if (reign == null || reign.epoch == announcedEpoch || pipe.writable() < 2 * Answer.BYTES) {
+        if (reign == null || reign.epoch == announcedEpoch || pipe.writable() < 3 * Answer.BYTES) {
             return false;
         }
         creditDueNs = nowNs + FIRST_CREDIT_DELAY_NS;
         toldCreditBytes = 0;
         announcedEpoch = reign.epoch;
         forgetAttempt();
+        answer(Answer.STREAM, reign.streamId);
         if (reign.history.id() != 0) {
             answer(Answer.HISTORY, reign.history.id());
         }

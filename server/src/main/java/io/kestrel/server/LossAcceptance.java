@@ -303,7 +303,8 @@ final class LossAcceptance {
         }
         if (survivors.commits().anyMatch(replica::tailContradicts)) {
             // It would otherwise pass for the longest copy. The peer has whatever of it was committed.
-            replica.giveUpTail(node.host().memory());
+            replica.keepCopyOfTail(node.host().memory());
+            replica.truncateTo(replica.commit());
             return;
         }
         if (stuckSinceNs == NOT_YET && !survivors.areEveryone()) {
@@ -418,6 +419,8 @@ final class LossAcceptance {
         replica.eraseSealsFrom(next.startAfter(replica.history()));
         if (!keepsLog && !holdsNothing()) {
             replica.giveUpLog();
+        } else if (keepsLog && log.epoch() != next.epoch()) {
+            replica.keepCopyOfTail(node.host().memory());
         }
         election.startOver(election.state().in(next, isFounder ? DiskState.INTACT : DiskState.LOST), nowNs);
         peers.enter(next);

@@ -67,6 +67,7 @@ final class Matching {
         if (!replica.isSettled() || match.token() != token) {
             return false;
         }
+        catchUp.keepToStream(match.streamId());
         LogEnd own = replica.ledger.epochs().through(match.sharedEpoch(), replica.end());
         // The leader has forgotten the epochs in which this log ends, so only the checksum chain can show that the two
         // join. What this node knows to be committed is in every leader's log.

@@ -7,7 +7,9 @@ import io.kestrel.log.Chain;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
 import io.kestrel.log.Ring;
+import io.kestrel.log.StreamId;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Host;
@@ -98,6 +100,9 @@ final class Mirror implements Worker {
     @Override
     public int doWork() {
         nowNs = clock.nanoTime();
+        if (upstream.otherStream() != StreamId.UNKNOWN) {
+            turnToStream(upstream.otherStream());
+        }
         if (upstream.latestHistory().id() > terms.historyId()) {
             terms.restartAt(Long.MAX_VALUE);
             terms.setHistory(upstream.latestHistory());
@@ -120,6 +125,19 @@ final class Mirror implements Worker {
     public long patienceNs() {
         long dueNs = Math.min(upstream.dueNs(), nowNs + MAX_SLEEP_NS);
         return dueNs <= nowNs ? 0 : dueNs - nowNs;
+    }
+
+    private void turnToStream(long id) {
+        LOG.warn(
+                "The cluster has been formatted again, so this relay drops its copy, and serves stream {}",
+                StreamId.toString(id));
+        terms.restartAt(Long.MAX_VALUE);
+        terms.setStreamId(id);
+        terms.setHistory(History.ORIGINAL);
+        upstream.keepToStream(id);
+        upstream.keepTo(terms.historyId());
+        upstream.commitTimes().clear();
+        locateAgain();
     }
 
     private void locateAgain() {
@@ -167,6 +185,10 @@ final class Mirror implements Worker {
         long start = geometry.segmentStart(upstream.place().batch());
         LOG.info("Relaying from position {}", start);
         terms.restartAt(start);
+        if (upstream.activeStream() != StreamId.UNKNOWN) {
+            terms.setStreamId(upstream.activeStream());
+            upstream.keepToStream(terms.streamId());
+        }
         chain.startAt(start);
         ledger.clear(start);
         upstream.follow(terms.ring(), start, nowNs);
@@ -185,8 +207,8 @@ final class Mirror implements Worker {
 
     private void forgetStream() {
         LOG.warn(
-                "The cluster's stream does not go on from this relay's copy at position {}, as if the cluster had been"
-                        + " formatted again; dropping the copy",
+                "The cluster's stream does not go on from this relay's copy at position {}, as if the cluster ran"
+                        + " on old copies; dropping the copy",
                 chain.position());
         terms.restartAt(Long.MAX_VALUE);
         terms.commitTimes().clear();

@@ -331,6 +331,7 @@ public final class Node implements AutoCloseable {
             Supplier<Upstream> peers = () -> {
                 Upstream upstream = node.peerUpstream(network);
                 upstream.keepTo(storage.terms.historyId());
+                upstream.keepToStream(storage.terms.streamId());
                 return upstream;
             };
             backfill = new Backfill(storage.segments, retention, reader, archives::anyHas, peers, host.memory());

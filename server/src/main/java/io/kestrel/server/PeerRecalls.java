@@ -109,6 +109,7 @@ final class PeerRecalls implements Worker {
             isSearching = true;
             isConnected = true;
             upstream.keepTo(terms.historyId());
+            upstream.keepToStream(terms.streamId());
             recall = job.before == null ? null : Recall.after(pool, job.client, job.seq, job.before);
             ask(nowNs);
         }

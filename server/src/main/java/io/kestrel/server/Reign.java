@@ -16,6 +16,7 @@ final class Reign {
     private static final int CONFIRMED_NS = 33;
 
     final int epoch;
+    final long streamId;
     final History history;
     private final AtomicLongArray positions = new AtomicLongArray(48);
     /** The most credit that any session should have. */
@@ -25,7 +26,8 @@ final class Reign {
     /** Whether envelopes have lately waited for nothing but the sequencer's own time. */
     volatile boolean isSequencerBehind;
 
-    Reign(int epoch, History history, long end) {
+    Reign(int epoch, long streamId, History history, long end) {
+        this.streamId = streamId;
         this.history = history;
         this.epoch = epoch;
         positions.set(END, end);

@@ -315,6 +315,9 @@ final class Replica {
         // A fresh copy knows of no revocation until it has its first checkpoint.
         long end = standing && ledger.epochs().last() != 0 ? dater.date() : 0;
         if (end > published) {
+            if (published == 0) {
+                terms.setStreamId(ledger.streamId());
+            }
             published = end;
             terms.publish(published);
             onPublished.run();
@@ -358,12 +361,11 @@ final class Replica {
         restartAt(0, Long.MAX_VALUE);
     }
 
-    /** Cuts the log back to its commit at an accepted loss, and keeps a copy of the tail, which may have been committed too. */
-    void giveUpTail(Memory memory) {
+    /** At an accepted loss, before the tail may be cut. It may have been committed, a moment before the disk could record that. */
+    void keepCopyOfTail(Memory memory) {
         long from = commit();
         long to = end();
         writer.order(() -> storage.segments.aside().copyFromLog(from, to, memory));
-        truncateTo(from);
     }
 
     private void restartAt(long segment, long tailStart) {

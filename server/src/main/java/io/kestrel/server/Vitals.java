@@ -23,6 +23,7 @@ final class Vitals {
 
     private volatile NodeState.Role role = NodeState.Role.RECOVERING;
     private volatile DiskState disk;
+    private volatile long streamId;
     private volatile History history;
     private volatile int epoch;
     private volatile int leader = Ballot.NOBODY;
@@ -50,6 +51,7 @@ final class Vitals {
         role = replica.hasStanding() ? current : NodeState.Role.RECOVERING;
         epoch = election.epoch();
         disk = election.state().disk();
+        streamId = replica.ledger.streamId();
         history = replica.history();
         commit = history.positionOf(replica.commit());
         durable = history.positionOf(replica.durable());
@@ -101,6 +103,7 @@ final class Vitals {
                 confirmed,
                 disk,
                 members,
+                streamId,
                 history.id(),
                 NodeState.differences(node.cluster().size(), this::differences),
                 counters);

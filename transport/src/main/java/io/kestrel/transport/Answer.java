@@ -53,6 +53,8 @@ public enum Answer {
     OPEN_AGAIN(21),
     /** The value answers a {@link HolderQuery}. */
     HOLDER(25),
+    /** Unasked, and at once: the ID of the stream in which the next {@link #LEADING} is. */
+    STREAM(24),
     /** Never sent: stands for a later version's kind that answers no request, and is skipped. */
     UNKNOWN_OPTIONAL(-1),
     /** Never sent: stands for a later version's kind without which no further answer can be matched with its request. */

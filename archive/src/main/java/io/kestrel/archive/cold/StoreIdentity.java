@@ -15,7 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * @param owner the history that may change every object, {@link #UNSTATED} or {@link #CLAIMANT}
  * @param settledThrough the operator chose the owner in preference to every history up to this ID
  * @param generation rises with each claim, so that the nodes can refuse a store that they have left
- * @param claim the random number that one {@code claim-store} gave every listed store; 0 if the nodes adopted the store
+ * @param claim the random number that one {@code claim-store} gave every listed store; or the probe by which the nodes adopted it
  * @param isPending the nodes have yet to give that claim its generation
  */
 public record StoreIdentity(

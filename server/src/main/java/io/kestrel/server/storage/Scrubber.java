@@ -249,6 +249,7 @@ public final class Scrubber {
         resets = segments.resets();
         deadlineNs = nowNs + PATIENCE_NS;
         upstream.keepTo(terms.historyId());
+        upstream.keepToStream(terms.streamId());
         upstream.follow(ring, stride, nowNs);
     }
 

@@ -5,6 +5,7 @@ import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoreProbe;
 import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
@@ -290,7 +291,7 @@ final class GuardedStore implements Store {
                     start);
             segments.expiry().extendTo(start);
         }
-        guard.firstIdentity(StoreIdentity.UNSTATED).writeTo(store, memory);
+        guard.firstIdentity(StoreIdentity.UNSTATED, StoreProbe.NONE).writeTo(store, memory);
         LOG.info("The cold store has no identity yet, and is adopted; `kestrel verify` names anything that it lacks");
         check();
     }

@@ -3,13 +3,13 @@ package io.kestrel.server.tiering;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoreProbe;
+import io.kestrel.log.Memory;
 import io.kestrel.server.Account;
 import io.kestrel.server.Context;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
@@ -88,21 +88,25 @@ final class StoreAdoption {
         dueNs = node.nowNs() + node.settings().electionTimeoutNs();
         // Read before the stores are, so that nodes which complete one claim at the same time give it the same
         // generation.
-        Map<GuardedStore, StoreIdentity> wanted = wantedIdentities(record.generation());
-        probe = readProbes(wanted);
-        if (wanted.isEmpty()) {
+        long knownGeneration = record.generation();
+        List<GuardedStore> waiting = storesThatWait();
+        clearIfAdoptedByOwnProbe();
+        probe = readProbes(waiting);
+        if (waiting.isEmpty()) {
             warningDueNs = NOT_WAITING;
         } else if (hasCommitted && hasHeardPeers()) {
             if (probe != StoreProbe.NONE && peersWith(probe) >= node.cluster().size() / 2) {
-                adopt(wanted);
+                // A peer's account may have brought a later generation while the stores were being read.
+                if (record.generation() == knownGeneration) {
+                    adopt(waiting, knownGeneration);
+                }
             } else {
                 warnIfDue();
             }
         }
     }
 
-    /** The identity that each store would get, of those that wait for one. */
-    private Map<GuardedStore, StoreIdentity> wantedIdentities(long knownGeneration) {
+    private List<GuardedStore> storesThatWait() {
         for (GuardedStore store : stores) {
             try {
                 store.check();
@@ -112,18 +116,17 @@ final class StoreAdoption {
                 }
             }
         }
-        Map<GuardedStore, StoreIdentity> wanted = new LinkedHashMap<>();
-        for (GuardedStore store : stores) {
-            StoreIdentity claim = store.pendingClaim();
-            if (claim != null) {
-                long generation = generationOf(claim, knownGeneration);
-                wanted.put(
-                        store, claim.completed(guard.streamId(), guard.history().id(), generation));
-            } else if (mayBeFirstStore()) {
-                wanted.put(store, guard.firstIdentity(StoreIdentity.CLAIMANT));
-            }
+        return stores.stream()
+                .filter(store -> store.pendingClaim() != null || mayBeFirstStore())
+                .toList();
+    }
+
+    /** No earlier copy of the cluster uses a store that had no identity a moment ago. The probe shows that this is that store. */
+    private void clearIfAdoptedByOwnProbe() {
+        StoreIdentity identity = guard.identity();
+        if (probe != StoreProbe.NONE && identity != null && identity.claim() == probe) {
+            guard.resumeWriting();
         }
-        return wanted;
     }
 
     /** A node may have stopped after it had completed the claim in only some of the stores. */
@@ -150,9 +153,9 @@ final class StoreAdoption {
         return heardPeers >= (node.nowNs() - startedNs > patienceNs ? size / 2 : size - 1);
     }
 
-    private long readProbes(Map<GuardedStore, StoreIdentity> wanted) {
+    private long readProbes(List<GuardedStore> waiting) {
         long sum = StoreProbe.NONE;
-        for (GuardedStore guarded : wanted.keySet()) {
+        for (GuardedStore guarded : waiting) {
             if (hasHeardPeers() && (guarded.pendingClaim() != null || !record.isFormatted())) {
                 StoreProbe.writeIfAbsent(guarded.store, probeBuffer, node.host().random());
             }
@@ -165,29 +168,26 @@ final class StoreAdoption {
         return sum;
     }
 
-    private void adopt(Map<GuardedStore, StoreIdentity> wanted) {
-        boolean isFirst = wanted.values().stream().allMatch(identity -> identity.claim() == 0);
-        if (isFirst && !mayBeFirstStore()) {
-            return;
-        }
-        wanted.forEach((guarded, identity) -> {
-            // An operator may have claimed the store again since it was checked.
-            StoreIdentity found =
-                    StoreIdentity.readFrom(guarded.store, node.host().memory());
-            if (found == null ? isFirst : found.isPending() && found.claim() == identity.claim()) {
-                identity.writeTo(guarded.store, node.host().memory());
+    private void adopt(List<GuardedStore> waiting, long knownGeneration) {
+        Memory memory = node.host().memory();
+        for (GuardedStore guarded : waiting) {
+            StoreIdentity claim = guarded.pendingClaim();
+            // A peer may have come first, or an operator may have claimed the store again.
+            boolean isUnchanged = Objects.equals(claim, StoreIdentity.readFrom(guarded.store, memory));
+            if (isUnchanged && (claim != null || knownGeneration == 0)) {
+                StoreIdentity identity = claim == null
+                        ? guard.firstIdentity(StoreIdentity.CLAIMANT, probe)
+                        : claim.completed(guard.streamId(), guard.history().id(), generationOf(claim, knownGeneration));
+                identity.writeTo(guarded.store, memory);
                 LOG.info(
                         "The cold store {} is this cluster's, in generation {}",
                         guarded.location(),
                         identity.generation());
             }
-        });
-        stores.forEach(GuardedStore::check);
-        if (isFirst) {
-            // No earlier copy of the cluster uses a store that had no identity. The peers learn that from this node.
-            guard.resumeWriting();
         }
-        wanted.keySet().forEach(guarded -> guarded.store.delete(StoreProbe.NAME));
+        stores.forEach(GuardedStore::check);
+        clearIfAdoptedByOwnProbe();
+        waiting.forEach(guarded -> guarded.store.delete(StoreProbe.NAME));
     }
 
     private long peersWith(long value) {

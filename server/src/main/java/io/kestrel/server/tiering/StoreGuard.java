@@ -217,9 +217,16 @@ public final class StoreGuard {
     }
 
     /** For a store that no operator has claimed. */
-    StoreIdentity firstIdentity(long owner) {
+    StoreIdentity firstIdentity(long owner, long probe) {
         return new StoreIdentity(
-                        node.cluster().id(), node.cluster().membersChecksum(), StreamId.UNKNOWN, owner, 0, 0, 0, true)
+                        node.cluster().id(),
+                        node.cluster().membersChecksum(),
+                        StreamId.UNKNOWN,
+                        owner,
+                        0,
+                        0,
+                        probe,
+                        true)
                 .completed(streamId(), history().id(), StoreIdentity.FIRST_GENERATION);
     }
 
