@@ -55,6 +55,9 @@ public final class Outflow {
     /** The largest window that was full and lost only mildly, since loss was last more than that or the cuts were undone. */
     private int uncutBytes;
 
+    /** Whether the last round ended in a cut. This round then still repairs what the larger window lost. */
+    private boolean followsCut;
+
     private boolean sawCongestion;
     private boolean windowWasFull;
     private long roundStart;
@@ -205,12 +208,14 @@ public final class Outflow {
         boolean congested = loss > Math.max(usualLoss, randomLoss) + TOLERATED_EXCESS_LOSS;
         usualLoss +=
                 (Math.min(loss, MAX_USUAL_LOSS) - usualLoss) / (loss < usualLoss ? ROUNDS_TO_FALL : ROUNDS_TO_RISE);
+        int earlierWindowBytes = windowBytes;
         if (congested) {
             sawCongestion = true;
             backOff(loss, loss > randomLoss + SEVERE_LOSS);
         } else if (windowWasFull) {
             windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + (sawCongestion ? windowBytes / 8 : windowBytes));
         }
+        followsCut = windowBytes < earlierWindowBytes;
         windowWasFull = false;
         roundRepairBytes = 0;
         roundStart = acknowledged;
@@ -221,6 +226,9 @@ public final class Outflow {
     private void backOff(double loss, boolean isSevere) {
         uncutBytes = loss > MILD_LOSS ? 0 : Math.max(uncutBytes, windowWasFull ? windowBytes : 0);
         if (windowBytes * (1 + MILD_LOSS) <= uncutBytes || windowBytes == MIN_WINDOW_BYTES) {
+            if (followsCut) {
+                return; // Only a round that was sent wholly under the cut window can show that cutting is useless.
+            }
             pathLoss.onUselessCut(loss);
             windowBytes = Math.max(windowBytes, uncutBytes);
             uncutBytes = 0;
