@@ -31,6 +31,7 @@ final class Nemesis {
     private final Weather climate;
     private final Map<Moment, Dealt> traps = new HashMap<>();
     private boolean active = true;
+    private long lastDealNs;
 
     /** A fault, and the stream that decides its victim and its severity. */
     private record Dealt(Fault kind, RandomStream random) {}
@@ -50,7 +51,9 @@ final class Nemesis {
         }
     }
 
-    void start() {
+    /** @param durationNs how long faults are dealt. {@link #stop} may come later, as a run waits for the calls under way. */
+    void start(long durationNs) {
+        lastDealNs = world.nowNs() + durationNs;
         world.note("faults: %s in %s", mix, climate);
         venue.fabric.setWeather(climate);
         venue.aim(this::onMoment);
@@ -68,7 +71,7 @@ final class Nemesis {
     }
 
     private void deal() {
-        if (!active) {
+        if (!active || world.nowNs() > lastDealNs) {
             return;
         }
         if (schedule.chance(mix.aimedShare())) {

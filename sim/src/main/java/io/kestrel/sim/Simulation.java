@@ -87,8 +87,9 @@ public final class Simulation {
         World world = venue.world;
         RandomStream random = world.stream("phases");
         Nemesis nemesis = new Nemesis(venue, new Crowd(venue));
-        nemesis.start();
-        world.runFor(random.nextLong(1000 * MS, 2500 * MS));
+        long faultsNs = random.nextLong(1000 * MS, 2500 * MS);
+        nemesis.start(faultsNs);
+        world.runFor(faultsNs);
         nemesis.stop();
         if (venue.plan.retention() == Plan.Retention.FILL_UP) {
             Cluster old = venue.cluster;
