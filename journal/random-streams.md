@@ -34,3 +34,6 @@ The other two are [shortfalls in speed](timing-tests-on-many-seeds.md).
 **Seeds that guarded old bugs** now mean other runs. Seven bugs for which no script was found have one, each seen to fail with the fix taken out or defeated: four in `QuietRepairScenarioTest`, two in `StrandedClientScenarioTest`, and `DeadSessionsTest`.
 The lost record of the start fails only if `Backfill` is taken out too. `failed-seeds.txt` names these tests. Most of its other bugs have a test of a matching name, which was not checked by taking their fixes out.
 None was found for 1962, 2263, 2793, 2846, 3558 and 26275.
+
+**A wrong guess.** The test of the delaying worker once saw fewer faults dealt. The first guess was that a run's overrun had added one, which is possible, so the schedule now ends at a fixed time.
+But that run had ended early with a broken promise, which the test had not looked at. It now does.

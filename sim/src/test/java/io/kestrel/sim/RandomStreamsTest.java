@@ -69,10 +69,11 @@ class RandomStreamsTest {
     /** Also draws from the test's own stream, which must move nothing either. */
     private static List<String> traceWithNewWorker(long seed, Consumer<Program> work) {
         List<String> lines = new ArrayList<>();
-        Simulation.run(seed, lines::add, venue -> {
+        Simulation.Result result = Simulation.run(seed, lines::add, venue -> {
             venue.world.random().nextLong();
             keepAddingWorkers(venue, work);
         });
+        assertThat(result.violation()).isNull();
         return lines;
     }
 
