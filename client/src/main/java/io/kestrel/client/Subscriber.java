@@ -246,7 +246,7 @@ public final class Subscriber implements AutoCloseable {
 
     /**
      * For how long the bytes at {@link #position} have been committed, or 0 if nothing is known to be waiting. The answer
-     * is never too high, except that what a new leader inherits counts from when it got that. It may be low by an eighth for each hop, and a node knows only
+     * is never too high, except that what a new leader inherits counts from its append, and what has no known age counts as stale. It may be low by an eighth for each hop, and a node knows only
      * of the last eight minutes. For the thread that polls, which may ask from its
      * handler; it takes up to a microsecond.
      */

@@ -276,11 +276,6 @@ public final class Quorum {
         return peers[node].incarnation != 0 && peers[node].heardNs >= sinceNs;
     }
 
-    /** The time in the latest heartbeat that the node has answered. */
-    public long echoNs(int node) {
-        return peers[node].echoNs;
-    }
-
     /** Whether that is a follower in good standing which has been heard since then. */
     public boolean isFit(int node, long heardSinceNs) {
         return node != id && peers[node].standing && peers[node].heardNs >= heardSinceNs;

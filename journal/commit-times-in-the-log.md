@@ -1,0 +1,69 @@
+# Commit times go in the log
+
+**Problem.** A subscriber is behind when its next message has been committed for longer than `behind_after`. Commit times lived only in the nodes' memories, and
+heartbeats copied them from the leader. Each way of losing that memory had got a patch: wrong-10, 80, 82, 123 and 124. The last resort was the wall-clock
+timestamps, which gave missing notices (wrong-123) and needless ones (wrong-126). One patch caused a deadlock (hang-141).
+
+## Five seeds with a needless notice
+
+At 6fb37ca6 we logged each date that a new leader made, which moves no random draw. All five came from the line in which a restarted leader dated its log by timestamps.
+
+| seed | true age at the notice, ms | age that the leader gave when elected, ms | why the timestamps misled | test in `NewLeaderAgeTest` |
+|---|--:|--:|---|---|
+| 963004338 | 130 | 1,115 | Its clock was 81 s ahead, and a leader may stamp 1 s ahead of the majority | `restartedLeaderWhoseWallClockIsAhead...` |
+| 1470011807 | 61 | 1,055 | The same, by 20 s | the same |
+| 1480016626 | 161 | 1,080 | The same, by 89 s | the same |
+| 963057360 | 198 | 477 | Its predecessor's clock was 171 s behind | `restartedLeaderRaisesNoNoticeThough...` |
+| 1480051123 | 153 | 151, when it was 90 | Its clock was 40 s ahead. It lost the lead at once, but its wrong age lived on in the followers | `shortLivedLeaderWithAWrongWallClock...` |
+
+These three tests, and a fourth for [the deadlock](hang-141-a-fresh-copy-stopped-short.md), fail at 6fb37ca6 under each of seven seeds of their rig.
+
+## How far should the log's clock reach?
+
+| option | for | against |
+|---|---|---|
+| A reading in every batch, and age counted from the append | It deletes `CommitTimes`, its cache, `CommitAges`, `InheritedAge` and all waiting | It changes the promise. After any slow commit, every subscriber that has read all there is would be told that it fell behind. `norDoesALeaderThatKnowsThatItDidNotCommit` and the simulator's rule against false alarms both forbid that. Every batch grows by 8 bytes |
+| Keep everything, and put the log's clock in the timestamps' place | The smallest change; it mends wrong-126 | One date for the whole log leaves wrong-123, and the other patches stay |
+| A follower dates what it missed from the append | No waiting | Too old by the commit's latency: in 963057360 the message was 203 ms from its append and 198 from its commit, against a limit of 200 |
+| **Age from the commit, written in the log** | Whoever has the bytes has their ages, after any restart, pause or catch-up | `CommitTimes` stays, as the way to tell readers |
+
+Only the last was built; the others were rejected by reading the tests that they would break.
+
+Each marker says how far it dates the log, and how long ago that was committed. A 16-byte `TIME` record begins a batch if the last reading is 20 ms old, which dates
+the appends that a new leader inherits. `LoggedCommits` reads both, and `CommitDater` has the four rules. `CommitAges`, `InheritedAge`, the heartbeat's tail of up to 672 bytes, and the
+bookkeeping in `Leader`, `Follower` and `Core` are gone. The code is about 300 lines longer, not shorter. The gain is one source of truth.
+
+Readers can still wait, but only for the next marker, which comes in the same stream. A follower that loses only heartbeats used to hold its readers for as long as that lasted, and now
+delivers within 50 ms. A leader dates all that is committed when it is elected, which ends the deadlock.
+
+## The checker was too kind
+
+It demanded a notice only by the age since the *last* node had published the message, so it excused a source that took old messages for new. It also excused notices by
+timestamps. It now counts from the true commit, and knows no wall clock. It allows two things that it did not: a notice for what precedes a gap in the log's clock, if a node has
+started since; and counting from the append as soon as a later leader is elected, before that one's first commit.
+
+The stricter rule and the scripted tests found these mistakes in the first version:
+
+- A marker dated only the marker before it, so a quiet stream got two for each message. Parts with no message are now skipped.
+- A follower took any marker's date as proof that nothing later had been committed by then. A leader knows that only after its own first commit.
+- A deposed leader woke, found reports in its socket, and dated as new what its successor had committed 3 s before. Its readers now wait until a majority confirms it.
+- A restart took the checkpoint's date for a reading, and found an age of 0 (seeds 106 and 279 of 500). Each segment now begins with a reading of its own.
+
+## The two stale messages of 9d93624e
+
+[An independent check](checks-of-the-fixes.md) saw two, and we have no record of them, so we looked for their kind. Three real nodes took about 450 messages a second
+for 200 s, while one, two or all were killed or stopped 46 times. Five subscribers noted when each message came.
+
+| build | real processes: over 1.55 s after its acknowledgment, untold | 300 seeds, counting from the first node's publishing |
+|---|--:|--:|
+| 9d93624e | 2 messages of 89,685, at 2.0 and 2.3 s | 2 fail (135 and 279) |
+| 6fb37ca6 | 0 of 83,590 | 0 |
+| with this change | 0 of 83,927 | 0 of 500, by the stricter rule |
+
+Both real ones came from tied nodes just after all three had been stopped. That fits a follower that had the bytes and heard of their commit only on waking, which is
+[wrong-82](wrong-82-a-healed-follower-served-stale-untold.md). Both seeds have a restarted leader, as in wrong-123. We cannot prove that the original two had either cause.
+
+## Cost
+
+16 more bytes in each marker, and at most 16 in each 20 ms. The leader reads its clock once more for each batch, about 31 ns. The peak rate was not measured again.
+A restarted node no longer learns the ages of what precedes the segments that it loaded, so a replay's lag there is only known to be over `behind_after`.
