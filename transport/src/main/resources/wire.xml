@@ -213,7 +213,7 @@
     <field name="keysInTouch" id="31" type="int16" description="About how many publishers' keys get through to the sender, and hear it"/>
     <field name="isProvisional" id="32" type="int8" description="The admission leaves the receiver unconfirmed"/>
     <field name="clockTimeline" id="60" type="int64" description="Of the log's clock"/>
-    <field name="clockReadingNs" id="61" type="int64" description="No more than the present reading of the log's clock; the least int64 if unknown"/>
+    <field name="clockReadingNs" id="61" type="int64" description="The present reading of the log's clock; the least int64 if unknown"/>
     <field name="clockConfirmedNs" id="62" type="int64" description="The latest reading that a majority's clocks have reached"/>
     <field name="clockGapNs" id="63" type="int64" description="A lower reading precedes a gap"/>
     <field name="clockMaxOffsetNs" id="64" type="int64" description="The most that the log's clock is ahead of the receiver's boot clock; the least int64 if unknown"/>
@@ -289,7 +289,7 @@
     <field name="owesComparison" id="20" type="int8" description="As in the last Heartbeat that the sender knows of"/>
     <field name="isVouchedFor" id="21" type="int8" description="Its standing rests on --trust-disk"/>
     <field name="clockTimeline" id="60" type="int64" description="Of the log's clock"/>
-    <field name="clockReadingNs" id="61" type="int64" description="No more than the present reading of the log's clock; the least int64 if unknown"/>
+    <field name="clockReadingNs" id="61" type="int64" description="The present reading of the log's clock; the least int64 if unknown"/>
     <field name="clockConfirmedNs" id="62" type="int64" description="The latest reading that a majority's clocks have reached"/>
   </sbe:message>
   <sbe:message name="TakeOver" id="37">
@@ -367,6 +367,8 @@
     <field name="firstClient" id="6" type="int32"/>
     <field name="lastClient" id="7" type="int32"/>
     <field name="streamId" id="8" type="int64"/>
+    <field name="orderedEnd" id="9" type="int64" description="From an admin key: all before this offset is to expire. Otherwise 0"/>
+    <field name="orderedHistory" id="10" type="int64"/>
   </sbe:message>
   <sbe:message name="Account" id="51">
     <field name="nonce" id="1" type="int64"/>
@@ -377,7 +379,7 @@
     <field name="expiredEnd" id="6" type="int64"/>
     <field name="storedEnd" id="7" type="int64"/>
     <field name="uploadLease" id="8" type="int64"/>
-    <field name="keepsFromNs" id="9" type="int64"/>
+    <field name="streamId" id="9" type="int64"/>
     <field name="damageCount" id="10" type="int64"/>
     <field name="lastDamaged" id="11" type="int64"/>
     <field name="history" id="12" type="int64"/>
@@ -385,7 +387,7 @@
     <field name="leads" id="14" type="int8"/>
     <field name="fitToUpload" id="15" type="int8"/>
     <field name="isClearedToWrite" id="20" type="int8"/>
-    <field name="graceNs" id="21" type="int64"/>
+    <field name="orderedEnd" id="21" type="int64" description="An operator has ordered that all before this expires"/>
     <field name="storeProbe" id="22" type="int64"/>
     <field name="sizeLimits" id="23" type="perNode"/>
     <field name="imprint" id="24" type="imprint" description="Zeros if the node has none"/>

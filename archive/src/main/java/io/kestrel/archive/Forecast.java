@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** How long the archive's room will last, from how fast it has shrunk lately, and when to say so. */
-final class Forecast {
+public final class Forecast {
     static final long NEVER = Long.MAX_VALUE;
 
     private static final long SHORTEST_WINDOW_NS = TimeUnit.SECONDS.toNanos(1);
@@ -61,10 +61,11 @@ final class Forecast {
         if (timeLeftNs == NEVER) {
             return "when that is used";
         }
-        Duration left = Duration.ofNanos(timeLeftNs);
-        String span = left.toHours() >= 2
-                ? left.toHours() + " hours"
-                : left.toMinutes() >= 2 ? left.toMinutes() + " minutes" : left.toSeconds() + " seconds";
-        return "in about " + span + " at this rate";
-    }
+        return "in about " + roughly(Duration.ofNanos(timeLeftNs)) + " at this rate"; }
+
+/** That span in words, in the largest unit of which it has at least two. */
+public static String roughly(Duration span) {
+if (span.toHours() >= 2) { return span.toDays() >= 2 ? span.toDays() + " days" : span.toHours() + " hours"; }
+return span.toMinutes() >= 2 ? span.toMinutes() + " minutes" : span.toSeconds() + " seconds";
+}
 }

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides what the node stops keeping, and how much more it has room for. It belongs to the housekeeping thread.
  *
- * <p>Committed bytes go only on proof: a majority's retention has passed, this node has just found the segment in the
+ * <p>Committed bytes go only on proof: a majority's retention has passed, an operator has ordered it, this node has just found the segment in the
  * store, or this node's own {@code expire_by_size} says so. A file that was set aside also goes once the log holds that
  * segment again. A leader's word, a peer's silence and an outage are no proof.
  */
@@ -49,18 +49,12 @@ public final class Retention {
 
     private static final int MAX_HEAD_START_SEGMENTS = 16;
 
-    /** The majority's time is made of accounts of different ages, and so wavers by less than this. */
-    private static final long TIME_JITTER_NS = TimeUnit.SECONDS.toNanos(1);
-
-    /** Within this, a majority's clocks and settings agree with this node's. */
-    private static final long MAX_MAJORITY_LAG_NS = 3 * TIME_JITTER_NS;
+    
 
     /** Faults that strike reads at random pass each such test at most one time in four. */
     private static final int READS_TO_CONVICT = 16;
 
-    private static final int RECORDS_PER_RETENTION = 100;
-    private static final long MIN_RECORD_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
-    private static final long MAX_RECORD_INTERVAL_NS = TimeUnit.MINUTES.toNanos(10);
+    
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -68,9 +62,9 @@ public final class Retention {
 
     /**
      * @param budgetBytes how much the segment files may fill, spares included
-     * @param expireBySize whether the budget may cost data that is younger than {@code ageNs}
+     * @param expireBySize whether the budget may cost data that is younger than the retention
      */
-    public record Policy(long ageNs, long budgetBytes, boolean expireBySize, int spareSegments) {}
+    public record Policy( long budgetBytes, boolean expireBySize, int spareSegments) {}
 
     /**
      * One measurement of the room, as positions in the log.
@@ -110,15 +104,7 @@ public final class Retention {
             return false;
         }
 
-        /** The ID of the log's history. */
-        default long history() {
-            return 0;
-        }
-
-        /** How much longer a majority keeps the stream than this node's own clock and setting would. */
-        default long majorityLagNs() {
-            return 0;
-        }
+        
 
         /** Every other member answers. */
         default boolean hearsAllPeers() {
@@ -136,19 +122,18 @@ public final class Retention {
     private final Policy policy;
     private final Custody custody;
     private final StreamReader reader;
-    private final EpochNanoClock wallClock;
+    
     private final Counters counters;
     private final long oldestAtStart;
     private final UnsafeBuffer stride;
-    private final SegmentDates dates;
-    private final SegmentDates asideDates;
-    private final SegmentDates startDates;
-    private final Map<String, Long> asideTimesNs = new HashMap<>();
+    private final SegmentAges ages;
+private final SegmentAges startAges;
+private final AsideAges asideAges;
     private final Forecast forecast = new Forecast();
     /** When the last few segments went, oldest first. */
     private final Deque<Long> recycledNs = new ArrayDeque<>();
 
-    private final Sightings sightings;
+    
     private final AsideCheck asideCheck;
     private final StallTimer checking = new StallTimer();
     private final StallTimer sealing = new StallTimer();
@@ -161,11 +146,10 @@ public final class Retention {
     private volatile boolean isShort;
     private volatile long measuredNs;
     private volatile long dueEnd;
-    private volatile long outlastedEnd;
-    private volatile long provenOldEnd;
+    
     private volatile long soonDueEnd;
     private long agedEnd;
-    private long agedBeforeNs;
+    
     private long furthestStored;
     private long storeWasUpNs;
     private long failures;
@@ -186,7 +170,7 @@ public final class Retention {
             Custody custody,
             StreamReader reader,
             Memory memory,
-            EpochNanoClock wallClock,
+            ExpiryRule rule,
             Counters counters) {
         this.segments = segments;
         this.geometry = segments.geometry();
@@ -194,15 +178,14 @@ public final class Retention {
         this.oldestAtStart = segments.oldest();
         this.custody = custody;
         this.reader = reader;
-        this.wallClock = wallClock;
+        
         this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
         this.asideCheck = new AsideCheck(
                 segments.aside(), (at, into) -> reader.read(at, into) == into.capacity(), geometry, memory, stride);
-        this.sightings = new Sightings(segments, memory, policy.ageNs());
-        this.dates = newDates();
-        this.asideDates = newDates();
-        this.startDates = newDates();
+        this.ages = newAges(rule);
+this.startAges = newAges(rule);
+this.asideAges = new AsideAges(segments, stride, newAges(rule), rule);
         boolean isFarAboveBudget = segments.fileBytes() - bytes(1 + policy.spareSegments()) > policy.budgetBytes();
         this.graceBytes = isFarAboveBudget && custody.heldEnd() >= 0 ? segments.fileBytes() : 0;
         if (custody.checkedEnd() < 0 && !segments.expiry().hasFile()) {
@@ -211,12 +194,12 @@ public final class Retention {
         }
     }
 
-    /** How often a node records the time that it has seen pass. A restart may keep messages this much longer. */
-    public static long recordIntervalNs(long retentionNs) {
-        return Math.clamp(retentionNs / RECORDS_PER_RETENTION, MIN_RECORD_INTERVAL_NS, MAX_RECORD_INTERVAL_NS);
-    }
+    
 
-    /** For any thread. */
+    /** In a log that is committed that far, nothing from the position returned on is ever let go. */
+public static long expirableEnd(Geometry geometry, long commit) { return geometry.segmentStart(commit) - (long) SEGMENTS_ALWAYS_KEPT * geometry.segmentBytes(); }
+
+/** For any thread. */
     public Room room() {
         return room;
     }
@@ -267,19 +250,12 @@ public final class Retention {
         return soonDueEnd;
     }
 
-    /** For any thread: this node has itself known all before this to be committed for a whole retention, whatever any wall clock says. */
-    public long outlastedEnd() {
-        return outlastedEnd;
-    }
+    /** When the second segment on this disk was begun, which is the first one's age; null if there is none. */
+public SegmentStart secondSegmentStart() { return ages.startOf(segments.oldest() + bytes(1)); }
 
-    /** For any thread: {@link #outlastedEnd}, as long as a majority keeps the stream no longer than this node would; otherwise 0. */
-    public long provenOldEnd() {
-        return provenOldEnd;
-    }
-
-    /** All before this has gone and was found too old, and a majority's clocks and settings have not gone back on that. */
+    /** All before this has gone and was found too old, and a majority's settings have not gone back on that. */
     public long agedEnd() {
-        return agedEnd > 0 && keepsFromNs() > agedBeforeNs - TIME_JITTER_NS ? agedEnd : 0;
+        return agedEnd > 0 && startAges.mayExpireBefore(agedEnd) ? agedEnd : 0;
     }
 
     /** For any thread: the cold tier is so far behind that publishers are held to its speed. */
@@ -300,14 +276,13 @@ public final class Retention {
     private boolean letOneGo(long durable, long nowNs) {
         int resets = segments.resets();
         long settled = geometry.segmentStart(Math.min(durable, reader.commit()));
-        long mayGoEnd = settled - bytes(SEGMENTS_ALWAYS_KEPT);
+        long mayGoEnd = expirableEnd(geometry, settled);
         // A node that has lost the record of its start claims the whole stream, and has no room until this is put
         // right.
         long excusedEnd = custody.heldEnd() < 0 ? segments.expiry().end() : NEVER;
         segments.skipMissingBefore(Math.min(mayGoEnd, custody.peersOldest()), excusedEnd, resets);
         measureRoom(durable, nowNs);
-        outlastedEnd = sightings.review(custody.history(), reader.commit(), nowNs);
-        provenOldEnd = custody.majorityLagNs() < MAX_MAJORITY_LAG_NS ? outlastedEnd : 0;
+        
         long next = segments.oldest() + geometry.segmentBytes();
         long filesEnd = filesEnd(durable);
         long keptBytes = geometry.segmentStart(usableBytes) - geometry.segmentStart(usableBytes / RESERVE_DIVISOR);
@@ -322,7 +297,7 @@ public final class Retention {
                 : next <= Math.min(dueEnd, custody.heldEnd());
         boolean expires = next <= mayGoEnd
                 && (next <= custody.sealedEnd() || isBeyondRepair)
-                && (makesRoom || startedLongAgo(next));
+                && (makesRoom || ages.mayExpireBefore(next));
         boolean isStored = makesRoom && !policy.expireBySize();
         if (expires && !isStored && next > custody.checkedEnd()) {
             segments.expiry().extendTo(next);
@@ -333,7 +308,7 @@ public final class Retention {
             segments.expireBefore(next, resets);
             recycledNs.add(nowNs);
             agedEnd = makesRoom ? agedEnd : next;
-            agedBeforeNs = makesRoom ? agedBeforeNs : keepsFromNs();
+            
         } else if (isSpoilt
                 && next <= mayGoEnd
                 && (policy.expireBySize() || next <= segments.expiry().end())) {
@@ -350,9 +325,9 @@ public final class Retention {
         if (oldest == oldestAtStart
                 && oldest > agedEnd
                 && custody.heldEnd() < 0
-                && startDates.beganBefore(oldest, keepsFromNs())) {
+                && startAges.mayExpireBefore(oldest)) {
             agedEnd = oldest;
-            agedBeforeNs = keepsFromNs();
+            
         }
         long lastSegment = geometry.segmentStart(Math.max(0, Math.min(durable, reader.commit()) - 1));
         soonDueEnd = Math.min(segments.oldest() + bytes(recycledNs.size()), lastSegment);
@@ -423,7 +398,7 @@ public final class Retention {
     public boolean wouldKeepMore(long durable) {
         long wantedBytes = filesEnd(durable) - segments.oldest() + bytes(1);
         boolean fits = wantedBytes <= sizeLimitBytes() - sizeLimitBytes() / RESERVE_DIVISOR;
-        return (fits || !policy.expireBySize()) && !startedLongAgo(segments.oldest());
+        return (fits || !policy.expireBySize()) && !startAges.mayExpireBefore(segments.oldest());
     }
 
     /** Whether a third of the disk would still be free with one more segment on it. */
@@ -440,30 +415,19 @@ public final class Retention {
         return isSound;
     }
 
-    /** Each remembers one search. */
-    private SegmentDates newDates() {
-        return new SegmentDates(geometry, stride, at -> reader.read(at, stride) > 0, reader::commit, this);
-    }
-
-    private boolean startedLongAgo(long segment) {
-        return dates.beganBefore(segment, keepsFromNs());
-    }
-
-    private long keepsFromNs() {
-        return wallClock.nanoTime() - policy.ageNs();
-    }
+    private SegmentAges newAges(ExpiryRule rule) { return new SegmentAges(geometry, stride, at -> reader.read(at, stride) > 0, reader::commit, rule); }
 
     /** Age and size take the oldest file first, and the newest files are spares. The janitor has the proof by the store. */
     private boolean releaseSetAside(boolean isOverBudget, long settled, int resets) {
         SetAside aside = segments.aside();
         if (aside.isEmpty()) {
-            asideTimesNs.clear();
+            asideAges.forget();
             return false;
         }
         for (String name : new String[] {aside.firstFrom(0), aside.firstFrom(segments.oldest()), aside.last()}) {
-            if (name != null && (isOverBudget || isOldOrEmpty(name) || isInLogAgain(name, settled, resets))) {
+            if (name != null && (isOverBudget || asideAges.isOldOrEmpty(name, segments.oldest()) || isInLogAgain(name, settled, resets))) {
                 aside.release(name);
-                asideTimesNs.remove(name);
+                asideAges.forget();
                 return true;
             }
         }
@@ -480,40 +444,7 @@ public final class Retention {
                 && segments.resets() == resets;
     }
 
-    private boolean isOldOrEmpty(String name) {
-        if (!segments.aside().isPresent(name)) {
-            return true;
-        }
-        long timeNs = asideTimesNs.computeIfAbsent(name, this::lastTimeNs);
-        long next = SetAside.segmentOf(name) + geometry.segmentBytes();
-        long keepsFromNs = keepsFromNs();
-        // Its timestamps may have been held back, and its date is in the next segment, unless that has expired too.
-        return timeNs == Long.MIN_VALUE
-                || (timeNs < keepsFromNs && next <= segments.expiry().end())
-                || ((timeNs < keepsFromNs || next <= provenOldEnd)
-                        && asideDates.beganBefore(Math.max(next, segments.oldest()), keepsFromNs));
-    }
-
-    /** Of the last intact batch in a file that was set aside: the least value if it has none, the greatest if unreadable. */
-    private long lastTimeNs(String name) {
-        long segment = SetAside.segmentOf(name);
-        Shelf file = segments.aside().shelf(name);
-        Chain chain = new Chain(geometry);
-        long timeNs = Long.MIN_VALUE;
-        boolean isReadable = true;
-        for (long at = segment + bytes(1); at > segment && timeNs == Long.MIN_VALUE; ) {
-            at -= stride.capacity();
-            chain.startAt(at);
-            boolean isRead = file.read(at, stride, stride.capacity());
-            isReadable &= isRead;
-            for (int offset = 0;
-                    isRead && chain.extend(stride, offset, stride.capacity() - offset) == Chain.Link.JOINED;
-                    offset += chain.batch().length()) {
-                timeNs = chain.batch().timeNs();
-            }
-        }
-        return timeNs == Long.MIN_VALUE && !isReadable ? NEVER : timeNs;
-    }
+    
 
     private void measureRoom(long durable, long nowNs) {
         // What is set aside from the log's start on makes way as it is copied again. What lies before the start does
@@ -572,7 +503,7 @@ public final class Retention {
                     "The archive has room for {} more bytes, so publishes must stop {} if this node leads; {}",
                     roomBytes,
                     roomBytes == 0 ? "now" : forecast.describe(),
-                    custody.heldEnd() < 0 ? "add space, or set cold_store" : "check the cold tier, which is behind");
+                    custody.heldEnd() < 0 ? "add space, or set cold_store, or see what `kestrel expire --before TIME` would free" : "check the cold tier, which is behind");
         }
         counters.set(Counter.ARCHIVE_ROOM_BYTES, roomBytes);
         counters.set(Counter.ARCHIVE_ROOM_SECONDS, TimeUnit.NANOSECONDS.toSeconds(forecast.timeLeftNs()));

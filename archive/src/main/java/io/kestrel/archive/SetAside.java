@@ -91,7 +91,7 @@ public final class SetAside {
     }
 
     /** The first file of that segment or a later one, or null. */
-    String firstFrom(long segment) {
+    public String firstFrom(long segment) {
         return names.ceiling(prefix(segment));
     }
 

@@ -19,7 +19,7 @@ class RetentionTest {
         private final long sealedEnd;
         private final long heldEnd;
         private long storedEnd;
-        private long history;
+        
 
         Custody(long sealedEnd, long heldEnd, long storedEnd) {
             this.sealedEnd = sealedEnd;
@@ -47,13 +47,24 @@ class RetentionTest {
             return storedEnd;
         }
 
-        @Override
-        public long history() {
-            return history;
-        }
+        
     }
 
-    private Archive archive;
+    private final class Rule implements ExpiryRule {
+@Override public boolean isTooOld(SegmentStart start) { return archive.timeNs - start.readingNs() > retentionNs; }
+
+@Override public long orderedEnd() { return orderedEnd; }
+
+@Override public boolean looksTooOld(long timestampNs) { return archive.timeNs - timestampNs > retentionNs; }
+
+@Override public boolean isOfOtherStream(SegmentStart start) { return false; }
+
+@Override public long history() { return 0; }
+}
+
+private long retentionNs = NEVER;
+private long orderedEnd;
+private Archive archive;
     private Custody custody = new Custody(9L * SEGMENT, -1, -1);
 
     @BeforeEach
@@ -69,7 +80,7 @@ class RetentionTest {
 
     @Test
     void budgetAloneCostsNoDataButEndsTheRoom() {
-        Retention retention = review(new Retention.Policy(NEVER, 9L * SEGMENT, false, 1));
+        Retention retention = review(new Retention.Policy(9L * SEGMENT, false, 1));
 
         assertThat(archive.segments.oldest()).isZero();
         assertThat(retention.room().end()).isLessThan(archive.end());
@@ -77,7 +88,7 @@ class RetentionTest {
 
     @Test
     void expiryBySizeKeepsAsMuchAsFitsBesideTheSpares() {
-        Retention retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, true, 1));
+        Retention retention = review(new Retention.Policy(8L * SEGMENT, true, 1));
 
         assertThat(archive.segments.oldest()).isEqualTo(3L * SEGMENT);
         assertThat(retention.room().end()).isGreaterThan(archive.end());
@@ -89,31 +100,31 @@ class RetentionTest {
                 archive.positions.stream().filter(at -> at < 2L * SEGMENT).count();
         long ageOfNextNs = archive.timeNs - 10 * (inFirstTwo + 1);
 
-        review(new Retention.Policy(ageOfNextNs, NEVER, false, 1));
+        retentionNs = ageOfNextNs;
+review(new Retention.Policy(NEVER, false, 1));
         assertThat(archive.segments.oldest()).isEqualTo(SEGMENT);
 
-        review(new Retention.Policy(ageOfNextNs - 1, NEVER, false, 1));
+        retentionNs = ageOfNextNs - 1;
+review(new Retention.Policy(NEVER, false, 1));
         assertThat(archive.segments.oldest()).isEqualTo(2L * SEGMENT);
     }
 
     @Test
-    void timeForWhichTheLogWasKnownOutlastsARestartButNotAnAcceptedLoss() {
-        Retention.Policy policy = new Retention.Policy(60 * SECOND, NEVER, false, 1);
-        Retention first = review(policy);
-        first.review(archive.writer.durable(), 61 * SECOND);
-        Retention restarted = review(policy);
-        assertThat(restarted.outlastedEnd()).isPositive();
+void orderExpiresYoungSegmentsButNotWhatRecoveryNeeds() {
+orderedEnd = 2L * SEGMENT;
+review(new Retention.Policy(NEVER, false, 1));
+assertThat(archive.segments.oldest()).isEqualTo(2L * SEGMENT);
+assertThat(archive.segments.expiry().recordedEnd()).isEqualTo(2L * SEGMENT);
 
-        custody.history = 1;
-        restarted.review(archive.writer.durable(), SECOND);
-
-        assertThat(restarted.outlastedEnd()).isZero();
-        assertThat(review(policy).outlastedEnd()).isZero();
-    }
+orderedEnd = 9L * SEGMENT;
+review(new Retention.Policy(NEVER, false, 1));
+assertThat(archive.segments.oldest()).isEqualTo(5L * SEGMENT);
+}
 
     @Test
     void whatRecoveryNeedsIsKeptWhateverThePolicy() {
-        review(new Retention.Policy(0, 0, true, 1));
+        retentionNs = 0;
+review(new Retention.Policy(0, true, 1));
 
         assertThat(archive.segments.oldest()).isEqualTo(5L * SEGMENT);
     }
@@ -122,7 +133,8 @@ class RetentionTest {
     void whatIsNotSealedIsKeptWhateverThePolicy() {
         custody = new Custody(2L * SEGMENT, -1, -1);
 
-        review(new Retention.Policy(0, 0, true, 1));
+        retentionNs = 0;
+review(new Retention.Policy(0, true, 1));
 
         assertThat(archive.segments.oldest()).isEqualTo(2L * SEGMENT);
     }
@@ -130,16 +142,16 @@ class RetentionTest {
     @Test
     void youngSegmentsMakeRoomOnlyAsFarAsTheColdTierWasSeenToHoldThem() {
         custody = new Custody(9L * SEGMENT, SEGMENT, 9L * SEGMENT);
-        Retention retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
+        Retention retention = review(new Retention.Policy(8L * SEGMENT, false, 1));
         assertThat(archive.segments.oldest()).isEqualTo(SEGMENT);
         assertThat(retention.room().end()).isLessThan(archive.end());
 
         custody = new Custody(9L * SEGMENT, 9L * SEGMENT, 9L * SEGMENT);
-        retention = review(new Retention.Policy(NEVER, 10L * SEGMENT, false, 1));
+        retention = review(new Retention.Policy(10L * SEGMENT, false, 1));
         assertThat(archive.segments.oldest()).as("three of ten are kept free").isEqualTo(4L * SEGMENT);
         assertThat(retention.room().end()).isGreaterThan(archive.end());
 
-        retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
+        retention = review(new Retention.Policy(8L * SEGMENT, false, 1));
         assertThat(archive.segments.oldest()).isEqualTo(5L * SEGMENT);
         assertThat(retention.room().end()).isGreaterThan(archive.end());
     }
@@ -148,7 +160,7 @@ class RetentionTest {
     void publishersWaitRatherThanAreRefusedOnceUploadsGoOnAfterAnOutage() {
         long minuteNs = 60_000_000_000L;
         custody = new Custody(9L * SEGMENT, 0, 0);
-        Retention retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
+        Retention retention = review(new Retention.Policy(8L * SEGMENT, false, 1));
         retention.review(archive.writer.durable(), minuteNs);
         assertThat(retention.room().isBeingFreed()).isFalse();
 
@@ -163,7 +175,7 @@ class RetentionTest {
     @Test
     void publishersWaitLongerForAStoreThatIsSilentThanForOneThatFails() {
         custody = new Custody(9L * SEGMENT, 0, 0);
-        Retention retention = review(new Retention.Policy(NEVER, 8L * SEGMENT, false, 1));
+        Retention retention = review(new Retention.Policy(8L * SEGMENT, false, 1));
         retention.review(archive.writer.durable(), 10_000_000_000L);
         assertThat(retention.room().isBeingFreed()).isTrue();
 
@@ -215,7 +227,7 @@ class RetentionTest {
     @Test
     void followerWaitsAtItsBudgetHoweverLongItsChecksStall() {
         custody = new Custody(9L * SEGMENT, 0, 0);
-        Retention retention = review(new Retention.Policy(NEVER, 10L * SEGMENT, false, 1));
+        Retention retention = review(new Retention.Policy(10L * SEGMENT, false, 1));
         assertThat(retention.copyEnd()).isEqualTo(10L * SEGMENT);
 
         custody.storedEnd = 5L * SEGMENT;
@@ -228,7 +240,7 @@ class RetentionTest {
 
     @Test
     void copyThatStartsAheadOfTheRecyclingHasSomethingToCopy() {
-        Retention retention = review(new Retention.Policy(NEVER, 6L * SEGMENT, true, 1));
+        Retention retention = review(new Retention.Policy(6L * SEGMENT, true, 1));
 
         assertThat(archive.segments.oldest()).isEqualTo(5L * SEGMENT);
         assertThat(retention.soonDueEnd()).isLessThan(archive.end());
@@ -241,7 +253,7 @@ class RetentionTest {
 
     private Retention shortOfRoom() {
         custody = new Custody(9L * SEGMENT, 0, 0);
-        Retention retention = review(new Retention.Policy(NEVER, 12L * SEGMENT, false, 1));
+        Retention retention = review(new Retention.Policy(12L * SEGMENT, false, 1));
         assertThat(retention.room().isShortAt(archive.end())).isTrue();
         assertThat(retention.room().isBeingFreed()).isTrue();
         return retention;
@@ -254,7 +266,7 @@ class RetentionTest {
                 custody,
                 archive.reader,
                 archive.memory,
-                () -> archive.timeNs,
+                new Rule(),
                 archive.counters);
         for (int expired = 0; retention.review(archive.writer.durable(), 0); expired++) {
             assertThat(expired).isLessThan(10);

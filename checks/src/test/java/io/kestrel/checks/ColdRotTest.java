@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import io.kestrel.log.Counter;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -167,7 +168,7 @@ class ColdRotTest extends ColdScenario {
         publish(400);
         cluster.world.runFor(6 * SECOND);
         cluster.bucket.trouble(_ -> true, 0, 3600 * SECOND);
-        writer.send(300, 300);
+nearlyFillTheDisks();
         cluster.world.runFor(15 * SECOND);
         rotFrom(firstOnEveryDisk());
 
@@ -190,7 +191,7 @@ class ColdRotTest extends ColdScenario {
         publish(400);
         cluster.world.runFor(6 * SECOND);
         cluster.bucket.trouble(_ -> true, 1, 3600 * SECOND);
-        writer.send(300, 300);
+nearlyFillTheDisks();
         cluster.world.runFor(15 * SECOND);
         rotFrom(0);
 
@@ -262,4 +263,10 @@ class ColdRotTest extends ColdScenario {
             return rotten;
         });
     }
+
+/** A message that did not fit would rightly time out while the store hangs. Each takes about 350 bytes of the log. */
+private void nearlyFillTheDisks() {
+long roomBytes = cluster.sites.getFirst().state().counters().get(Counter.ARCHIVE_ROOM_BYTES);
+writer.send((int) (roomBytes / 360), 300);
+}
 }

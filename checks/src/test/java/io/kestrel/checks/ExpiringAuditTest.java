@@ -259,7 +259,7 @@ class ExpiringAuditTest {
     }
 
     /** The audit blocks, so the world goes on while it sleeps. */
-    private static Host blocking(Program program, World world) {
+    static Host blocking(Program program, World world) {
         Host host = program.host();
         return new Host(
                 host.clock(),

@@ -1,5 +1,9 @@
 package io.kestrel.cli;
 
+import io.kestrel.server.tiering.ExpiryDelay;
+import java.time.Instant;
+import java.time.Duration;
+import java.util.Comparator;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.Setting;
@@ -56,7 +60,18 @@ record Advice(Cluster cluster, Operator.Answers answers) {
                 .toList();
     }
 
-    private Optional<String> onSegment() {
+    /** A sentence or two for each thing that needs attention, though the cluster may be serving. */
+List<String> warnings() { return onExpiryDelay().stream().toList(); }
+
+/** Each node measures the delay by its own wall clock, so the median counts. */
+private Optional<String> onExpiryDelay() {
+List<NodeState> sorted = states().sorted(Comparator.comparingLong(state -> count(state, Counter.EXPIRY_DELAY_SECONDS))).toList();
+return sorted.stream().skip(Math.max(0, sorted.size() - 1) / 2).findFirst()
+.filter(state -> count(state, Counter.EXPIRY_DELAY_SECONDS) > 0)
+.map(state -> ExpiryDelay.advice(Duration.ofSeconds(count(state, Counter.EXPIRY_DELAY_SECONDS)), Duration.ofSeconds(count(state, Counter.EXPIRY_OVERDUE_SECONDS)), Instant.now(), cluster.settings().retentionNs()));
+}
+
+private Optional<String> onSegment() {
         boolean differs = states().flatMap(state -> state.differences().stream())
                 .anyMatch(settings -> settings.contains(Setting.SEGMENT));
         return differs

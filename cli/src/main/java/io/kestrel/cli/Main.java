@@ -39,7 +39,7 @@ public final class Main {
             StepDownCommand.class,
             DoctorCommand.class,
             KeyCommand.class,
-            VerifyCommand.class,
+            VerifyCommand.class, ExpireCommand.class,
             BenchCommand.class);
 
     @Option(

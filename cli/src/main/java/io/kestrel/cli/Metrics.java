@@ -36,7 +36,7 @@ final class Metrics {
             Counter.ARCHIVE_ROOM_SECONDS,
             Counter.UPLOAD_LEASE_HELD,
             Counter.VOUCHED_UNCONFIRMED,
-            Counter.CUT_OFF_BYTES,
+            Counter.CUT_OFF_BYTES, Counter.EXPIRY_DELAY_SECONDS, Counter.EXPIRY_OVERDUE_SECONDS,
             Counter.AWAITING_COLD_CHECK,
             Counter.COLD_STORE_AWAITS_CLAIM,
             Counter.SEALED_END,

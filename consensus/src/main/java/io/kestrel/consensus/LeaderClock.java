@@ -102,10 +102,7 @@ public final class LeaderClock {
         return Math.max(lastNs, clock.bootNs() + offsetNs);
     }
 
-    /** No more than the present reading, even after a leap. */
-    public long lowerBoundNs() {
-        return Math.max(markerReadingNs(), lastNs);
-    }
+    
 
     /** The most that the reading can be ahead of that follower's boot clock, or {@link LogClock#UNKNOWN}. */
     public long maxOffsetNs(int follower) {

@@ -100,13 +100,14 @@ public final class LogClock {
     /**
      * Follows the leader, as in Cristian's algorithm. A heartbeat gives a lower bound of the offset, however long it was delayed.
      *
+     * @param readingNs {@link #UNKNOWN} just after a leap of the leader's clock
      * @param maxOffsetNs the upper bound, from {@link LeaderClock#maxOffsetNs}; or {@link #UNKNOWN}
      */
     public void onHeartbeat(int epoch, long newTimeline, long readingNs, long newConfirmedNs, long maxOffsetNs) {
         long bootNs = bootNs();
         long offset = newTimeline == timeline ? offsetNs : UNKNOWN;
         long ownOffset = newTimeline == timeline ? ownOffsetNs : UNKNOWN;
-        offset = Math.max(readingNs - bootNs, maxOffsetNs == UNKNOWN ? offset : Math.min(offset, maxOffsetNs));
+        offset = Math.max(Math.max(readingNs, newConfirmedNs) - bootNs, maxOffsetNs == UNKNOWN ? offset : Math.min(offset, maxOffsetNs));
         if (maxOffsetNs != UNKNOWN) {
             ownOffset = Math.min(maxOffsetNs, ownOffset == UNKNOWN ? offset + TOLERANCE_NS : ownOffset);
         }

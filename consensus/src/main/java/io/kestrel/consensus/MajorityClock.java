@@ -9,7 +9,6 @@ import org.agrona.concurrent.NanoClock;
  * The time with which a leader stamps batches: its own wall clock, held within a second of the latest time that a
  * majority's clocks have reached. Timestamps never go back, so one clock that is far ahead would otherwise freeze all
  * later ones. A clock that is not known counts as the earliest, so while a node is down one slow clock holds the stamps back.
- * Ages are therefore counted from {@link #latestNs}, for which it counts as the latest.
  *
  * <p>Such a clock does not stop them, though. While a known clock is later, they go on from the log's last stamp, and from
  * when this node first saw that, at the pace of the monotonic clock, which takes them to no time that a majority's clocks would not have reached.
@@ -29,7 +28,7 @@ public final class MajorityClock implements EpochNanoClock {
 
     private final long[] sorted;
     private long majorityOffset;
-    private long latestOffset;
+    
     /** Of the earliest stamp. The tolerance is not taken off the log's pace again, or each slow leader would trail further. */
     private long earliestOffset;
     /** The least that the majority's offset can have been when the log's stamps were made. */
@@ -82,7 +81,7 @@ public final class MajorityClock implements EpochNanoClock {
         while (sorted[unknown] == UNKNOWN) {
             unknown++;
         }
-        latestOffset = sorted[Math.min(sorted.length / 2 + unknown, sorted.length - 1)];
+        long latestOffset = sorted[Math.min(sorted.length / 2 + unknown, sorted.length - 1)];
         onStamp(lastStampNs);
         stampedOffset = Math.max(stampedOffset, lastStampNs - TOLERANCE_NS - seenAtNs);
         majorityOffset = Math.max(median, Math.min(stampedOffset, latestOffset));
@@ -91,10 +90,7 @@ public final class MajorityClock implements EpochNanoClock {
         return offsets[id] - median;
     }
 
-    /** No earlier than the true time, as long as a majority's clocks are right and a majority's are known. */
-    public long latestNs() {
-        return monotonic.nanoTime() + latestOffset;
-    }
+    
 
     /** Both clocks are read afresh, as the thread may have been paused since its cycle began. */
     @Override

@@ -1,5 +1,6 @@
 package io.kestrel.log;
 
+import org.agrona.concurrent.NanoClock;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -25,7 +26,7 @@ public final class Appender {
     private final Chain chain;
     private final Checkpoints checkpoints;
     private final EpochNanoClock wallClock;
-    private final EpochNanoClock dates;
+    private final NanoClock logClock;
     private final int epoch;
 
     /** The end of the open batch; the chain's own position if none is open. */
@@ -42,17 +43,17 @@ public final class Appender {
             Checkpoints checkpoints,
             EpochNanoClock wallClock,
             int epoch) {
-        this(geometry, terms, chain, checkpoints, wallClock, wallClock, epoch);
+        this(geometry, terms, chain, checkpoints, wallClock, wallClock::nanoTime, epoch);
     }
 
-    /** @param dates gives each segment its {@linkplain Checkpoint#dateNs date} */
+    /** @param logClock gives each checkpoint its reading, by which the segments before it expire */
     public Appender(
             Geometry geometry,
             TermBuffers terms,
             Chain chain,
             Checkpoints checkpoints,
             EpochNanoClock wallClock,
-            EpochNanoClock dates,
+            NanoClock logClock,
             int epoch) {
         this.geometry = geometry;
         this.terms = terms;
@@ -60,7 +61,7 @@ public final class Appender {
         this.chain = chain;
         this.checkpoints = checkpoints;
         this.wallClock = wallClock;
-        this.dates = dates;
+        this.logClock = logClock;
         this.epoch = epoch;
         this.next = chain.position();
     }
@@ -127,7 +128,7 @@ public final class Appender {
         boolean startsSegment = next == geometry.segmentStart(next);
         next += Batch.HEADER_BYTES;
         if (startsSegment) {
-            long position = place(Frame.CHECKPOINT, 0, dates.nanoTime(), checkpoints.checkpointBytes());
+            long position = place(Frame.CHECKPOINT, 0, logClock.nanoTime(), checkpoints.checkpointBytes());
             checkpoints.writeCheckpoint(buffer, payloadOffset(position));
         }
     }

@@ -25,14 +25,7 @@ public record Checkpoint(int version, int segmentBytes, long clusterId, long com
         return new Checkpoint(buffer.getInt(at), buffer.getInt(at + 4), buffer.getLong(at + 8), commit(buffer, at));
     }
 
-    /**
-     * The latest time that a majority's clocks may have shown when the segment that this batch opens was begun. One slow clock can hold the
-     * timestamps back, but not this; and unlike them, it goes back with a majority's clocks. The batch must be looked at from before its
-     * first frame. Earlier releases wrote no date, and the timestamp then stands in.
-     */
-    public static long dateNs(Batch first) {
-        return first.nextFrame() && first.type() == Frame.CHECKPOINT && first.seq() > 0 ? first.seq() : first.timeNs();
-    }
+    
 
     /** How far the log was committed when the checkpoint with that payload was written. */
     public static long commit(DirectBuffer buffer, int at) {

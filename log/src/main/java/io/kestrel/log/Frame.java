@@ -21,7 +21,7 @@ public final class Frame {
     public static final int MARKER = 2;
     /** Hands a client ID to a new publisher. */
     public static final int FENCE = 3;
-    /** All that is derived from the log before this segment. The segment's date is in the sequence number's place. */
+    /** All that is derived from the log before this segment. The log's clock is in the sequence number's place, or a negative number. */
     public static final int CHECKPOINT = 4;
     /** Withdraws the key whose ID is in the sequence number's place. */
     public static final int REVOCATION = 5;

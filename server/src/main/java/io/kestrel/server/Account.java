@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.server.tiering.ExpiryOrder;
 import io.kestrel.archive.Imprint;
 import java.util.List;
 
@@ -13,8 +14,7 @@ import java.util.List;
  * @param expiredEnd as far as it knows, some node has let all before this go, for its age or size
  * @param storedEnd the first segment that it does not know to be in the cold tier; negative if it cannot tell
  * @param uploadLease the number of the lease by which it uploads, or 0; -1 if it hears no majority
- * @param keepsFromNs its clock less its retention
- * @param graceNs how much longer it keeps the stream for now, as that retention may be a mistake
+ * @param expiryOrder the latest that it has taken
  * @param storeProbe what it has read from a store that has no identity yet, or 0
  * @param sizeLimits how much each node keeps under {@code expire_by_size}: {@link Long#MAX_VALUE} without that, and 0 if unknown
  * @param history the ID of its history
@@ -22,7 +22,7 @@ import java.util.List;
  * @param imprint that of the segment asked about, or else its newest; null if it has none
  * @param storeGeneration the latest generation of the store's identity that it knows of, or 0
  * @param latelyRead segments whose objects it has just read in full, or known to have just been read
- * @param retentionNs its setting; 0 if it has no imprint
+ * @param retentionNs the one that it has in force
  */
 public record Account(
         int node,
@@ -35,8 +35,7 @@ public record Account(
         long expiredEnd,
         long storedEnd,
         long uploadLease,
-        long keepsFromNs,
-        long graceNs,
+        ExpiryOrder expiryOrder,
         long storeProbe,
         List<Long> sizeLimits,
         long history,

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.server.tiering.ExpiryOrder;
 import io.kestrel.archive.Imprint;
 import io.kestrel.client.Cluster;
 import io.kestrel.log.StreamId;
@@ -64,19 +65,26 @@ public final class Accounts {
     }
 
     /** Asks every node but one, which may be -1. Nothing is sent again. */
+
     public void ask(long segment, int except) {
         ask(segment, except, StreamId.UNKNOWN);
     }
 
     /** As the other {@link #ask}, but a node of another stream than that does not answer. */
     void ask(long segment, int except, long streamId) {
+send(segment, except, new ExpiryOrder(streamId, 0, 0)); }
+
+/** Asks every node, and gives it that order, which only an admin key can. */
+public void order(ExpiryOrder order) { send(-1, -1, order); }
+
+private void send(long segment, int except, ExpiryOrder order) {
         Grant grant = key.grant();
         wire.begin(query)
                 .clusterId(key.clusterId())
                 .nonce(++nonce)
-                .streamId(streamId)
+                .streamId(order.streamId())
                 .keyId(grant.keyId())
-                .segment(segment)
+                .segment(segment).orderedHistory(order.history()).orderedEnd(order.end())
                 .role(grant.role().ordinal())
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient());
@@ -119,8 +127,7 @@ public final class Accounts {
                 account.expiredEnd(),
                 account.storedEnd(),
                 account.uploadLease(),
-                account.keepsFromNs(),
-                account.graceNs(),
+                new ExpiryOrder(account.streamId(), account.history(), account.orderedEnd()),
                 account.storeProbe(),
                 IntStream.range(0, answered.length)
                         .mapToObj(account::sizeLimits)

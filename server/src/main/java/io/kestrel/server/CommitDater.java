@@ -155,7 +155,7 @@ final class CommitDater {
         noteIfLevel();
         heartbeatCommit = commit;
         heartbeatReadingNs = isEstablished ? readingNs : NEVER;
-        if (commit > times.end()) {
+        if (commit > times.end() && readingNs != LogClock.UNKNOWN) {
             long nowNs = clock.bootNs();
             times.record(commit, nowNs - ageNs(readingNs, nowNs));
         }

@@ -1,5 +1,8 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.SegmentStart;
+import io.kestrel.consensus.LogClock;
+import io.kestrel.server.tiering.ClusterExpiryRule;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.HashAhead;
 import io.kestrel.archive.ReadGate;
@@ -40,6 +43,7 @@ import java.util.function.Function;
 /** Puts together what looks after full segments: the seals on every node, and the cold tier if there is one. */
 final class Keeping implements Retention.Custody {
     final Sealer sealer;
+final ClusterExpiryRule expiryRule;
     final ColdTierCheck coldTierCheck;
     /** Null without a cold tier. */
     final ColdReaderPool coldReaders;
@@ -57,7 +61,8 @@ final class Keeping implements Retention.Custody {
     private final ColdAccess access;
     private final Network notaryNetwork;
 
-    Keeping(Context node, Resources resources, Storage storage, PeerArchives peers, BooleanSupplier leads) {
+    Keeping(Context node, Resources resources, Storage storage, PeerArchives peers, LogClock clock, BooleanSupplier leads) {
+this.expiryRule = new ClusterExpiryRule(node, clock, peers, storage.segments, storage.ledger::streamId, storage::history);
         this.node = node;
         this.resources = resources;
         this.storage = storage;
@@ -85,7 +90,7 @@ final class Keeping implements Retention.Custody {
         UploadWindow window = new UploadWindow(
                 node.settings().cold().streams(), node.settings().electionTimeoutNs());
         UploadLease lease = new UploadLease(node, peers, retention::isShort, window::isUploading);
-        Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, peers, lease, leads, tier, scrub);
+        Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, peers, expiryRule, lease, leads, tier, scrub);
         List<Worker> workers = new ArrayList<>(List.of(new Notary(node, notaryNetwork, parts)));
         Memory memory = node.host().memory();
         workers.add(chore(
@@ -114,8 +119,7 @@ final class Keeping implements Retention.Custody {
                     storage.segments,
                     sealer,
                     parts::agreedEnd,
-                    retention,
-                    store,
+                    retention, expiryRule, store,
                     storage.guard,
                     tier,
                     peers,
@@ -162,7 +166,12 @@ final class Keeping implements Retention.Custody {
         return true;
     }
 
-    private boolean reviewRollCall() {
+    /** The start of the segment after the oldest one in any tier, or null. */
+SegmentStart secondSegmentStart(Retention retention) {
+return tier == null ? retention.secondSegmentStart() : tier.secondSegmentStart();
+}
+
+private boolean reviewRollCall() {
         storage.reviewRollCall();
         return false;
     }
@@ -220,15 +229,7 @@ final class Keeping implements Retention.Custody {
         return oldest == Long.MAX_VALUE ? -1 : oldest;
     }
 
-    @Override
-    public long history() {
-        return storage.history().id();
-    }
-
-    @Override
-    public long majorityLagNs() {
-        return peers.keepsFromNs() + node.settings().retentionNs() - peers.majorityTimeNs();
-    }
+    
 
     @Override
     public boolean isPeerUploading() {

@@ -31,7 +31,7 @@ import io.kestrel.server.storage.Backfill;
 import io.kestrel.server.storage.DiskScheduler;
 import io.kestrel.server.storage.ReadClass;
 import io.kestrel.server.storage.Scrubber;
-import io.kestrel.server.tiering.ClockGrace;
+import io.kestrel.server.tiering.ExpiryDelay;
 import io.kestrel.server.tiering.PeerArchives;
 import io.kestrel.server.tiering.RetentionGrace;
 import io.kestrel.server.tiering.SizeLimits;
@@ -185,9 +185,11 @@ public final class Node implements AutoCloseable {
         resources.add(storage::close);
         Segments segments = storage.segments;
         TermBuffers terms = storage.terms;
-        vitals = new Vitals(node, segments, chain.timeNs());
+        vitals = new Vitals(node, segments);
         PeerArchives archives = new PeerArchives(node);
-        Keeping keeping = new Keeping(node, resources, storage, archives, vitals::leads);
+        ClockFile clockFile = new ClockFile(node, segments, resources.network());
+workers.add(clockFile.worker());
+Keeping keeping = new Keeping(node, resources, storage, archives, clockFile.clock, vitals::leads);
         ArchiveReader archive = new ArchiveReader(
                 host, terms, segments, node.geometry(), storage.scheduler, keeping.coldReaders, keeping::expiredEnd);
         for (int i = 0; i < DiskScheduler.MAX_READS; i++) {
@@ -222,8 +224,7 @@ public final class Node implements AutoCloseable {
                 storage.scheduler,
                 coreNetwork::wake);
         resources.add(writer::close);
-        ClockFile clockFile = new ClockFile(node, segments, resources.network());
-        workers.add(clockFile.worker());
+        
         Replica replica = new Replica(
                 clockFile.clock,
                 node.settings().behindAfterNs(),
@@ -266,13 +267,12 @@ public final class Node implements AutoCloseable {
         Host host = node.host();
         Settings settings = node.settings();
         Retention.Policy policy = new Retention.Policy(
-                settings.retentionNs(),
                 settings.diskBudgetBytes(),
                 settings.expireBySize() && keeping.coldReaders == null,
                 settings.spareSegments());
         StreamReader reader = storage.ownReader(ReadGate.OPEN);
         Retention retention = new Retention(
-                storage.segments, policy, keeping, reader, host.memory(), archives::majorityTimeNs, counters);
+                storage.segments, policy, keeping, reader, host.memory(), keeping.expiryRule, counters);
         Bookmark<SizeLimits> sizeLimits = storage.segments.bookmark(SizeLimits.TYPE);
         // The builds that had no limit without a budget recorded none.
         if (sizeLimits.get().of(node.id()) == 0 && retention.isOverImpliedLimit(writer.durable(), node.nowNs())) {
@@ -281,12 +281,10 @@ public final class Node implements AutoCloseable {
                     + " turn expire_by_size off.");
         }
         boolean isFounding = storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0;
-        boolean isRestored = storage.state().disk() == DiskState.RESTORED;
-        ClockGrace clockGrace =
-                new ClockGrace(node, archives, storage.segments, disk, vitals::lastStampNs, isFounding, isRestored);
+        ExpiryDelay delay = new ExpiryDelay(node, keeping.expiryRule);
         RetentionGrace grace = new RetentionGrace(node, archives, storage.segments, disk, isFounding);
         retention.review(writer.durable(), node.nowNs());
-        boolean hadLog = vitals.lastStampNs() > 0;
+        boolean hadLog = chain.timeNs() > 0;
         long historyAtStart = storage.history().id();
         Runnable reviewRecords = () -> {
             if (hadLog && storage.history().id() != historyAtStart) {
@@ -295,7 +293,8 @@ public final class Node implements AutoCloseable {
             if (storage.guard != null) {
                 storage.guard.record();
             }
-            clockGrace.review();
+            keeping.expiryRule.saveOrder();
+delay.review(() -> keeping.secondSegmentStart(retention));
             grace.review();
             archives.setAgedEnd(retention.agedEnd());
             archives.reviewSizeLimits(retention.sizeLimitBytes(), sizeLimits);

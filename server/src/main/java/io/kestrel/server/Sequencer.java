@@ -114,9 +114,11 @@ final class Sequencer {
         this.link = node.link();
         this.epoch = reign.epoch;
         this.queue = new FairQueue(node.settings().keyBytesPerSecond(), geometry.maxPayloadBytes(), node.nowNs());
-        this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, stamps, stamps::latestNs, epoch);
+
+        this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, stamps, logClock::markerReadingNs, epoch);
         appender.setReadings(this::dueReadingNs);
         this.registrar = new Registrar(node, parts, room, appender, logClock, epoch, stepDown);
+
         this.maxUncommittedBytes = geometry.segmentBytes() / 2;
 
         this.slackBytes = 3 * geometry.strideBytes();

@@ -31,10 +31,9 @@ final class Vitals {
     private volatile long durable;
     private volatile long behindBytes;
     private volatile long catchUpNs;
-    private volatile long lastStampNs;
+    
 
-    Vitals(Context node, Shelf shelf, long lastStampNs) {
-        this.lastStampNs = lastStampNs;
+    Vitals(Context node, Shelf shelf) {
         this.node = node;
         this.shelf = shelf;
         this.members = node.cluster().membersChecksum();
@@ -57,7 +56,7 @@ final class Vitals {
         durable = history.positionOf(replica.durable());
         behindBytes = newBehindBytes;
         catchUpNs = newCatchUpNs;
-        lastStampNs = replica.chain.timeNs();
+        
         node.counters().set(Counter.VOUCHED_UNCONFIRMED, election.vouching() == Vouching.NONE ? 0 : 1);
         node.counters().set(Counter.CUT_OFF_BYTES, Math.max(0, replica.cut().statedCommit() - replica.durable()));
     }
@@ -71,10 +70,7 @@ final class Vitals {
         return peer < differences.length() ? differences.get(peer) : 0;
     }
 
-    /** The log's last timestamp, or 0. */
-    long lastStampNs() {
-        return lastStampNs;
-    }
+    
 
     boolean leads() {
         return role == NodeState.Role.LEADER;

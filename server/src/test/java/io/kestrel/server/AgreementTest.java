@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.server.tiering.ExpiryOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.Hash;
@@ -90,10 +91,7 @@ class AgreementTest {
                 0,
                 0,
                 0,
-                0,
-                0,
-                0,
-                List.of(),
+                ExpiryOrder.NONE, 0, List.of(),
                 0,
                 0,
                 0,

@@ -78,7 +78,7 @@ class DeletionScenarioTest {
         startAfreshWhileThePeerIsDown();
 
         stage.gateway.finish();
-        stage.jumpAllClocks(31 * DAY_NS);
+        stage.passTime(31 * DAY_NS);
 
         stage.await("nothing is left aside", () -> filesAside(first).isEmpty());
     }

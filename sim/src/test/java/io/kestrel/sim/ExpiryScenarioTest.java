@@ -32,7 +32,9 @@ class ExpiryScenarioTest {
         stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
         for (int day = 1; day <= 35; day++) {
             stage.awaitSegments(SEGMENTS_A_DAY);
-            stage.jumpAllClocks(DAY_NS);
+            stage.passTime(DAY_NS);
+// A day that no node has woken from before a black-out would not count.
+stage.world.runFor(150 * MS);
             upset(day);
         }
         List<Entry> entries = stage.venue.chronicle.entries();
@@ -72,7 +74,7 @@ class ExpiryScenarioTest {
         stage.awaitSegments(10);
         stage.gateway.finish();
         stage.venue.bucket.objects().put(Index.objectName(0, 0), new byte[1]);
-        stage.jumpAllClocks(35 * DAY_NS);
+        stage.passTime(35 * DAY_NS);
         stage.await(
                 "every disk has dropped what was never uploaded",
                 () -> stage.venue.members.stream()
@@ -97,7 +99,7 @@ class ExpiryScenarioTest {
             }
         }
 
-        stage.jumpAllClocks(31 * DAY_NS);
+        stage.passTime(31 * DAY_NS);
 
         stage.venue.await("the store has expired them", 30 * SECOND, () -> firstInStore() > 50L * segmentBytes);
     }
@@ -113,7 +115,7 @@ class ExpiryScenarioTest {
         stage.awaitSegments(5);
         long neverUploaded = stage.venue.chronicle.entries().getLast().position();
         stage.awaitSegments(2);
-        stage.jumpAllClocks(31 * DAY_NS);
+        stage.passTime(31 * DAY_NS);
         stage.awaitSegments(6);
         stage.gateway.finish();
         stage.await("it has left the disk", () -> leader.state().oldest() > neverUploaded);

@@ -174,7 +174,7 @@ class FullDiskScenarioTest {
         stage = new Stage(Plan.cold(3, Plan.Retention.EXPIRE_BY_AGE));
         stage.venue.bucket.hold(name -> Index.segmentOf(name) == SEGMENT);
         stage.awaitSegments(30);
-        stage.jumpAllClocks(31 * DAY_NS);
+        stage.passTime(31 * DAY_NS);
 
         stage.venue.await(
                 "what precedes it is deleted",
@@ -211,7 +211,7 @@ class FullDiskScenarioTest {
             stage.awaitSegments(30);
         }
         stage.venue.bucket.slowDeletes(15 * MS);
-        stage.jumpAllClocks(31 * DAY_NS);
+        stage.passTime(31 * DAY_NS);
         stage.venue.await("deletions begin", 15 * SECOND, () -> stage.world.count(Mark.EXPIRED_IN_STORE) > 0);
 
         for (int i = 0; i < 8; i++) {

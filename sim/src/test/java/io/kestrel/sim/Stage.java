@@ -5,7 +5,7 @@ import static io.kestrel.sim.world.World.MS;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
-import io.kestrel.server.tiering.ClockGrace;
+
 import io.kestrel.sim.seeds.Seeds;
 import io.kestrel.sim.world.World;
 import java.util.List;
@@ -62,13 +62,12 @@ final class Stage {
         await(count + " more segments are full", () -> venue.chronicle.end() >= target);
     }
 
-    /** Moves every wall clock. The nodes are told that a step ahead is right, so that it stands for time that has passed. */
-    void jumpAllClocks(long byNs) {
-        venue.fabric.machines().forEach(machine -> machine.jumpWallClock(byNs));
-        if (byNs > 0) {
-            venue.members.forEach(member -> member.drive.folder().touch(ClockGrace.CONFIRMATION));
-        }
-    }
+    /** Steps every wall clock, though no time has passed. */
+void jumpAllClocks(long byNs) { venue.fabric.machines().forEach(machine -> machine.jumpWallClock(byNs)); }
+
+/** Lets that much time pass, for which every host sleeps. */
+void passTime(long durationNs) { venue.fabric.machines().forEach(machine -> machine.sleep(durationNs));
+venue.commits.onTimeSkipped(durationNs); }
 
     /** How many bytes are committed in that time, once what was under way has settled. */
     long committedDuring(long durationNs) {

@@ -1,5 +1,6 @@
 package io.kestrel.archive.cold;
 
+import io.kestrel.archive.SegmentStart;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
@@ -25,6 +26,7 @@ public final class ColdTier {
     private final LongHashSet stored = new LongHashSet();
 
     private volatile long start;
+private volatile SegmentStart secondSegmentStart;
     private volatile boolean startIsInDoubt = true;
     private volatile long missed = -1;
     private volatile long storedEnd = -1;
@@ -49,7 +51,12 @@ public final class ColdTier {
         counters.set(Counter.COLD_START, position);
     }
 
-    /** Something that should be in the store was not, perhaps because another node has expired it. */
+    /** When the store's second segment was begun, which is the first one's age; null if that is not known. */
+public SegmentStart secondSegmentStart() { return secondSegmentStart; }
+
+public void setSecondSegmentStart(SegmentStart second) { secondSegmentStart = second; }
+
+/** Something that should be in the store was not, perhaps because another node has expired it. */
     public void doubtStart() {
         startIsInDoubt = true;
     }

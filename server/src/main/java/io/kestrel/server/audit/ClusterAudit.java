@@ -179,11 +179,11 @@ public final class ClusterAudit implements AutoCloseable {
         return upstream.latestHistory();
     }
 
-    /** It takes both a node's record and this host's clock, as either may be wrong. */
+    /** It takes both a node's record and an order or this host's clock, as a record is one node's word. */
     private boolean hasExpired(Index index) {
-        return host.wallClock().nanoTime() - index.endTimeNs()
-                        > cluster.settings().retentionNs()
-                && expiredEnd() >= index.imprint().end();
+        long end = index.imprint().end();
+boolean looksOld = host.wallClock().nanoTime() - index.endTimeNs() > cluster.settings().retentionNs();
+return freshAccounts(-1).stream().anyMatch(node -> node.expiredEnd() >= end && (looksOld || node.expiryOrder().end() >= end));
     }
 
     private long expiredEnd() {

@@ -1,7 +1,7 @@
 package io.kestrel.server.tiering;
 
 import io.kestrel.archive.Retention;
-import io.kestrel.archive.SegmentDates;
+import io.kestrel.archive.SegmentAges;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Deletes from the cold tier what is too old. It has a thread of its own, so that recycling never waits for a deletion. */
+/** Deletes from the cold tier what is too old, or what an operator has ordered to expire. It has a thread of its own, so that recycling never waits for a deletion. */
 public final class ColdExpiry {
     static final long MAX_REVIEW_GAP_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -25,28 +25,32 @@ public final class ColdExpiry {
 
     private final Context node;
     private final Tiering parts;
-    private final Retention retention;
+    
     private final Store store;
     private final Segments segments;
     private final ColdReader cold;
-    private final SegmentDates dates;
+    private final SegmentAges ages;
+private final StoredExpiry stored;
     private final ColdStart start;
     private final ColdJob job;
 
     private long reviewDueNs = Long.MIN_VALUE;
     private long warningDueNs = Long.MIN_VALUE;
     private long reviewedExpiry;
+private long reviewedOrder;
 
     public ColdExpiry(Context node, Network network, Tiering parts) {
         StreamReader reader = parts.readers().apply(network);
         this.node = node;
         this.parts = parts;
-        this.retention = parts.retention();
+        
         this.store = parts.store();
         this.segments = parts.segments();
         this.cold = parts.newColdReader(node);
-        this.dates = parts.newDates(node, cold, reader);
-        this.start = new ColdStart(node, parts, cold, reader, dates);
+        this.ages = parts.newAges(node, cold, reader);
+SegmentAges gapAges = parts.newAges(node, cold, reader);
+this.stored = new StoredExpiry(node, parts, gapAges);
+this.start = new ColdStart(node, parts, cold, gapAges);
         this.job = new ColdJob(node, parts.tier(), this::review);
     }
 
@@ -58,17 +62,24 @@ public final class ColdExpiry {
     /** Returns whether it deleted anything. The disk's start is read first: all before it was in the store by then. */
     private boolean review() {
         long expired = segments.expiry().recordedEnd();
-        if (!parts.tier().takeDoubt() && expired == reviewedExpiry && node.nowNs() < reviewDueNs) {
+        long ordered = parts.expiryRule().orderedEnd();
+if (!parts.tier().takeDoubt() && expired == reviewedExpiry && ordered == reviewedOrder && node.nowNs() < reviewDueNs) {
             return false;
         }
         reviewedExpiry = expired;
+reviewedOrder = ordered;
         long oldest = segments.oldest();
         List<String> names = oldestNames(oldest);
         long first = ColdReader.firstIn(names);
-        start.review(first, oldest);
+        stored.explainStart(first);
+start.review(first, oldest);
         long limit = Math.min(oldest, parts.peers().oldest());
         boolean deleted = first < limit && expire(names, limit);
-        start.shareStart(first);
+        if (first != Long.MAX_VALUE) {
+// The store may have been full at the deletion, or been set up after something had expired.
+stored.extendTo(Math.min(segments.expiry().end(), first));
+}
+if (!deleted) { parts.tier().setSecondSegmentStart(ages.startOf(Math.min(first, oldest) + node.geometry().segmentBytes())); }
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
         reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
         return deleted;
@@ -76,8 +87,7 @@ public final class ColdExpiry {
 
     /** The node that uploads also deletes: oldest first, and only once the expiry is on record. What has no index goes when a later index is too old. */
     private boolean expire(List<String> names, long limit) {
-        long timeNs = parts.peers().majorityTimeNs();
-        if (timeNs == 0 || !parts.lease().mayUpload()) {
+        if ( !parts.lease().mayUpload()) {
             return false;
         }
 
@@ -85,14 +95,15 @@ public final class ColdExpiry {
         for (int i = 0; i < names.size() && Index.segmentOf(names.get(i)) < limit; i++) {
             long segment = Index.segmentOf(names.get(i));
             Index index = Index.isName(names.get(i)) ? cold.index(segment) : null;
-            if (index != null && !isOlder(index, timeNs - node.settings().retentionNs())) {
+            if (index != null && !ages.mayExpireBefore(index.imprint().end())) {
                 break;
             }
             if (index != null) {
                 segments.expiry().extendTo(segment + node.geometry().segmentBytes());
             }
             for (; index != null && segment < reviewedExpiry && deleted <= i; deleted++) {
-                if (!delete(names.get(deleted))) {
+                stored.extendTo(reviewedExpiry);
+if (!delete(names.get(deleted))) {
                     return false;
                 }
             }
@@ -100,13 +111,7 @@ public final class ColdExpiry {
         return deleted > 0;
     }
 
-    /** Its timestamps may have been held back or put ahead, and its date is in the next segment, unless that has expired too. */
-    private boolean isOlder(Index index, long timeNs) {
-        long next = index.imprint().end();
-        boolean looksOld = index.endTimeNs() < timeNs;
-        return (looksOld && next < segments.expiry().end())
-                || ((looksOld || next <= retention.provenOldEnd()) && dates.beganBefore(next, timeNs));
-    }
+    
 
     /**
      * An object that the store will not delete, as under a legal hold, is no outage. What follows it stays too, as readers

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
-/** What the peers last said of their archives, and the time that a majority's clocks agree on. For any thread. */
+/** What the peers last said of their archives. For any thread. */
 public final class PeerArchives {
     /** Peers are asked at least this often, however long the election timeout is. */
     public static final long MAX_QUERY_GAP_NS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -21,7 +21,7 @@ public final class PeerArchives {
     private final Context node;
     private final Account[] accounts;
     private final long[] heardNs;
-    private final long[] times;
+    private final long[] retentionsNs;
     /** As {@link Account#sizeLimits}. */
     private final long[] sizeLimits;
 
@@ -29,16 +29,14 @@ public final class PeerArchives {
 
     private volatile long agedEnd;
     private volatile long retentionInForceNs = Long.MAX_VALUE;
-    private volatile long latestClockOffsetNs = Long.MAX_VALUE;
-    private volatile long inheritedDoubtNs;
-    private volatile long lastStampNs;
+    
     private volatile boolean hasSeenLoss;
 
     public PeerArchives(Context node) {
         this.node = node;
         this.accounts = new Account[node.cluster().size()];
         this.heardNs = new long[accounts.length];
-        this.times = new long[accounts.length];
+        this.retentionsNs = new long[accounts.length];
         this.sizeLimits = new long[accounts.length];
         this.startedNs = node.nowNs();
     }
@@ -84,72 +82,22 @@ public final class PeerArchives {
         return furthest(Account::uploadLease) > 0;
     }
 
-    /** What this node's own clock and setting would keep. */
-    public long keepsFromNs() {
-        return believedTimeNs() - node.settings().retentionNs();
-    }
-
-    /** The wall clock, without any step ahead that is in doubt: see {@link ClockGrace}. */
-    private long believedTimeNs() {
-        long wallNs = node.host().wallClock().nanoTime();
-        long nowNs = node.nowNs();
-        return nowNs + Math.min(wallNs - nowNs, latestClockOffsetNs);
-    }
-
-    void setClock(long latestOffsetNs, long newInheritedDoubtNs, long newLastStampNs) {
-        latestClockOffsetNs = latestOffsetNs;
-        inheritedDoubtNs = newInheritedDoubtNs;
-        lastStampNs = newLastStampNs;
-    }
+    
 
     /** The log has gone on in a new history since this node started with it, so the latest record of expiry may be lost. */
     public void onLossAccepted() {
         hasSeenLoss = true;
     }
 
-    /**
-     * What a node on a new folder may believe, or 0: the earliest time of any peer. The others may believe a wrong clock, or be new
-     * too, and so still go by theirs.
-     */
-    synchronized long timeForNewcomerNs() {
-        long earliestNs = Long.MAX_VALUE;
-        for (int id = 0; id < accounts.length; id++) {
-            Account peer = live(id);
-            if (peer != null) {
-                long retentionNs = peer.retentionNs() > 0
-                        ? peer.retentionNs()
-                        : node.settings().retentionNs();
-                earliestNs = Math.min(earliestNs, peer.keepsFromNs() + retentionNs + node.nowNs() - heardNs[id]);
-            }
-        }
-        return earliestNs == Long.MAX_VALUE ? 0 : earliestNs;
-    }
-
-    /**
-     * A time that a majority believes, or 0. Unlike {@link #majorityTimeNs}, it is no later for this node's having a longer
-     * retention than its peers.
-     */
-    long vouchedTimeNs() {
-        return Math.max(
-                0,
-                median(
-                        believedTimeNs() - graceNs(),
-                        peer -> peer.retentionNs() == 0
-                                ? 0
-                                : peer.keepsFromNs() + peer.retentionNs() - peer.graceNs()));
-    }
-
-    /** How much longer than that this node keeps the stream for now: see {@link RetentionGrace}. */
-    public long graceNs() {
-        return retentionInForceNs - node.settings().retentionNs();
-    }
+    boolean hasSeenLoss() { return hasSeenLoss; }
 
     /** From {@link io.kestrel.archive.Retention#agedEnd}. */
     public void setAgedEnd(long position) {
         agedEnd = position;
     }
 
-    long retentionInForceNs() {
+    /** This node's {@code retention}, or its earlier one: see {@link RetentionGrace}. */
+public long retentionInForceNs() {
         return retentionInForceNs;
     }
 
@@ -157,63 +105,16 @@ public final class PeerArchives {
         retentionInForceNs = retentionNs;
     }
 
-    /**
-     * The time by which ages are judged; 0 if too few answer. A majority finds too old whatever this node then does, so
-     * neither one wrong clock nor one wrong setting expires anything.
-     */
-    public long majorityTimeNs() {
-        return medianTimeNs(keepsFromNs() - graceNs(), peer -> peer.keepsFromNs() - peer.graceNs());
-    }
-
-    /**
-     * As {@link #majorityTimeNs}, but only to explain what is gone already. A node with no record of an earlier retention goes by its
-     * setting, and the time for which the hosts were off counts, up to the log's last stamp: a backup has not seen it pass.
-     */
-    long majorityTimeByKnownRetentionsNs() {
-        long timeNs = seenTimeByKnownRetentionsNs();
-        return timeNs == 0 ? 0 : timeNs + Math.clamp(lastStampNs - timeNs, 0, inheritedDoubtNs);
-    }
-
-    /**
-     * The time by which a gap at the store's start is put on record as expired. Wrong clocks write the last stamp too, so time that
-     * nobody saw pass counts only where the record may have been lost. Otherwise some node has recorded whatever has expired.
-     */
-    long timeForRecordOfExpiryNs() {
-        return hasSeenLoss ? majorityTimeByKnownRetentionsNs() : seenTimeByKnownRetentionsNs();
-    }
-
-    private long seenTimeByKnownRetentionsNs() {
-        return medianTimeNs(keepsFromNs() - knownGraceNs(), peer -> peer.keepsFromNs() - known(peer.graceNs()));
-    }
-
-    long knownGraceNs() {
-        return known(graceNs());
-    }
-
-    /** An infinite retention less any real one is still over a century. */
-    private static long known(long graceNs) {
-        return graceNs > Long.MAX_VALUE / 2 ? 0 : graceNs;
-    }
-
-    /** Whether a majority already lets go what this node's setting would, allowing for the age of its accounts. */
-    boolean majorityKeepsNoMore() {
-        return node.host().wallClock().nanoTime() - majorityTimeNs() <= silenceNs();
-    }
-
-    private long medianTimeNs(long ownKeepsFromNs, ToLongFunction<Account> keepsFromNs) {
-        return Math.max(0, median(ownKeepsFromNs, keepsFromNs) + node.settings().retentionNs());
-    }
-
-    /** A silent peer counts as the least. */
-    private synchronized long median(long own, ToLongFunction<Account> field) {
-        for (int id = 0; id < times.length; id++) {
-            Account peer = live(id);
-            times[id] = peer == null ? Long.MIN_VALUE : field.applyAsLong(peer);
-        }
-        times[node.id()] = own;
-        Arrays.sort(times);
-        return times[times.length / 2];
-    }
+    /** The shortest retention that a majority would act on. A silent peer counts as keeping everything. */
+synchronized long majorityRetentionNs() {
+for (int id = 0; id < retentionsNs.length; id++) {
+Account peer = live(id);
+retentionsNs[id] = peer == null ? Long.MAX_VALUE : peer.retentionNs();
+}
+retentionsNs[node.id()] = retentionInForceNs;
+Arrays.sort(retentionsNs);
+return retentionsNs[retentionsNs.length / 2];
+}
 
     public boolean allAnswer() {
         return IntStream.range(0, accounts.length).allMatch(id -> id == node.id() || live(id) != null);

@@ -61,7 +61,7 @@ public final class RetentionGrace {
     }
 
     public void review() {
-        if (retentionNs > wantedNs && (node.nowNs() >= endNs || peers.majorityKeepsNoMore())) {
+        if (retentionNs > wantedNs && (node.nowNs() >= endNs || peers.majorityRetentionNs() <= wantedNs)) {
             retentionNs = wantedNs;
         }
         peers.setRetentionInForce(retentionNs);

@@ -1,10 +1,11 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.archive.AsideAges;
 import io.kestrel.archive.AsideCheck;
 import io.kestrel.archive.Catalog;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.ReadGate;
-import io.kestrel.archive.SegmentDates;
+import io.kestrel.archive.SegmentAges;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.SetAside;
 import io.kestrel.archive.StreamReader;
@@ -20,7 +21,7 @@ import java.io.UncheckedIOException;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Lets go of the files that were set aside, once the cold tier has their segments. It has a thread of its own, so that recycling
+ * Lets go of the files that were set aside, once the cold tier has their segments or they have expired. It has a thread of its own, so that recycling
  * never waits for its downloads.
  */
 public final class SetAsideRelease {
@@ -31,7 +32,9 @@ public final class SetAsideRelease {
     private final Catalog catalog;
     private final StreamReader reader;
     private final Packer packer;
-    private final SegmentDates dates;
+    private final SegmentAges ages;
+private final AsideAges asideAges;
+private final StoredExpiry stored;
     private final AsideCheck asideCheck;
     private final ColdJob releasing;
 
@@ -50,7 +53,9 @@ public final class SetAsideRelease {
         this.catalog = segments.catalog(memory);
         this.reader = parts.readers().apply(network);
         this.packer = parts.access().newPacker(network::giveWay);
-        this.dates = parts.newDates(node, cold, reader);
+        this.ages = parts.newAges(node, cold, reader);
+this.asideAges = new AsideAges(segments, memory.allocate(node.geometry().strideBytes()), parts.newAges(node, cold, reader), parts.expiryRule());
+this.stored = new StoredExpiry(node, parts, ages);
         UnsafeBuffer stride = memory.allocate(node.geometry().strideBytes());
         this.asideCheck = new AsideCheck(segments.aside(), cold::read, node.geometry(), memory, stride);
         this.releasing = new ColdJob(node, parts.tier(), this::releaseSetAside);
@@ -64,7 +69,7 @@ public final class SetAsideRelease {
     /** A file that was set aside goes once every store has a sound copy of its segment. Otherwise the file is uploaded. */
     private boolean releaseSetAside() {
         String name = segments.aside().after(lastAside);
-        if (name == null) {
+        if (name == null) { asideAges.forget();
             return false;
         }
         boolean isNewRound = name.compareTo(lastAside) <= 0;
@@ -73,7 +78,12 @@ public final class SetAsideRelease {
             releasing.backOff();
             return false;
         }
-        if (asideCheck.isOfOtherStream(name)) {
+        if (name.equals(segments.aside().firstFrom(0)) && asideAges.isOldOrEmpty(name, parts.tier().start())) {
+segments.aside().release(name);
+asideAges.forget();
+return true;
+}
+if (asideCheck.isOfOtherStream(name)) {
             return true;
         }
         long sound = cold.copies().stream()
@@ -118,13 +128,12 @@ public final class SetAsideRelease {
     /** An old backup, or a node that was down, has what the store has since expired. Such a file stays aside until it goes for its age. */
     private boolean mayHaveExpired(long segment) {
         if (segment >= expiredEnd || node.nowNs() >= expiredDueNs) {
-            long timeNs = parts.peers().majorityTimeByKnownRetentionsNs();
-            if (timeNs == 0) {
+            if (!parts.peers().majorityAnswers()) {
                 return true;
             }
             long first = cold.first();
-            boolean isOld = first != Long.MAX_VALUE
-                    && dates.beganBefore(first, timeNs - node.settings().retentionNs());
+            stored.explainStart(first);
+boolean isOld = first != Long.MAX_VALUE && ages.mayExpireBefore(first);
             expiredEnd = isOld ? first : Math.min(first, segments.expiry().end());
             expiredDueNs = node.nowNs() + ColdExpiry.MAX_REVIEW_GAP_NS;
         }

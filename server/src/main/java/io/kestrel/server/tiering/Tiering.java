@@ -1,8 +1,9 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.archive.ExpiryRule;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Sealer;
-import io.kestrel.archive.SegmentDates;
+import io.kestrel.archive.SegmentAges;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
@@ -29,7 +30,7 @@ public record Tiering(
         Segments segments,
         Sealer sealer,
         LongSupplier agreedEnd,
-        Retention retention,
+        Retention retention, ExpiryRule expiryRule,
         Store store,
         StoreGuard guard,
         ColdTier tier,
@@ -68,14 +69,13 @@ public record Tiering(
         return access.newReader(store);
     }
 
-    /** Dates the segments of both tiers, for the thread that has those readers. */
-    SegmentDates newDates(Context node, ColdReader cold, StreamReader reader) {
+    /** Tells the ages of the segments of both tiers, for the thread that has those readers. */
+    SegmentAges newAges(Context node, ColdReader cold, StreamReader reader) {
         UnsafeBuffer stride = node.host().memory().allocate(node.geometry().strideBytes());
-        return new SegmentDates(
+        return new SegmentAges(
                 node.geometry(),
                 stride,
                 at -> at < segments.oldest() ? cold.read(at, stride) : reader.read(at, stride) > 0,
-                reader::commit,
-                retention);
+                reader::commit, expiryRule);
     }
 }

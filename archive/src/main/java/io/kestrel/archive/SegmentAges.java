@@ -1,0 +1,78 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.Batch;
+import io.kestrel.log.Geometry;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Applies the {@link ExpiryRule} to the log's segments. It remembers the last one that it has read, and belongs to one thread. */
+public final class SegmentAges {
+    private final int segmentBytes;
+    private final UnsafeBuffer stride;
+    private final LongPredicate read;
+    private final LongSupplier commit;
+    private final ExpiryRule rule;
+    private final Batch batch = new Batch();
+
+    private long knownSegment;
+private long knownHistory;
+    private SegmentStart known;
+
+    /** @param read fills {@code stride} from that position, and returns whether it could */
+    public SegmentAges(
+            Geometry geometry, UnsafeBuffer stride, LongPredicate read, LongSupplier commit, ExpiryRule rule) {
+        this.segmentBytes = geometry.segmentBytes();
+        this.stride = stride;
+        this.read = read;
+        this.commit = commit;
+        this.rule = rule;
+    }
+
+    /** Whether all that lies before that segment may expire. */
+    public boolean mayExpireBefore(long segment) {
+        if (segment <= rule.orderedEnd()) {
+            return true;
+        }
+        SegmentStart start = startOf(segment);
+        return start != null && rule.isTooOld(start);
+    }
+
+    /** If that segment is unreadable or has no reading, the next one that has stands in. Returns null if there is none. */
+    public SegmentStart startOf(long segment) {
+        long history = rule.history();
+        if (known == null || segment != knownSegment || history != knownHistory || rule.isOfOtherStream(known)) {
+            known = search(segment);
+            knownSegment = segment;
+            knownHistory = history;
+        }
+        return known;
+    }
+
+    /** An exponential search, as a long run of segments may be missing from the cold tier. */
+    private SegmentStart search(long segment) {
+        long last = Math.floorDiv(commit.getAsLong() - 1 - segment, segmentBytes);
+        long failed = -1;
+        long probe = 0;
+        SegmentStart found = null;
+        while (failed < last && (found = readStart(segment + probe * segmentBytes)) == null) {
+            failed = probe;
+            probe = Math.min(last, 2 * probe + 1);
+        }
+        while (found != null && probe - failed > 1) {
+            long middle = (failed + probe) / 2;
+            SegmentStart earlier = readStart(segment + middle * segmentBytes);
+            if (earlier == null) {
+                failed = middle;
+            } else {
+                probe = middle;
+                found = earlier;
+            }
+        }
+        return found;
+    }
+
+    private SegmentStart readStart(long segment) {
+        return read.test(segment) ? SegmentStart.of(batch.wrap(stride, 0)) : null;
+    }
+}
