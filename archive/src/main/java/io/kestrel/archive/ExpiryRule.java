@@ -8,11 +8,11 @@ public interface ExpiryRule {
     /** An operator has ordered that all before this position expires; 0 if none has. */
     long orderedEnd();
 
-/** Whether that timestamp is beyond the retention by this host's wall clock. This may hold a deletion back, but is no proof. */
-boolean looksTooOld(long timestampNs);
+    /** Whether that timestamp is beyond the retention by this host's wall clock. This may hold a deletion back, but is no proof. */
+    boolean looksTooOld(long timestampNs);
 
-boolean isOfOtherStream(SegmentStart start);
+    boolean isOfOtherStream(SegmentStart start);
 
-/** The ID of the log's history. A new one may put other segments at the same positions. */
-long history();
+    /** The ID of the log's history. A new one may put other segments at the same positions. */
+    long history();
 }

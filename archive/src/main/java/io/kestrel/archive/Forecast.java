@@ -61,11 +61,14 @@ public final class Forecast {
         if (timeLeftNs == NEVER) {
             return "when that is used";
         }
-        return "in about " + roughly(Duration.ofNanos(timeLeftNs)) + " at this rate"; }
+        return "in about " + roughly(Duration.ofNanos(timeLeftNs)) + " at this rate";
+    }
 
-/** That span in words, in the largest unit of which it has at least two. */
-public static String roughly(Duration span) {
-if (span.toHours() >= 2) { return span.toDays() >= 2 ? span.toDays() + " days" : span.toHours() + " hours"; }
-return span.toMinutes() >= 2 ? span.toMinutes() + " minutes" : span.toSeconds() + " seconds";
-}
+    /** That span in words, in the largest unit of which it has at least two. */
+    public static String roughly(Duration span) {
+        if (span.toHours() >= 2) {
+            return span.toDays() >= 2 ? span.toDays() + " days" : span.toHours() + " hours";
+        }
+        return span.toMinutes() >= 2 ? span.toMinutes() + " minutes" : span.toSeconds() + " seconds";
+    }
 }

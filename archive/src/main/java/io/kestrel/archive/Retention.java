@@ -1,16 +1,12 @@
 package io.kestrel.archive;
 
-import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,12 +45,8 @@ public final class Retention {
 
     private static final int MAX_HEAD_START_SEGMENTS = 16;
 
-    
-
     /** Faults that strike reads at random pass each such test at most one time in four. */
     private static final int READS_TO_CONVICT = 16;
-
-    
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -64,7 +56,7 @@ public final class Retention {
      * @param budgetBytes how much the segment files may fill, spares included
      * @param expireBySize whether the budget may cost data that is younger than the retention
      */
-    public record Policy( long budgetBytes, boolean expireBySize, int spareSegments) {}
+    public record Policy(long budgetBytes, boolean expireBySize, int spareSegments) {}
 
     /**
      * One measurement of the room, as positions in the log.
@@ -104,8 +96,6 @@ public final class Retention {
             return false;
         }
 
-        
-
         /** Every other member answers. */
         default boolean hearsAllPeers() {
             return false;
@@ -122,18 +112,17 @@ public final class Retention {
     private final Policy policy;
     private final Custody custody;
     private final StreamReader reader;
-    
+
     private final Counters counters;
     private final long oldestAtStart;
     private final UnsafeBuffer stride;
     private final SegmentAges ages;
-private final SegmentAges startAges;
-private final AsideAges asideAges;
+    private final SegmentAges startAges;
+    private final AsideAges asideAges;
     private final Forecast forecast = new Forecast();
     /** When the last few segments went, oldest first. */
     private final Deque<Long> recycledNs = new ArrayDeque<>();
 
-    
     private final AsideCheck asideCheck;
     private final StallTimer checking = new StallTimer();
     private final StallTimer sealing = new StallTimer();
@@ -146,10 +135,10 @@ private final AsideAges asideAges;
     private volatile boolean isShort;
     private volatile long measuredNs;
     private volatile long dueEnd;
-    
+
     private volatile long soonDueEnd;
     private long agedEnd;
-    
+
     private long furthestStored;
     private long storeWasUpNs;
     private long failures;
@@ -178,14 +167,14 @@ private final AsideAges asideAges;
         this.oldestAtStart = segments.oldest();
         this.custody = custody;
         this.reader = reader;
-        
+
         this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
         this.asideCheck = new AsideCheck(
                 segments.aside(), (at, into) -> reader.read(at, into) == into.capacity(), geometry, memory, stride);
         this.ages = newAges(rule);
-this.startAges = newAges(rule);
-this.asideAges = new AsideAges(segments, stride, newAges(rule), rule);
+        this.startAges = newAges(rule);
+        this.asideAges = new AsideAges(segments, stride, newAges(rule), rule);
         boolean isFarAboveBudget = segments.fileBytes() - bytes(1 + policy.spareSegments()) > policy.budgetBytes();
         this.graceBytes = isFarAboveBudget && custody.heldEnd() >= 0 ? segments.fileBytes() : 0;
         if (custody.checkedEnd() < 0 && !segments.expiry().hasFile()) {
@@ -194,12 +183,12 @@ this.asideAges = new AsideAges(segments, stride, newAges(rule), rule);
         }
     }
 
-    
-
     /** In a log that is committed that far, nothing from the position returned on is ever let go. */
-public static long expirableEnd(Geometry geometry, long commit) { return geometry.segmentStart(commit) - (long) SEGMENTS_ALWAYS_KEPT * geometry.segmentBytes(); }
+    public static long expirableEnd(Geometry geometry, long commit) {
+        return geometry.segmentStart(commit) - (long) SEGMENTS_ALWAYS_KEPT * geometry.segmentBytes();
+    }
 
-/** For any thread. */
+    /** For any thread. */
     public Room room() {
         return room;
     }
@@ -251,7 +240,9 @@ public static long expirableEnd(Geometry geometry, long commit) { return geometr
     }
 
     /** When the second segment on this disk was begun, which is the first one's age; null if there is none. */
-public SegmentStart secondSegmentStart() { return ages.startOf(segments.oldest() + bytes(1)); }
+    public SegmentStart secondSegmentStart() {
+        return ages.startOf(segments.oldest() + bytes(1));
+    }
 
     /** All before this has gone and was found too old, and a majority's settings have not gone back on that. */
     public long agedEnd() {
@@ -282,7 +273,7 @@ public SegmentStart secondSegmentStart() { return ages.startOf(segments.oldest()
         long excusedEnd = custody.heldEnd() < 0 ? segments.expiry().end() : NEVER;
         segments.skipMissingBefore(Math.min(mayGoEnd, custody.peersOldest()), excusedEnd, resets);
         measureRoom(durable, nowNs);
-        
+
         long next = segments.oldest() + geometry.segmentBytes();
         long filesEnd = filesEnd(durable);
         long keptBytes = geometry.segmentStart(usableBytes) - geometry.segmentStart(usableBytes / RESERVE_DIVISOR);
@@ -308,7 +299,7 @@ public SegmentStart secondSegmentStart() { return ages.startOf(segments.oldest()
             segments.expireBefore(next, resets);
             recycledNs.add(nowNs);
             agedEnd = makesRoom ? agedEnd : next;
-            
+
         } else if (isSpoilt
                 && next <= mayGoEnd
                 && (policy.expireBySize() || next <= segments.expiry().end())) {
@@ -322,12 +313,8 @@ public SegmentStart secondSegmentStart() { return ages.startOf(segments.oldest()
             recycledNs.remove();
         }
         long oldest = segments.oldest();
-        if (oldest == oldestAtStart
-                && oldest > agedEnd
-                && custody.heldEnd() < 0
-                && startAges.mayExpireBefore(oldest)) {
+        if (oldest == oldestAtStart && oldest > agedEnd && custody.heldEnd() < 0 && startAges.mayExpireBefore(oldest)) {
             agedEnd = oldest;
-            
         }
         long lastSegment = geometry.segmentStart(Math.max(0, Math.min(durable, reader.commit()) - 1));
         soonDueEnd = Math.min(segments.oldest() + bytes(recycledNs.size()), lastSegment);
@@ -415,7 +402,9 @@ public SegmentStart secondSegmentStart() { return ages.startOf(segments.oldest()
         return isSound;
     }
 
-    private SegmentAges newAges(ExpiryRule rule) { return new SegmentAges(geometry, stride, at -> reader.read(at, stride) > 0, reader::commit, rule); }
+    private SegmentAges newAges(ExpiryRule rule) {
+        return new SegmentAges(geometry, stride, at -> reader.read(at, stride) > 0, reader::commit, rule);
+    }
 
     /** Age and size take the oldest file first, and the newest files are spares. The janitor has the proof by the store. */
     private boolean releaseSetAside(boolean isOverBudget, long settled, int resets) {
@@ -425,7 +414,10 @@ public SegmentStart secondSegmentStart() { return ages.startOf(segments.oldest()
             return false;
         }
         for (String name : new String[] {aside.firstFrom(0), aside.firstFrom(segments.oldest()), aside.last()}) {
-            if (name != null && (isOverBudget || asideAges.isOldOrEmpty(name, segments.oldest()) || isInLogAgain(name, settled, resets))) {
+            if (name != null
+                    && (isOverBudget
+                            || asideAges.isOldOrEmpty(name, segments.oldest())
+                            || isInLogAgain(name, settled, resets))) {
                 aside.release(name);
                 asideAges.forget();
                 return true;
@@ -443,8 +435,6 @@ public SegmentStart secondSegmentStart() { return ages.startOf(segments.oldest()
                 && isSound(segment)
                 && segments.resets() == resets;
     }
-
-    
 
     private void measureRoom(long durable, long nowNs) {
         // What is set aside from the log's start on makes way as it is copied again. What lies before the start does
@@ -503,7 +493,9 @@ public SegmentStart secondSegmentStart() { return ages.startOf(segments.oldest()
                     "The archive has room for {} more bytes, so publishes must stop {} if this node leads; {}",
                     roomBytes,
                     roomBytes == 0 ? "now" : forecast.describe(),
-                    custody.heldEnd() < 0 ? "add space, or set cold_store, or see what `kestrel expire --before TIME` would free" : "check the cold tier, which is behind");
+                    custody.heldEnd() < 0
+                            ? "add space, or set cold_store, or see what `kestrel expire --before TIME` would free"
+                            : "check the cold tier, which is behind");
         }
         counters.set(Counter.ARCHIVE_ROOM_BYTES, roomBytes);
         counters.set(Counter.ARCHIVE_ROOM_SECONDS, TimeUnit.NANOSECONDS.toSeconds(forecast.timeLeftNs()));

@@ -16,7 +16,7 @@ public final class SegmentAges {
     private final Batch batch = new Batch();
 
     private long knownSegment;
-private long knownHistory;
+    private long knownHistory;
     private SegmentStart known;
 
     /** @param read fills {@code stride} from that position, and returns whether it could */

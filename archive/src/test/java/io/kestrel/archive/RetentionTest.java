@@ -19,7 +19,6 @@ class RetentionTest {
         private final long sealedEnd;
         private final long heldEnd;
         private long storedEnd;
-        
 
         Custody(long sealedEnd, long heldEnd, long storedEnd) {
             this.sealedEnd = sealedEnd;
@@ -46,25 +45,38 @@ class RetentionTest {
         public long storedEnd() {
             return storedEnd;
         }
-
-        
     }
 
     private final class Rule implements ExpiryRule {
-@Override public boolean isTooOld(SegmentStart start) { return archive.timeNs - start.readingNs() > retentionNs; }
+        @Override
+        public boolean isTooOld(SegmentStart start) {
+            return archive.timeNs - start.readingNs() > retentionNs;
+        }
 
-@Override public long orderedEnd() { return orderedEnd; }
+        @Override
+        public long orderedEnd() {
+            return orderedEnd;
+        }
 
-@Override public boolean looksTooOld(long timestampNs) { return archive.timeNs - timestampNs > retentionNs; }
+        @Override
+        public boolean looksTooOld(long timestampNs) {
+            return archive.timeNs - timestampNs > retentionNs;
+        }
 
-@Override public boolean isOfOtherStream(SegmentStart start) { return false; }
+        @Override
+        public boolean isOfOtherStream(SegmentStart start) {
+            return false;
+        }
 
-@Override public long history() { return 0; }
-}
+        @Override
+        public long history() {
+            return 0;
+        }
+    }
 
-private long retentionNs = NEVER;
-private long orderedEnd;
-private Archive archive;
+    private long retentionNs = NEVER;
+    private long orderedEnd;
+    private Archive archive;
     private Custody custody = new Custody(9L * SEGMENT, -1, -1);
 
     @BeforeEach
@@ -101,30 +113,30 @@ private Archive archive;
         long ageOfNextNs = archive.timeNs - 10 * (inFirstTwo + 1);
 
         retentionNs = ageOfNextNs;
-review(new Retention.Policy(NEVER, false, 1));
+        review(new Retention.Policy(NEVER, false, 1));
         assertThat(archive.segments.oldest()).isEqualTo(SEGMENT);
 
         retentionNs = ageOfNextNs - 1;
-review(new Retention.Policy(NEVER, false, 1));
+        review(new Retention.Policy(NEVER, false, 1));
         assertThat(archive.segments.oldest()).isEqualTo(2L * SEGMENT);
     }
 
     @Test
-void orderExpiresYoungSegmentsButNotWhatRecoveryNeeds() {
-orderedEnd = 2L * SEGMENT;
-review(new Retention.Policy(NEVER, false, 1));
-assertThat(archive.segments.oldest()).isEqualTo(2L * SEGMENT);
-assertThat(archive.segments.expiry().recordedEnd()).isEqualTo(2L * SEGMENT);
+    void orderExpiresYoungSegmentsButNotWhatRecoveryNeeds() {
+        orderedEnd = 2L * SEGMENT;
+        review(new Retention.Policy(NEVER, false, 1));
+        assertThat(archive.segments.oldest()).isEqualTo(2L * SEGMENT);
+        assertThat(archive.segments.expiry().recordedEnd()).isEqualTo(2L * SEGMENT);
 
-orderedEnd = 9L * SEGMENT;
-review(new Retention.Policy(NEVER, false, 1));
-assertThat(archive.segments.oldest()).isEqualTo(5L * SEGMENT);
-}
+        orderedEnd = 9L * SEGMENT;
+        review(new Retention.Policy(NEVER, false, 1));
+        assertThat(archive.segments.oldest()).isEqualTo(5L * SEGMENT);
+    }
 
     @Test
     void whatRecoveryNeedsIsKeptWhateverThePolicy() {
         retentionNs = 0;
-review(new Retention.Policy(0, true, 1));
+        review(new Retention.Policy(0, true, 1));
 
         assertThat(archive.segments.oldest()).isEqualTo(5L * SEGMENT);
     }
@@ -134,7 +146,7 @@ review(new Retention.Policy(0, true, 1));
         custody = new Custody(2L * SEGMENT, -1, -1);
 
         retentionNs = 0;
-review(new Retention.Policy(0, true, 1));
+        review(new Retention.Policy(0, true, 1));
 
         assertThat(archive.segments.oldest()).isEqualTo(2L * SEGMENT);
     }
@@ -261,13 +273,7 @@ review(new Retention.Policy(0, true, 1));
 
     private Retention review(Retention.Policy policy) {
         Retention retention = new Retention(
-                archive.segments,
-                policy,
-                custody,
-                archive.reader,
-                archive.memory,
-                new Rule(),
-                archive.counters);
+                archive.segments, policy, custody, archive.reader, archive.memory, new Rule(), archive.counters);
         for (int expired = 0; retention.review(archive.writer.durable(), 0); expired++) {
             assertThat(expired).isLessThan(10);
         }

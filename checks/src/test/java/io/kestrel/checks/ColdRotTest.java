@@ -1,12 +1,12 @@
 package io.kestrel.checks;
 
-import io.kestrel.log.Counter;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.NodeState;
+import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Bucket.Sharing;
 import org.junit.jupiter.api.BeforeEach;
@@ -168,7 +168,7 @@ class ColdRotTest extends ColdScenario {
         publish(400);
         cluster.world.runFor(6 * SECOND);
         cluster.bucket.trouble(_ -> true, 0, 3600 * SECOND);
-nearlyFillTheDisks();
+        nearlyFillTheDisks();
         cluster.world.runFor(15 * SECOND);
         rotFrom(firstOnEveryDisk());
 
@@ -191,7 +191,7 @@ nearlyFillTheDisks();
         publish(400);
         cluster.world.runFor(6 * SECOND);
         cluster.bucket.trouble(_ -> true, 1, 3600 * SECOND);
-nearlyFillTheDisks();
+        nearlyFillTheDisks();
         cluster.world.runFor(15 * SECOND);
         rotFrom(0);
 
@@ -264,9 +264,9 @@ nearlyFillTheDisks();
         });
     }
 
-/** A message that did not fit would rightly time out while the store hangs. Each takes about 350 bytes of the log. */
-private void nearlyFillTheDisks() {
-long roomBytes = cluster.sites.getFirst().state().counters().get(Counter.ARCHIVE_ROOM_BYTES);
-writer.send((int) (roomBytes / 360), 300);
-}
+    /** A message that did not fit would rightly time out while the store hangs. Each takes about 350 bytes of the log. */
+    private void nearlyFillTheDisks() {
+        long roomBytes = cluster.sites.getFirst().state().counters().get(Counter.ARCHIVE_ROOM_BYTES);
+        writer.send((int) (roomBytes / 360), 300);
+    }
 }

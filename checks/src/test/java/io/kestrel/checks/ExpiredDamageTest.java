@@ -14,7 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A node was down while its peers let the first segments expire, and its own copy of the second has rotted meanwhile. */
 class ExpiredDamageTest {
     /** Nobody can repair that segment, so the node is whole again only once it has let the segment expire too. */
-    
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void nodeLetsGoWhatHasExpiredElsewhereThoughTheWallClocksHaveGoneBack(long seed) {

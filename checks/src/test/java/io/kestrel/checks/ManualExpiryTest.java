@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
-import io.kestrel.client.NodeState;
 import io.kestrel.log.From;
 import io.kestrel.server.Accounts;
 import io.kestrel.server.StartMode;

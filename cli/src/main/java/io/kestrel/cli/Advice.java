@@ -1,15 +1,15 @@
 package io.kestrel.cli;
 
-import io.kestrel.server.tiering.ExpiryDelay;
-import java.time.Instant;
-import java.time.Duration;
-import java.util.Comparator;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.Setting;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
+import io.kestrel.server.tiering.ExpiryDelay;
 import io.kestrel.transport.VersionRange;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -61,17 +61,27 @@ record Advice(Cluster cluster, Operator.Answers answers) {
     }
 
     /** A sentence or two for each thing that needs attention, though the cluster may be serving. */
-List<String> warnings() { return onExpiryDelay().stream().toList(); }
+    List<String> warnings() {
+        return onExpiryDelay().stream().toList();
+    }
 
-/** Each node measures the delay by its own wall clock, so the median counts. */
-private Optional<String> onExpiryDelay() {
-List<NodeState> sorted = states().sorted(Comparator.comparingLong(state -> count(state, Counter.EXPIRY_DELAY_SECONDS))).toList();
-return sorted.stream().skip(Math.max(0, sorted.size() - 1) / 2).findFirst()
-.filter(state -> count(state, Counter.EXPIRY_DELAY_SECONDS) > 0)
-.map(state -> ExpiryDelay.advice(Duration.ofSeconds(count(state, Counter.EXPIRY_DELAY_SECONDS)), Duration.ofSeconds(count(state, Counter.EXPIRY_OVERDUE_SECONDS)), Instant.now(), cluster.settings().retentionNs()));
-}
+    /** Each node measures the delay by its own wall clock, so the median counts. */
+    private Optional<String> onExpiryDelay() {
+        List<NodeState> sorted = states().sorted(
+                        Comparator.comparingLong(state -> count(state, Counter.EXPIRY_DELAY_SECONDS)))
+                .toList();
+        return sorted.stream()
+                .skip(Math.max(0, sorted.size() - 1) / 2)
+                .findFirst()
+                .filter(state -> count(state, Counter.EXPIRY_DELAY_SECONDS) > 0)
+                .map(state -> ExpiryDelay.advice(
+                        Duration.ofSeconds(count(state, Counter.EXPIRY_DELAY_SECONDS)),
+                        Duration.ofSeconds(count(state, Counter.EXPIRY_OVERDUE_SECONDS)),
+                        Instant.now(),
+                        cluster.settings().retentionNs()));
+    }
 
-private Optional<String> onSegment() {
+    private Optional<String> onSegment() {
         boolean differs = states().flatMap(state -> state.differences().stream())
                 .anyMatch(settings -> settings.contains(Setting.SEGMENT));
         return differs

@@ -17,7 +17,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "expire",
-        description = "Show what lies before a position or a time, and with --yes delete it for good. Needs an admin key.",
+        description =
+                "Show what lies before a position or a time, and with --yes delete it for good. Needs an admin key.",
         footer = {
             "",
             "Only whole segments go, from every node and from the cold tier. The newest five stay.",

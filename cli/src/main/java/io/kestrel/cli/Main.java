@@ -39,7 +39,8 @@ public final class Main {
             StepDownCommand.class,
             DoctorCommand.class,
             KeyCommand.class,
-            VerifyCommand.class, ExpireCommand.class,
+            VerifyCommand.class,
+            ExpireCommand.class,
             BenchCommand.class);
 
     @Option(

@@ -52,8 +52,10 @@ record Status(Cluster cluster, Operator.Answers answers) {
             advice().withLeader().ifPresent(advice -> json.put("advice", advice));
         }
         List<String> warnings = advice().warnings();
-if (!warnings.isEmpty()) { warnings.forEach(json.putArray("warnings")::add); }
-List<String> differences = advice().differences();
+        if (!warnings.isEmpty()) {
+            warnings.forEach(json.putArray("warnings")::add);
+        }
+        List<String> differences = advice().differences();
         if (!differences.isEmpty()) {
             differences.forEach(json.putArray("differences")::add);
         }
@@ -75,7 +77,7 @@ List<String> differences = advice().differences();
         List<String> lines = new ArrayList<>();
         lines.add(headline());
         lines.addAll(advice().warnings());
-lines.addAll(advice().differences());
+        lines.addAll(advice().differences());
         lines.add("");
         lines.add(ROW.formatted("node", "address", "role", "durable", "").stripTrailing());
         for (int id = 0; id < cluster.size(); id++) {

@@ -604,7 +604,7 @@ public final class Upstream implements AutoCloseable {
         source.isDownstream = ownRelay != 0 && source.comesThrough(ownRelay);
 
         if (!source.isOfOtherHistory) {
-            recordCommit(source, offer.knownCommit(), offer.timeNs());
+            recordCommit(source, offer.knownCommit(), offer.bootTimeNs());
         }
         if (source == scout.active() && offer.flow() == flow && ring != null) {
             if (source.has(Feeds.STUCK)) {

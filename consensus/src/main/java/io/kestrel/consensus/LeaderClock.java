@@ -102,8 +102,6 @@ public final class LeaderClock {
         return Math.max(lastNs, clock.bootNs() + offsetNs);
     }
 
-    
-
     /** The most that the reading can be ahead of that follower's boot clock, or {@link LogClock#UNKNOWN}. */
     public long maxOffsetNs(int follower) {
         return maxOffsetsNs[follower];

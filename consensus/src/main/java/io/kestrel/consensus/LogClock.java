@@ -107,7 +107,9 @@ public final class LogClock {
         long bootNs = bootNs();
         long offset = newTimeline == timeline ? offsetNs : UNKNOWN;
         long ownOffset = newTimeline == timeline ? ownOffsetNs : UNKNOWN;
-        offset = Math.max(Math.max(readingNs, newConfirmedNs) - bootNs, maxOffsetNs == UNKNOWN ? offset : Math.min(offset, maxOffsetNs));
+        offset = Math.max(
+                Math.max(readingNs, newConfirmedNs) - bootNs,
+                maxOffsetNs == UNKNOWN ? offset : Math.min(offset, maxOffsetNs));
         if (maxOffsetNs != UNKNOWN) {
             ownOffset = Math.min(maxOffsetNs, ownOffset == UNKNOWN ? offset + TOLERANCE_NS : ownOffset);
         }

@@ -28,7 +28,7 @@ public final class MajorityClock implements EpochNanoClock {
 
     private final long[] sorted;
     private long majorityOffset;
-    
+
     /** Of the earliest stamp. The tolerance is not taken off the log's pace again, or each slow leader would trail further. */
     private long earliestOffset;
     /** The least that the majority's offset can have been when the log's stamps were made. */
@@ -89,8 +89,6 @@ public final class MajorityClock implements EpochNanoClock {
                 Math.max(median - TOLERANCE_NS, Math.min(stampedOffset + TOLERANCE_NS, latestOffset - TOLERANCE_NS));
         return offsets[id] - median;
     }
-
-    
 
     /** Both clocks are read afresh, as the thread may have been paused since its cycle began. */
     @Override

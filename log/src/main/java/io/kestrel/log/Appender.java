@@ -1,8 +1,8 @@
 package io.kestrel.log;
 
-import org.agrona.concurrent.NanoClock;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.EpochNanoClock;
+import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Lays frames out in the term buffers, closes them into batches, and starts each segment with a checkpoint. */

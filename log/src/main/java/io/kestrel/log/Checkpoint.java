@@ -25,8 +25,6 @@ public record Checkpoint(int version, int segmentBytes, long clusterId, long com
         return new Checkpoint(buffer.getInt(at), buffer.getInt(at + 4), buffer.getLong(at + 8), commit(buffer, at));
     }
 
-    
-
     /** How far the log was committed when the checkpoint with that payload was written. */
     public static long commit(DirectBuffer buffer, int at) {
         return buffer.getLong(at + 16);

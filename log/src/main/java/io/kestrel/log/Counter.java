@@ -97,8 +97,8 @@ public enum Counter {
     TWINS_SHUT_OUT,
     /** 1 while the cold store waits for an operator's claim: after an accepted loss, a drill, or the start of a move. */
     COLD_STORE_AWAITS_CLAIM,
-/** How much longer than its retention the oldest segment will be kept, for time that the log's clock did not count; 0 if little. */
-EXPIRY_DELAY_SECONDS,
-/** While there is such a delay: how far the oldest segment is past its retention, by its timestamps. */
-EXPIRY_OVERDUE_SECONDS
+    /** How much longer than its retention the oldest segment will be kept, for time that the log's clock did not count; 0 if little. */
+    EXPIRY_DELAY_SECONDS,
+    /** While there is such a delay: how far the oldest segment is past its retention, by its timestamps. */
+    EXPIRY_OVERDUE_SECONDS
 }

@@ -1,7 +1,7 @@
 package io.kestrel.server;
 
-import io.kestrel.server.tiering.ExpiryOrder;
 import io.kestrel.archive.Imprint;
+import io.kestrel.server.tiering.ExpiryOrder;
 import java.util.List;
 
 /**

@@ -1,9 +1,9 @@
 package io.kestrel.server;
 
-import io.kestrel.server.tiering.ExpiryOrder;
 import io.kestrel.archive.Imprint;
 import io.kestrel.client.Cluster;
 import io.kestrel.log.StreamId;
+import io.kestrel.server.tiering.ExpiryOrder;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -65,26 +65,30 @@ public final class Accounts {
     }
 
     /** Asks every node but one, which may be -1. Nothing is sent again. */
-
     public void ask(long segment, int except) {
         ask(segment, except, StreamId.UNKNOWN);
     }
 
     /** As the other {@link #ask}, but a node of another stream than that does not answer. */
     void ask(long segment, int except, long streamId) {
-send(segment, except, new ExpiryOrder(streamId, 0, 0)); }
+        send(segment, except, new ExpiryOrder(streamId, 0, 0));
+    }
 
-/** Asks every node, and gives it that order, which only an admin key can. */
-public void order(ExpiryOrder order) { send(-1, -1, order); }
+    /** Asks every node, and gives it that order, which only an admin key can. */
+    public void order(ExpiryOrder order) {
+        send(-1, -1, order);
+    }
 
-private void send(long segment, int except, ExpiryOrder order) {
+    private void send(long segment, int except, ExpiryOrder order) {
         Grant grant = key.grant();
         wire.begin(query)
                 .clusterId(key.clusterId())
                 .nonce(++nonce)
                 .streamId(order.streamId())
                 .keyId(grant.keyId())
-                .segment(segment).orderedHistory(order.history()).orderedEnd(order.end())
+                .segment(segment)
+                .orderedHistory(order.history())
+                .orderedEnd(order.end())
                 .role(grant.role().ordinal())
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient());

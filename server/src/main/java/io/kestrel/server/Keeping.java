@@ -1,20 +1,20 @@
 package io.kestrel.server;
 
-import io.kestrel.archive.SegmentStart;
-import io.kestrel.consensus.LogClock;
-import io.kestrel.server.tiering.ClusterExpiryRule;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.HashAhead;
 import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Sealer;
+import io.kestrel.archive.SegmentStart;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.Tiers;
+import io.kestrel.consensus.LogClock;
 import io.kestrel.log.Memory;
 import io.kestrel.server.replay.ColdReaderPool;
 import io.kestrel.server.storage.ReadClass;
+import io.kestrel.server.tiering.ClusterExpiryRule;
 import io.kestrel.server.tiering.ColdAccess;
 import io.kestrel.server.tiering.ColdExpiry;
 import io.kestrel.server.tiering.ColdScrub;
@@ -43,7 +43,7 @@ import java.util.function.Function;
 /** Puts together what looks after full segments: the seals on every node, and the cold tier if there is one. */
 final class Keeping implements Retention.Custody {
     final Sealer sealer;
-final ClusterExpiryRule expiryRule;
+    final ClusterExpiryRule expiryRule;
     final ColdTierCheck coldTierCheck;
     /** Null without a cold tier. */
     final ColdReaderPool coldReaders;
@@ -61,8 +61,15 @@ final ClusterExpiryRule expiryRule;
     private final ColdAccess access;
     private final Network notaryNetwork;
 
-    Keeping(Context node, Resources resources, Storage storage, PeerArchives peers, LogClock clock, BooleanSupplier leads) {
-this.expiryRule = new ClusterExpiryRule(node, clock, peers, storage.segments, storage.ledger::streamId, storage::history);
+    Keeping(
+            Context node,
+            Resources resources,
+            Storage storage,
+            PeerArchives peers,
+            LogClock clock,
+            BooleanSupplier leads) {
+        this.expiryRule =
+                new ClusterExpiryRule(node, clock, peers, storage.segments, storage.ledger::streamId, storage::history);
         this.node = node;
         this.resources = resources;
         this.storage = storage;
@@ -90,7 +97,8 @@ this.expiryRule = new ClusterExpiryRule(node, clock, peers, storage.segments, st
         UploadWindow window = new UploadWindow(
                 node.settings().cold().streams(), node.settings().electionTimeoutNs());
         UploadLease lease = new UploadLease(node, peers, retention::isShort, window::isUploading);
-        Notary.Parts parts = new Notary.Parts(storage, writer, sealer, agreement, peers, expiryRule, lease, leads, tier, scrub);
+        Notary.Parts parts =
+                new Notary.Parts(storage, writer, sealer, agreement, peers, expiryRule, lease, leads, tier, scrub);
         List<Worker> workers = new ArrayList<>(List.of(new Notary(node, notaryNetwork, parts)));
         Memory memory = node.host().memory();
         workers.add(chore(
@@ -119,7 +127,9 @@ this.expiryRule = new ClusterExpiryRule(node, clock, peers, storage.segments, st
                     storage.segments,
                     sealer,
                     parts::agreedEnd,
-                    retention, expiryRule, store,
+                    retention,
+                    expiryRule,
+                    store,
                     storage.guard,
                     tier,
                     peers,
@@ -167,11 +177,11 @@ this.expiryRule = new ClusterExpiryRule(node, clock, peers, storage.segments, st
     }
 
     /** The start of the segment after the oldest one in any tier, or null. */
-SegmentStart secondSegmentStart(Retention retention) {
-return tier == null ? retention.secondSegmentStart() : tier.secondSegmentStart();
-}
+    SegmentStart secondSegmentStart(Retention retention) {
+        return tier == null ? retention.secondSegmentStart() : tier.secondSegmentStart();
+    }
 
-private boolean reviewRollCall() {
+    private boolean reviewRollCall() {
         storage.reviewRollCall();
         return false;
     }
@@ -228,8 +238,6 @@ private boolean reviewRollCall() {
         long oldest = peers.oldest();
         return oldest == Long.MAX_VALUE ? -1 : oldest;
     }
-
-    
 
     @Override
     public boolean isPeerUploading() {

@@ -188,8 +188,8 @@ public final class Node implements AutoCloseable {
         vitals = new Vitals(node, segments);
         PeerArchives archives = new PeerArchives(node);
         ClockFile clockFile = new ClockFile(node, segments, resources.network());
-workers.add(clockFile.worker());
-Keeping keeping = new Keeping(node, resources, storage, archives, clockFile.clock, vitals::leads);
+        workers.add(clockFile.worker());
+        Keeping keeping = new Keeping(node, resources, storage, archives, clockFile.clock, vitals::leads);
         ArchiveReader archive = new ArchiveReader(
                 host, terms, segments, node.geometry(), storage.scheduler, keeping.coldReaders, keeping::expiredEnd);
         for (int i = 0; i < DiskScheduler.MAX_READS; i++) {
@@ -224,7 +224,7 @@ Keeping keeping = new Keeping(node, resources, storage, archives, clockFile.cloc
                 storage.scheduler,
                 coreNetwork::wake);
         resources.add(writer::close);
-        
+
         Replica replica = new Replica(
                 clockFile.clock,
                 node.settings().behindAfterNs(),
@@ -271,8 +271,8 @@ Keeping keeping = new Keeping(node, resources, storage, archives, clockFile.cloc
                 settings.expireBySize() && keeping.coldReaders == null,
                 settings.spareSegments());
         StreamReader reader = storage.ownReader(ReadGate.OPEN);
-        Retention retention = new Retention(
-                storage.segments, policy, keeping, reader, host.memory(), keeping.expiryRule, counters);
+        Retention retention =
+                new Retention(storage.segments, policy, keeping, reader, host.memory(), keeping.expiryRule, counters);
         Bookmark<SizeLimits> sizeLimits = storage.segments.bookmark(SizeLimits.TYPE);
         // The builds that had no limit without a budget recorded none.
         if (sizeLimits.get().of(node.id()) == 0 && retention.isOverImpliedLimit(writer.durable(), node.nowNs())) {
@@ -294,7 +294,7 @@ Keeping keeping = new Keeping(node, resources, storage, archives, clockFile.cloc
                 storage.guard.record();
             }
             keeping.expiryRule.saveOrder();
-delay.review(() -> keeping.secondSegmentStart(retention));
+            delay.review(() -> keeping.secondSegmentStart(retention));
             grace.review();
             archives.setAgedEnd(retention.agedEnd());
             archives.reviewSizeLimits(retention.sizeLimitBytes(), sizeLimits);

@@ -115,7 +115,8 @@ final class Sequencer {
         this.epoch = reign.epoch;
         this.queue = new FairQueue(node.settings().keyBytesPerSecond(), geometry.maxPayloadBytes(), node.nowNs());
 
-        this.appender = new Appender(geometry, replica.terms, replica.chain, ledger, stamps, logClock::markerReadingNs, epoch);
+        this.appender =
+                new Appender(geometry, replica.terms, replica.chain, ledger, stamps, logClock::markerReadingNs, epoch);
         appender.setReadings(this::dueReadingNs);
         this.registrar = new Registrar(node, parts, room, appender, logClock, epoch, stepDown);
 

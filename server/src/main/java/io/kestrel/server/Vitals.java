@@ -31,7 +31,6 @@ final class Vitals {
     private volatile long durable;
     private volatile long behindBytes;
     private volatile long catchUpNs;
-    
 
     Vitals(Context node, Shelf shelf) {
         this.node = node;
@@ -56,7 +55,7 @@ final class Vitals {
         durable = history.positionOf(replica.durable());
         behindBytes = newBehindBytes;
         catchUpNs = newCatchUpNs;
-        
+
         node.counters().set(Counter.VOUCHED_UNCONFIRMED, election.vouching() == Vouching.NONE ? 0 : 1);
         node.counters().set(Counter.CUT_OFF_BYTES, Math.max(0, replica.cut().statedCommit() - replica.durable()));
     }
@@ -69,8 +68,6 @@ final class Vitals {
     long differences(int peer) {
         return peer < differences.length() ? differences.get(peer) : 0;
     }
-
-    
 
     boolean leads() {
         return role == NodeState.Role.LEADER;

@@ -1,6 +1,5 @@
 package io.kestrel.server;
 
-import io.kestrel.server.tiering.ExpiryOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.Hash;
@@ -12,6 +11,7 @@ import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.os.HostMemory;
+import io.kestrel.server.tiering.ExpiryOrder;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -91,7 +91,9 @@ class AgreementTest {
                 0,
                 0,
                 0,
-                ExpiryOrder.NONE, 0, List.of(),
+                ExpiryOrder.NONE,
+                0,
+                List.of(),
                 0,
                 0,
                 0,

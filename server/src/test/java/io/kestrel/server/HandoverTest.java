@@ -1,13 +1,13 @@
 package io.kestrel.server;
 
-import io.kestrel.server.tiering.PeerArchives;
-import io.kestrel.server.tiering.ClusterExpiryRule;
 import static io.kestrel.server.EmptyNode.SEGMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.consensus.Quorum;
+import io.kestrel.server.tiering.ClusterExpiryRule;
+import io.kestrel.server.tiering.PeerArchives;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The leader's room ends at 39.5 segments. It is throttled in the last 20, as the store has taken nothing yet. */
 class HandoverTest {
-    private static final Retention.Policy POLICY = new Retention.Policy( 40L * SEGMENT, false, 1);
+    private static final Retention.Policy POLICY = new Retention.Policy(40L * SEGMENT, false, 1);
     private static final Custody CUSTODY = new Custody(0, 0, 0, 0);
     private static final long LATER_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -82,7 +82,13 @@ class HandoverTest {
                 CUSTODY,
                 new StreamReader(node.storage.terms, node.storage.segments, context.geometry()),
                 context.host().memory(),
-                new ClusterExpiryRule(context, node.replica.logClock, new PeerArchives(context), node.storage.segments, node.storage.ledger::streamId, node.storage::history),
+                new ClusterExpiryRule(
+                        context,
+                        node.replica.logClock,
+                        new PeerArchives(context),
+                        node.storage.segments,
+                        node.storage.ledger::streamId,
+                        node.storage::history),
                 context.counters());
     }
 }

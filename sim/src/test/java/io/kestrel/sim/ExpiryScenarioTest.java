@@ -33,8 +33,8 @@ class ExpiryScenarioTest {
         for (int day = 1; day <= 35; day++) {
             stage.awaitSegments(SEGMENTS_A_DAY);
             stage.passTime(DAY_NS);
-// A day that no node has woken from before a black-out would not count.
-stage.world.runFor(150 * MS);
+            // A day that no node has woken from before a black-out would not count.
+            stage.world.runFor(150 * MS);
             upset(day);
         }
         List<Entry> entries = stage.venue.chronicle.entries();

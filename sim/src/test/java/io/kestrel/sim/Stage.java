@@ -5,7 +5,6 @@ import static io.kestrel.sim.world.World.MS;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
-
 import io.kestrel.sim.seeds.Seeds;
 import io.kestrel.sim.world.World;
 import java.util.List;
@@ -63,11 +62,15 @@ final class Stage {
     }
 
     /** Steps every wall clock, though no time has passed. */
-void jumpAllClocks(long byNs) { venue.fabric.machines().forEach(machine -> machine.jumpWallClock(byNs)); }
+    void jumpAllClocks(long byNs) {
+        venue.fabric.machines().forEach(machine -> machine.jumpWallClock(byNs));
+    }
 
-/** Lets that much time pass, for which every host sleeps. */
-void passTime(long durationNs) { venue.fabric.machines().forEach(machine -> machine.sleep(durationNs));
-venue.commits.onTimeSkipped(durationNs); }
+    /** Lets that much time pass, for which every host sleeps. */
+    void passTime(long durationNs) {
+        venue.fabric.machines().forEach(machine -> machine.sleep(durationNs));
+        venue.commits.onTimeSkipped(durationNs);
+    }
 
     /** How many bytes are committed in that time, once what was under way has settled. */
     long committedDuring(long durationNs) {

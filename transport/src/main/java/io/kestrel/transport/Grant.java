@@ -38,9 +38,11 @@ public record Grant(long keyId, Role role, int firstClient, int lastClient) {
         return role == Role.NODE || role == Role.RELAY;
     }
 
-    public boolean mayExpire() { return role == Role.ADMIN || role == Role.NODE; }
+    public boolean mayExpire() {
+        return role == Role.ADMIN || role == Role.NODE;
+    }
 
-public boolean maySubscribe() {
+    public boolean maySubscribe() {
         return role != Role.PUBLISH;
     }
 }

@@ -26,7 +26,7 @@ public final class ColdTier {
     private final LongHashSet stored = new LongHashSet();
 
     private volatile long start;
-private volatile SegmentStart secondSegmentStart;
+    private volatile SegmentStart secondSegmentStart;
     private volatile boolean startIsInDoubt = true;
     private volatile long missed = -1;
     private volatile long storedEnd = -1;
@@ -52,11 +52,15 @@ private volatile SegmentStart secondSegmentStart;
     }
 
     /** When the store's second segment was begun, which is the first one's age; null if that is not known. */
-public SegmentStart secondSegmentStart() { return secondSegmentStart; }
+    public SegmentStart secondSegmentStart() {
+        return secondSegmentStart;
+    }
 
-public void setSecondSegmentStart(SegmentStart second) { secondSegmentStart = second; }
+    public void setSecondSegmentStart(SegmentStart second) {
+        secondSegmentStart = second;
+    }
 
-/** Something that should be in the store was not, perhaps because another node has expired it. */
+    /** Something that should be in the store was not, perhaps because another node has expired it. */
     public void doubtStart() {
         startIsInDoubt = true;
     }

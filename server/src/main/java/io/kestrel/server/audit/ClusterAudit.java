@@ -182,8 +182,11 @@ public final class ClusterAudit implements AutoCloseable {
     /** It takes both a node's record and an order or this host's clock, as a record is one node's word. */
     private boolean hasExpired(Index index) {
         long end = index.imprint().end();
-boolean looksOld = host.wallClock().nanoTime() - index.endTimeNs() > cluster.settings().retentionNs();
-return freshAccounts(-1).stream().anyMatch(node -> node.expiredEnd() >= end && (looksOld || node.expiryOrder().end() >= end));
+        boolean looksOld = host.wallClock().nanoTime() - index.endTimeNs()
+                > cluster.settings().retentionNs();
+        return freshAccounts(-1).stream()
+                .anyMatch(node -> node.expiredEnd() >= end
+                        && (looksOld || node.expiryOrder().end() >= end));
     }
 
     private long expiredEnd() {

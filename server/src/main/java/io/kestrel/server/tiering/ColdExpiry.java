@@ -1,6 +1,5 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.archive.Retention;
 import io.kestrel.archive.SegmentAges;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
@@ -25,32 +24,32 @@ public final class ColdExpiry {
 
     private final Context node;
     private final Tiering parts;
-    
+
     private final Store store;
     private final Segments segments;
     private final ColdReader cold;
     private final SegmentAges ages;
-private final StoredExpiry stored;
+    private final StoredExpiry stored;
     private final ColdStart start;
     private final ColdJob job;
 
     private long reviewDueNs = Long.MIN_VALUE;
     private long warningDueNs = Long.MIN_VALUE;
     private long reviewedExpiry;
-private long reviewedOrder;
+    private long reviewedOrder;
 
     public ColdExpiry(Context node, Network network, Tiering parts) {
         StreamReader reader = parts.readers().apply(network);
         this.node = node;
         this.parts = parts;
-        
+
         this.store = parts.store();
         this.segments = parts.segments();
         this.cold = parts.newColdReader(node);
         this.ages = parts.newAges(node, cold, reader);
-SegmentAges gapAges = parts.newAges(node, cold, reader);
-this.stored = new StoredExpiry(node, parts, gapAges);
-this.start = new ColdStart(node, parts, cold, gapAges);
+        SegmentAges gapAges = parts.newAges(node, cold, reader);
+        this.stored = new StoredExpiry(node, parts, gapAges);
+        this.start = new ColdStart(node, parts, cold, gapAges);
         this.job = new ColdJob(node, parts.tier(), this::review);
     }
 
@@ -63,23 +62,30 @@ this.start = new ColdStart(node, parts, cold, gapAges);
     private boolean review() {
         long expired = segments.expiry().recordedEnd();
         long ordered = parts.expiryRule().orderedEnd();
-if (!parts.tier().takeDoubt() && expired == reviewedExpiry && ordered == reviewedOrder && node.nowNs() < reviewDueNs) {
+        if (!parts.tier().takeDoubt()
+                && expired == reviewedExpiry
+                && ordered == reviewedOrder
+                && node.nowNs() < reviewDueNs) {
             return false;
         }
         reviewedExpiry = expired;
-reviewedOrder = ordered;
+        reviewedOrder = ordered;
         long oldest = segments.oldest();
         List<String> names = oldestNames(oldest);
         long first = ColdReader.firstIn(names);
         stored.explainStart(first);
-start.review(first, oldest);
+        start.review(first, oldest);
         long limit = Math.min(oldest, parts.peers().oldest());
         boolean deleted = first < limit && expire(names, limit);
         if (first != Long.MAX_VALUE) {
-// The store may have been full at the deletion, or been set up after something had expired.
-stored.extendTo(Math.min(segments.expiry().end(), first));
-}
-if (!deleted) { parts.tier().setSecondSegmentStart(ages.startOf(Math.min(first, oldest) + node.geometry().segmentBytes())); }
+            // The store may have been full at the deletion, or been set up after something had expired.
+            stored.extendTo(Math.min(segments.expiry().end(), first));
+        }
+        if (!deleted) {
+            parts.tier()
+                    .setSecondSegmentStart(ages.startOf(
+                            Math.min(first, oldest) + node.geometry().segmentBytes()));
+        }
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
         reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
         return deleted;
@@ -87,7 +93,7 @@ if (!deleted) { parts.tier().setSecondSegmentStart(ages.startOf(Math.min(first, 
 
     /** The node that uploads also deletes: oldest first, and only once the expiry is on record. What has no index goes when a later index is too old. */
     private boolean expire(List<String> names, long limit) {
-        if ( !parts.lease().mayUpload()) {
+        if (!parts.lease().mayUpload()) {
             return false;
         }
 
@@ -103,15 +109,13 @@ if (!deleted) { parts.tier().setSecondSegmentStart(ages.startOf(Math.min(first, 
             }
             for (; index != null && segment < reviewedExpiry && deleted <= i; deleted++) {
                 stored.extendTo(reviewedExpiry);
-if (!delete(names.get(deleted))) {
+                if (!delete(names.get(deleted))) {
                     return false;
                 }
             }
         }
         return deleted > 0;
     }
-
-    
 
     /**
      * An object that the store will not delete, as under a legal hold, is no outage. What follows it stays too, as readers

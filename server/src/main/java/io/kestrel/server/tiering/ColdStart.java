@@ -2,25 +2,16 @@ package io.kestrel.server.tiering;
 
 import io.kestrel.archive.SegmentAges;
 import io.kestrel.archive.Segments;
-import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
-import io.kestrel.archive.cold.Index;
-import io.kestrel.archive.cold.Store;
-import io.kestrel.consensus.MajorityClock;
-import io.kestrel.log.Batch;
 import io.kestrel.server.Context;
-import java.io.UncheckedIOException;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Works out where the cold tier starts, so that a reader is told of what has expired. It belongs to the thread of {@link ColdExpiry}. */
 final class ColdStart {
-    
 
     private final Context node;
     private final Tiering parts;
-    
+
     private final Segments segments;
     private final ColdReader cold;
     private final SegmentAges ages;
@@ -29,12 +20,10 @@ final class ColdStart {
     /** All before this is too old to keep, though the store may still have some of it. */
     private long agedEnd;
 
-    
-
     ColdStart(Context node, Tiering parts, ColdReader cold, SegmentAges ages) {
         this.node = node;
         this.parts = parts;
-        
+
         this.segments = parts.segments();
         this.cold = cold;
         this.ages = ages;
@@ -46,7 +35,7 @@ final class ColdStart {
      * @param oldest where the disk started before the store was listed
      */
     void review(long first, long oldest) {
-        
+
         passGap(parts.tier().takeMissed(), first, oldest);
         if (segments.expiry().end() < Math.min(first, oldest)) {
             // The record may have been lost with every disk, and the age of what is left then stands in for it.
@@ -54,8 +43,6 @@ final class ColdStart {
         }
         parts.tier().setStart(start(first, oldest));
     }
-
-    
 
     /** That the store lacks something does not show that it has expired, so the start never passes the record of expiry. */
     private long start(long first, long oldest) {
@@ -79,13 +66,11 @@ final class ColdStart {
         while (next < oldest && !cold.read(next, stride)) {
             next += node.geometry().segmentBytes();
         }
-        
+
         // To pass what the store still has takes the same proof as to delete it.
         if (ages.mayExpireBefore(next)) {
             agedEnd = next;
             segments.expiry().extendTo(next);
         }
     }
-
-    
 }

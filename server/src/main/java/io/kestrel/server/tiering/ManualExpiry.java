@@ -12,7 +12,6 @@ import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.server.Account;
 import io.kestrel.server.Accounts;
-import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -65,8 +64,9 @@ public final class ManualExpiry implements AutoCloseable {
         this.timeoutNs = timeoutNs;
         this.network = host.networks().get();
         this.accounts = new Accounts(host, network, cluster, key, account -> answers.put(account.node(), account));
-        List<Long> feeds =
-                IntStream.range(0, cluster.size()).mapToObj(cluster::feedAddress).toList();
+        List<Long> feeds = IntStream.range(0, cluster.size())
+                .mapToObj(cluster::feedAddress)
+                .toList();
         this.upstream = new Upstream(host, network, cluster.settings(), key.asClient(), feeds, false);
     }
 

@@ -29,7 +29,7 @@ public final class PeerArchives {
 
     private volatile long agedEnd;
     private volatile long retentionInForceNs = Long.MAX_VALUE;
-    
+
     private volatile boolean hasSeenLoss;
 
     public PeerArchives(Context node) {
@@ -82,14 +82,14 @@ public final class PeerArchives {
         return furthest(Account::uploadLease) > 0;
     }
 
-    
-
     /** The log has gone on in a new history since this node started with it, so the latest record of expiry may be lost. */
     public void onLossAccepted() {
         hasSeenLoss = true;
     }
 
-    boolean hasSeenLoss() { return hasSeenLoss; }
+    boolean hasSeenLoss() {
+        return hasSeenLoss;
+    }
 
     /** From {@link io.kestrel.archive.Retention#agedEnd}. */
     public void setAgedEnd(long position) {
@@ -97,7 +97,7 @@ public final class PeerArchives {
     }
 
     /** This node's {@code retention}, or its earlier one: see {@link RetentionGrace}. */
-public long retentionInForceNs() {
+    public long retentionInForceNs() {
         return retentionInForceNs;
     }
 
@@ -106,15 +106,15 @@ public long retentionInForceNs() {
     }
 
     /** The shortest retention that a majority would act on. A silent peer counts as keeping everything. */
-synchronized long majorityRetentionNs() {
-for (int id = 0; id < retentionsNs.length; id++) {
-Account peer = live(id);
-retentionsNs[id] = peer == null ? Long.MAX_VALUE : peer.retentionNs();
-}
-retentionsNs[node.id()] = retentionInForceNs;
-Arrays.sort(retentionsNs);
-return retentionsNs[retentionsNs.length / 2];
-}
+    synchronized long majorityRetentionNs() {
+        for (int id = 0; id < retentionsNs.length; id++) {
+            Account peer = live(id);
+            retentionsNs[id] = peer == null ? Long.MAX_VALUE : peer.retentionNs();
+        }
+        retentionsNs[node.id()] = retentionInForceNs;
+        Arrays.sort(retentionsNs);
+        return retentionsNs[retentionsNs.length / 2];
+    }
 
     public boolean allAnswer() {
         return IntStream.range(0, accounts.length).allMatch(id -> id == node.id() || live(id) != null);

@@ -33,8 +33,8 @@ public final class SetAsideRelease {
     private final StreamReader reader;
     private final Packer packer;
     private final SegmentAges ages;
-private final AsideAges asideAges;
-private final StoredExpiry stored;
+    private final AsideAges asideAges;
+    private final StoredExpiry stored;
     private final AsideCheck asideCheck;
     private final ColdJob releasing;
 
@@ -54,8 +54,12 @@ private final StoredExpiry stored;
         this.reader = parts.readers().apply(network);
         this.packer = parts.access().newPacker(network::giveWay);
         this.ages = parts.newAges(node, cold, reader);
-this.asideAges = new AsideAges(segments, memory.allocate(node.geometry().strideBytes()), parts.newAges(node, cold, reader), parts.expiryRule());
-this.stored = new StoredExpiry(node, parts, ages);
+        this.asideAges = new AsideAges(
+                segments,
+                memory.allocate(node.geometry().strideBytes()),
+                parts.newAges(node, cold, reader),
+                parts.expiryRule());
+        this.stored = new StoredExpiry(node, parts, ages);
         UnsafeBuffer stride = memory.allocate(node.geometry().strideBytes());
         this.asideCheck = new AsideCheck(segments.aside(), cold::read, node.geometry(), memory, stride);
         this.releasing = new ColdJob(node, parts.tier(), this::releaseSetAside);
@@ -69,7 +73,8 @@ this.stored = new StoredExpiry(node, parts, ages);
     /** A file that was set aside goes once every store has a sound copy of its segment. Otherwise the file is uploaded. */
     private boolean releaseSetAside() {
         String name = segments.aside().after(lastAside);
-        if (name == null) { asideAges.forget();
+        if (name == null) {
+            asideAges.forget();
             return false;
         }
         boolean isNewRound = name.compareTo(lastAside) <= 0;
@@ -78,12 +83,13 @@ this.stored = new StoredExpiry(node, parts, ages);
             releasing.backOff();
             return false;
         }
-        if (name.equals(segments.aside().firstFrom(0)) && asideAges.isOldOrEmpty(name, parts.tier().start())) {
-segments.aside().release(name);
-asideAges.forget();
-return true;
-}
-if (asideCheck.isOfOtherStream(name)) {
+        if (name.equals(segments.aside().firstFrom(0))
+                && asideAges.isOldOrEmpty(name, parts.tier().start())) {
+            segments.aside().release(name);
+            asideAges.forget();
+            return true;
+        }
+        if (asideCheck.isOfOtherStream(name)) {
             return true;
         }
         long sound = cold.copies().stream()
@@ -133,7 +139,7 @@ if (asideCheck.isOfOtherStream(name)) {
             }
             long first = cold.first();
             stored.explainStart(first);
-boolean isOld = first != Long.MAX_VALUE && ages.mayExpireBefore(first);
+            boolean isOld = first != Long.MAX_VALUE && ages.mayExpireBefore(first);
             expiredEnd = isOld ? first : Math.min(first, segments.expiry().end());
             expiredDueNs = node.nowNs() + ColdExpiry.MAX_REVIEW_GAP_NS;
         }

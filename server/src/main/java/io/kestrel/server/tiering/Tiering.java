@@ -30,7 +30,8 @@ public record Tiering(
         Segments segments,
         Sealer sealer,
         LongSupplier agreedEnd,
-        Retention retention, ExpiryRule expiryRule,
+        Retention retention,
+        ExpiryRule expiryRule,
         Store store,
         StoreGuard guard,
         ColdTier tier,
@@ -76,6 +77,7 @@ public record Tiering(
                 node.geometry(),
                 stride,
                 at -> at < segments.oldest() ? cold.read(at, stride) : reader.read(at, stride) > 0,
-                reader::commit, expiryRule);
+                reader::commit,
+                expiryRule);
     }
 }

@@ -73,15 +73,15 @@ public final class CommitHistory {
     }
 
     /** Every host has slept that long within an instant of the world's time, so all that has happened is that much older. */
-public void onTimeSkipped(long durationNs) {
-first.replaceAll((_, timeNs) -> timeNs - durationNs);
-appended.replaceAll((_, timeNs) -> timeNs - durationNs);
-lives.forEach(life -> life.replaceAll((_, timeNs) -> timeNs - durationNs));
-lastStartNs -= durationNs;
-lastElectionNs -= durationNs;
-}
+    public void onTimeSkipped(long durationNs) {
+        first.replaceAll((_, timeNs) -> timeNs - durationNs);
+        appended.replaceAll((_, timeNs) -> timeNs - durationNs);
+        lives.forEach(life -> life.replaceAll((_, timeNs) -> timeNs - durationNs));
+        lastStartNs -= durationNs;
+        lastElectionNs -= durationNs;
+    }
 
-/** Since it was committed. */
+    /** Since it was committed. */
     long ageNs(long position) {
         return ageNs(first, position, 0);
     }
