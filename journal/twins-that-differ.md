@@ -16,6 +16,9 @@ engines stopped, each refused by the other's output. A conflict refused one mess
 
 Each of those tests failed before the change. Only the first way had been reported; the others came from listing every answer that is neither agreement nor conflict.
 
+The simulator's twins now run ahead, differ and rejoin, and its checker holds every message against the rule. Without the marking of repeats, 8 seeds of 100 break it.
+`ExamplesIT` runs two real engines whose books differ: one exits, and the other's results go on unmixed through a fail-over.
+
 ## Options that were rejected
 
 - **End the twin in the client only.** Its pipeline has left by then.

@@ -177,12 +177,14 @@ class FencingTest {
         assertThat(patient.publish(newer, "one")).isInstanceOf(Outcome.Sequenced.class);
     }
 
-    @Test
-    void ticketFromBeforeAPowerLossFencesNobodyAfterItsOpeningHasTimedOut() {
+    /** After a quiet spell, the ticket's reading is beyond the log's last, and the new leader's clock has just passed it when the request arrives. */
+    @ParameterizedTest
+    @ValueSource(longs = {100, 1500})
+    void ticketFromBeforeAPowerLossFencesNobodyAfterItsOpeningHasTimedOut(long quietMs) {
         Caller holder = first.awaitOpen(first.client.gateway(1));
         rig.world.runFor(5 * SECOND);
         first.publish(holder, "one");
-        rig.world.runFor(100 * MS);
+        rig.world.runFor(quietMs * MS);
         Caller failed = second.client.gateway(1);
         for (int step = 0; step < 1000 && !failed.mayFence(); step++) {
             rig.world.runFor(MS / 100);
@@ -190,7 +192,10 @@ class FencingTest {
         assertThat(failed.mayFence()).as("it has a ticket").isTrue();
         assertThat(rig.nodes[rig.leader()].counters().get(Counter.FENCES)).isOne();
 
+        second.cutOff();
         losePowerFor(10 * SECOND);
+        second.mend();
+        rig.world.runFor(2 * SECOND);
 
         assertThat(first.publish(holder, "two")).isInstanceOf(Outcome.Sequenced.class);
     }
