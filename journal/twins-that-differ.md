@@ -17,6 +17,7 @@ engines stopped, each refused by the other's output. A conflict refused one mess
 Each of those tests failed before the change. Only the first way had been reported; the others came from listing every answer that is neither agreement nor conflict.
 
 The simulator's twins now run ahead, differ and rejoin, and its checker holds every message against the rule. Without the marking of repeats, 8 seeds of 100 break it.
+The checker once called a true shut-out needless, as it had not yet read the stream as far as the conflict. It now reads on before it judges.
 `ExamplesIT` runs two real engines whose books differ: one exits, and the other's results go on unmixed through a fail-over.
 
 ## Options that were rejected
@@ -28,6 +29,7 @@ The simulator's twins now run ahead, differ and rejoin, and its checker holds ev
 - **Forget the oldest shut-outs.** This was built first, on the argument that a forgotten twin has either ended, or resends the conflicting message first. The simulator, whose checkpoints then held two, refuted that in
   1 seed of 300. The argument has two holes: the twin may resend a higher number first, and the first copy may have expired. Bounded room must err one way, so it now errs by keeping out:
   a client's oldest entries become a summary that spares only the twin that was publishing. An idle third twin is then told to open again.
+  In a second such seed, a trace showed all three nodes dropping that very twin 11 KB before its message. `shutOutIsNotForgottenHoweverManyFollowIt` scripts it.
 
 **A failed first version.** Timed-out messages were resent at once. With a stalled archive they then held up the connection for one timeout after another, and every message of a
 neighbour was *unknown*. Now one goes as a probe ten times a second, and is withdrawn as soon as the leader says that it is looking (`OldRetryTest`).

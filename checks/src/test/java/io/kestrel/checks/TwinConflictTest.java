@@ -105,6 +105,25 @@ class TwinConflictTest {
                 .isPositive();
     }
 
+    /** The twin never hears of its conflict, and what it first resends to the next leader is a number that has become the next one. */
+    @Test
+    void shutOutIsNotForgottenHoweverManyFollowIt() {
+        goodDesk.publish(good, 1, "good1");
+        IntStream.range(0, Rig.NODES).forEach(badDesk::deafenTo);
+        bad.publish(3, Desk.message("BAD3"));
+        bad.publish(1, Desk.message("BAD1"));
+        rig.world.runFor(10 * MS);
+        IntStream.range(0, 20).forEach(_ -> goodDesk.publish(goodDesk.client.twin(1), 1, "BAD1"));
+        goodDesk.publish(good, 2, "good2");
+
+        rig.programs[rig.leader()].kill();
+        IntStream.range(0, Rig.NODES).forEach(badDesk::hear);
+        rig.world.runFor(2 * SECOND);
+
+        assertThat(goodDesk.publish(good, 3, "good3")).isInstanceOf(Outcome.Sequenced.class);
+        assertThat(bad.endedBy()).contains(Failure.OPEN_AGAIN);
+    }
+
     @Test
     void nobodyIsToldOfAShutOutUntilItIsCommitted() {
         goodDesk.publish(good, 1, "good1");

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -74,7 +75,12 @@ public final class Chronicle {
 
     /** So many of that client's twins have been told that they are shut out, which must be committed. */
     void claimShutOuts(int client, long count, Object who) {
-        while (shutOuts.count(client) < count) {
+        claimUntil(() -> shutOuts.count(client) >= count, who);
+    }
+
+    /** Somebody says that the committed stream makes that true. */
+    void claimUntil(BooleanSupplier isShown, Object who) {
+        while (!isShown.getAsBoolean()) {
             extend(who);
         }
     }

@@ -181,9 +181,9 @@ public final class Publishing implements Publisher.Listener {
                         .filter(other -> other.isShutOut)
                         .count(),
                 this);
-        if (divergent.isEmpty()) {
-            throw new Violation("%s was shut out, but all that it sent agrees with the stream", this);
-        }
+        // The chronicle may not yet have read as far as the message from which this twin differs.
+        chronicle.claimUntil(
+                () -> !divergent.isEmpty(), this + ", shut out though all that it sent agrees with the stream,");
     }
 
     private boolean mayBeFencedBy(Publishing other) {
