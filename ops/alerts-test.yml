@@ -66,3 +66,17 @@ tests:
         eval_time: 3m
         exp_samples:
           - {labels: '{alertname="KestrelTwinShutOut", instance="leader"}', value: 1}
+
+  - name: damage in a cold store pages while it lasts, and warns once it is mended
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_cold_damaged_segments{instance="lost"}', values: 0 0 1 1 1 1}
+      - {series: 'kestrel_cold_copies_mended_total{instance="lost"}', values: 0+0x5}
+      - {series: 'kestrel_cold_damaged_segments{instance="mended"}', values: 0 0 1 0 0 0}
+      - {series: 'kestrel_cold_copies_mended_total{instance="mended"}', values: 0 0 0 1 1 1}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing", alertname=~"KestrelCold.*"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="KestrelColdStoreDamaged", instance="lost"}', value: 1}
+          - {labels: '{alertname="KestrelColdStoreMended", instance="mended"}', value: 1}

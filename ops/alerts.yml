@@ -140,6 +140,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} had a segment that is not the one that was sealed. See 'When verify fails' in docs/archive.md."
 
+      - alert: KestrelColdStoreDamaged
+        expr: kestrel_cold_damaged_segments > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot mend damage in a cold store. See 'Damage in a cold store' in the runbook."
+
+      - alert: KestrelColdStoreMended
+        expr: |
+          increase(kestrel_cold_copies_mended_total[1h]) > 0
+            or (kestrel_cold_copies_mended_total > 0 unless kestrel_cold_copies_mended_total offset 1h)
+            or (kestrel_cold_copies_mended_total > 0 and kestrel_uptime_seconds < 3600)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has replaced objects that a cold store lacked or had damaged. See 'Damage in a cold store' in the runbook."
+
       - alert: KestrelColdTierFailing
         expr: increase(kestrel_cold_failures_total[2m]) > 0
         for: 5m

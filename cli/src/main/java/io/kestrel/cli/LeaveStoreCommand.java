@@ -3,8 +3,11 @@ package io.kestrel.cli;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.Settings;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.server.tiering.StoreClaims;
+import java.util.List;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,7 +42,7 @@ final class LeaveStoreCommand implements Runnable {
                 throw new KestrelException(
                         "The cluster file names no cold_store; use the file that names the old one.");
             }
-            Store store = location == null ? all : named(all);
+            Store store = location == null ? all : named(all, cluster);
             new StoreClaims(cluster, store, Hosts.of(cluster)).leave();
             output.print(
                     "The cold store " + store.location()
@@ -49,10 +52,17 @@ final class LeaveStoreCommand implements Runnable {
         }
     }
 
-    private Store named(Store all) {
-        return all.copies().stream()
-                .filter(copy -> copy.location().equals(location))
-                .findFirst()
-                .orElseThrow(() -> new UsageException("Give --store one of " + all.location() + "."));
+    /** A store may be named as in the cluster file, unless two services have it under that name, or as in the nodes' logs. */
+    private Store named(Store all, Cluster cluster) {
+        List<Settings.ColdStore> listed = cluster.settings().cold().stores();
+        List<Store> named = IntStream.range(0, listed.size())
+                .filter(i -> location.equals(listed.get(i).location())
+                        || location.equals(all.copies().get(i).location()))
+                .mapToObj(all.copies()::get)
+                .toList();
+        if (named.size() != 1) {
+            throw new UsageException("Give --store one of " + all.location() + ".");
+        }
+        return named.getFirst();
     }
 }

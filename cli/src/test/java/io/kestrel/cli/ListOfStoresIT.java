@@ -97,6 +97,11 @@ class ListOfStoresIT {
 
             assertThat(cluster.replay()).isEqualTo(stream);
             awaitIntact(cluster);
+            assertThat(cluster.run("leave-store", "--store=s3://archive/orders")
+                            .succeeds()
+                            .stdout())
+                    .contains(s3.endpoint())
+                    .doesNotContain(folder.toString());
         }
     }
 
