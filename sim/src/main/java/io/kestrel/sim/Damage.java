@@ -48,7 +48,8 @@ final class Damage {
     void restore(Member member, boolean reboot) {
         if (backups[member.id] != null) {
             stop(member, reboot, "is restored from an old copy");
-            member.drive.replace(backups[member.id].copy());
+            boolean isSnapshot = world.stream("kind of backup").nextBoolean();
+            member.drive.replace(isSnapshot ? backups[member.id].copy() : backups[member.id].copyFiles());
         }
     }
 
