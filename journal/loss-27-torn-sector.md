@@ -12,7 +12,13 @@ join the log where it breaks off. That also mends rot in the last block.
 **What else was weighed.** Padding every write to a block would make a lone message take 4 KiB. No single write can hold the copy, as the next one would cover it. A copy by the writer's own thread doubled the time of a small
 write and sync in a C probe, from 88 to 175 µs.
 
-**What is left.** A node that cannot write the file warns and goes on without it, and one that has no room for it does so silently. The files of seals are also written a block at a time, and have [a copy of their own](hang-46-a-torn-block-of-seals.md).
+**A second way.** At first a node that could not make or write the file went on without it, on the guess that the others had theirs. But disks fill together, and a node deleted the file whenever it copied afresh.
+A review removed the file and the free inodes on all three nodes, and one power loss lost messages in 4 seeds of 10. Now the file is made at the first start, before the spares, and is zeroed where it was deleted. A failed copy is
+thrown on the writer's thread like a failed write: the node waits for room, or stops. A folder from before the file existed may be full at its upgrade, so the file can also be made of an expired segment's.
+That adds one read of a field to the writer's cycle. `TornSectorTest.nothingAcknowledgedIsLostIfTheCopy...` fails in 8 seeds of 10 without it. If an operator deletes the file under a running node, its next write is still unprotected:
+noticing that sooner would take a system call before each write.
+
+**Nearby.** The files of seals are also written a block at a time, and have [a copy of their own](hang-46-a-torn-block-of-seals.md).
 
 **Test.** `TornSectorTest`, which fails in all of its ten seeds without the copy, and passed 200 with it.
 

@@ -177,7 +177,7 @@ def behind_the_cold_tier(cluster):
 
     cluster.nodes(cluster.ids, "kill forget wipe")
     cluster.observe("format behind the cold tier", cluster.attempt(0, "format"))
-    cluster.nodes(cluster.ids, "restore start")
+    cluster.nodes(cluster.ids, "restore start=--moved")  # The word is false, and only the cold tier shows that.
     cluster.await_status(lambda status: status["nodes"], "no node answered")
     sleep(2)
     cluster.observe("verify behind the cold tier", clients.run("verify", seconds=60))

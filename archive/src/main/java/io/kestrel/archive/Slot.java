@@ -81,6 +81,7 @@ public record Slot(
         block.putLong(CLUSTER, owner.clusterId());
         block.putLong(NODE, owner.node());
         block.putLong(FORMAT, HAS_HEADER);
+        block.setMemory(NAME, NAME_BYTES, (byte) ' ');
         block.putStringWithoutLengthAscii(NAME, type.name());
         block.putInt(VERSION, type.version());
         block.putInt(LENGTH, length);
