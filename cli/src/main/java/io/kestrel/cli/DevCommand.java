@@ -1,4 +1,5 @@
 package io.kestrel.cli;
+import io.kestrel.log.DiskState;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -69,6 +70,9 @@ final class DevCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for a new cluster's file.")
     Map<String, String> settings = new LinkedHashMap<>();
 
+    @Option(names = "--moved", description = "The folder is a copy that was made after the cluster last ran.")
+    boolean wasMoved;
+
     @Mixin
     Output output;
 
@@ -80,7 +84,7 @@ final class DevCommand implements Callable<Integer> {
         Path file = folder.toAbsolutePath().normalize().resolve(ClusterFile.NAME);
         CompletableFuture<Void> stop = Termination.intercept();
         Cluster cluster = Files.notExists(file) ? found(file) : reopen(file);
-        try (DevNodes nodes = new DevNodes(file)) {
+        try (DevNodes nodes = new DevNodes(file, wasMoved ? List.of("--moved") : List.of())) {
             for (int id = 0; id < cluster.size(); id++) {
                 nodes.start(id);
             }
@@ -151,6 +155,9 @@ final class DevCommand implements Callable<Integer> {
             Operator.Answers answers = operator.survey(Operator.Answers::isHealthy, LOOK_AROUND);
             if (answers.isHealthy()) {
                 return answers.leader();
+            }
+            if (answers.nodes().stream().allMatch(node -> node.isPresent() && node.get().disk() == DiskState.COPIED)) {
+                throw new KestrelException("This folder is a copy, and may be an old one; add --moved to carry on from it all the same.");
             }
             if (deadline.hasPassed()) {
                 throw new KestrelException("The nodes did not become ready in time; see their logs in the folder.");

@@ -23,9 +23,11 @@ final class DevNodes implements AutoCloseable {
     private static final long WATCH_GAP_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Path clusterFile;
+    private final List<String> flags;
     private final List<Process> processes = new ArrayList<>();
 
-    DevNodes(Path clusterFile) {
+    DevNodes(Path clusterFile, List<String> flags) {
+        this.flags = flags;
         this.clusterFile = clusterFile;
     }
 
@@ -97,7 +99,7 @@ final class DevNodes implements AutoCloseable {
 
     private Stream<String> arguments(int id) {
         String data = dataFolder(clusterFile, id).toString();
-        return Stream.of("node", "--cluster", clusterFile.toString(), "--id", String.valueOf(id), "--data", data);
+        return Stream.concat(Stream.of("node", "--cluster", clusterFile.toString(), "--id", String.valueOf(id), "--data", data), flags.stream());
     }
 
     private String lastWords(int id) {
