@@ -1,5 +1,4 @@
 package io.kestrel.cli;
-import io.kestrel.log.DiskState;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,6 +8,7 @@ import io.kestrel.client.NodeState;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.log.DiskState;
 import io.kestrel.transport.Address;
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -156,8 +156,10 @@ final class DevCommand implements Callable<Integer> {
             if (answers.isHealthy()) {
                 return answers.leader();
             }
-            if (answers.nodes().stream().allMatch(node -> node.isPresent() && node.get().disk() == DiskState.COPIED)) {
-                throw new KestrelException("This folder is a copy, and may be an old one; add --moved to carry on from it all the same.");
+            if (answers.nodes().stream()
+                    .allMatch(node -> node.isPresent() && node.get().disk() == DiskState.COPIED)) {
+                throw new KestrelException(
+                        "This folder is a copy, and may be an old one; add --moved to carry on from it all the same.");
             }
             if (deadline.hasPassed()) {
                 throw new KestrelException("The nodes did not become ready in time; see their logs in the folder.");

@@ -99,7 +99,9 @@ final class DevNodes implements AutoCloseable {
 
     private Stream<String> arguments(int id) {
         String data = dataFolder(clusterFile, id).toString();
-        return Stream.concat(Stream.of("node", "--cluster", clusterFile.toString(), "--id", String.valueOf(id), "--data", data), flags.stream());
+        return Stream.concat(
+                Stream.of("node", "--cluster", clusterFile.toString(), "--id", String.valueOf(id), "--data", data),
+                flags.stream());
     }
 
     private String lastWords(int id) {
