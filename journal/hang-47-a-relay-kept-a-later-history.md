@@ -1,4 +1,4 @@
-# hang-47: a relay that has seen a loss accepted does not follow a cluster that is formatted again (open)
+# hang-47: a relay that has seen a loss accepted does not follow a cluster that is formatted again
 
 **Found by** an independent check of the fix for [wrong-31](wrong-31-a-relay-outlived-its-cluster.md).
 
@@ -10,3 +10,5 @@
 the operator has declared lost, which is worse. A fix needs an identity for each founding in the stream and in offers. The relay now warns every 5 s, with both remedies.
 
 **Test.** `MissingOrExpiredTest.relayThatHasSeenALossAcceptedFollowsAClusterThatIsFormattedAgain`, which is expected to fail.
+
+**Later.** [Each founding now has an ID](stream-id.md).

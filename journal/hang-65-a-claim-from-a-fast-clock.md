@@ -12,3 +12,5 @@ Nor can the command rely on asking the nodes, which may be down, or have another
 **Test.** `StoreIdentityTest.claimFromAFastClockIsOutrankedAsTheLogSays`.
 
 **Cost.** One option, and a second command for the operator.
+
+**Later.** [Claims no longer go by a clock](store-ownership.md#claims-without-a-clock), and `--after` is gone.

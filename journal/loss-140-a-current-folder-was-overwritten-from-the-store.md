@@ -14,3 +14,5 @@ Its last 50 acknowledged messages were overwritten from the store, and `verify` 
 **Cost.** Accepting a loss reads up to one more segment from the store. Backups that ran without `--from-backup` while the store was away may have committed a tail that the true stream dropped. They are now refused too, and the loss must be accepted on an empty folder.
 
 **What it does not cover.** [The flag may go to another node](loss-141-the-flag-went-to-another-node.md). A disk records a commit up to 10 ms late. If all that differs is later than that record, it passes for a tail that was never committed.
+
+**Later.** [A tail that differs is now kept aside](what-a-loss-may-destroy.md).

@@ -1,4 +1,4 @@
-# loss-141: a current folder was dropped if another node had `--accept-loss` (open in part)
+# loss-141: a current folder was dropped if another node had `--accept-loss`
 
 **Found by** an independent check of the fix for [loss-140](loss-140-a-current-folder-was-overwritten-from-the-store.md).
 
@@ -14,3 +14,5 @@
 
 **What is left.** The stream still goes on from the store's copy. If the two streams used different epochs, the files pass for a tail that was never committed, and go: `orIfTheOldCopiesUsedAnotherEpoch`.
 Every founder would have to compare its log with the store before it joins. That changes how a history is founded, and has not been tried.
+
+**Later.** [Every founder now compares its log, and keeps what differs](what-a-loss-may-destroy.md).

@@ -13,3 +13,5 @@
 **Tests.** `RestoreTest.recordOfAnEarlierBuild...`; `norIsOneWithOtherDamage` is expected to fail.
 
 **Cost.** None.
+
+**Later.** [The record is now checked against the segments](what-a-loss-may-destroy.md).

@@ -18,3 +18,5 @@ is refused as before; otherwise it ends as `LOST` at once. Twins send the same b
 Nor does a cluster without a cold tier know where to cut a folder that has messages which an earlier loss gave up. The runbook had said that it does.
 
 **Later.** An accepted loss now [ends every publisher](ends-of-a-publisher.md), which closes the cases of publishers above.
+
+**Later.** [A note beside the cluster file now records the loss](what-a-loss-may-destroy.md#when-no-trace-is-left).

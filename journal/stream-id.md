@@ -1,0 +1,36 @@
+# Each founding is a stream with an ID
+
+This closes [loss-1](loss-1-bare-mount-taken-for-the-store.md) and [hang-47](hang-47-a-relay-kept-a-later-history.md).
+
+**The problem.** A cluster that is formatted again has the same cluster ID and keys, and starts at position 0. Nothing but its bytes named it. A store, a relay and a subscriber each had a heuristic with a timeout, and nodes and publishers had none.
+A folder of the first stream could win an election in the second, and a publisher hung until the new epochs passed the old.
+
+**Options.**
+
+| option | verdict |
+|---|---|
+| Jump positions at each founding. | Every user would get positions beyond 2^53 on the first day. |
+| A token from `init`. | It is copied with the cluster file, so both foundings have it. |
+| A token from `format`. | Each node is formatted by itself, and without a store they share no randomness. |
+| The checksum of the first batch. | It expires with the first segment. |
+| The first leader draws it, and every checkpoint repeats it (chosen). | Any log, backup or cold segment knows its stream. It costs 16 bytes a segment. |
+
+A node acts on the ID only once something is committed, since a first checkpoint can be replaced. Streams of file format 1 all have the ID 1, so nothing is migrated.
+
+| who | what it does with another stream | what this gains by itself |
+|---|---|---|
+| a store | The identity names the stream. Nodes change nothing there, and stop if it holds segments. | The old comparison noticed only a store that was *ahead* of the log. A new stream that had passed it went on to upload into it. |
+| a node | It takes no challenge from the peer, so no other datagram between them is fresh. Nor does it answer the peer's queries. | An old folder neither leads, nor spreads its record of expiry. |
+| a relay | It drops its copy and follows, once a source with a leader has the new ID. | Hosts that were given up have the old ID, so the two can now be told apart. |
+| a subscriber | It fails at once. One that restarts can name the ID that it saved. | A saved position is no longer served from the wrong stream. |
+| a publisher | It ends, and its connection follows no leader of that stream. | It is told why, and its unanswered messages stay *unknown*. |
+
+The ID could have gone into the peers' key, as the history does. But an empty node must talk to either stream, and the key would change in mid-session at the first commit.
+
+**What is left.** If a loss is accepted when not one byte survives, the ID is lost too. A new one would lock the cluster out of its own store, and tell clients "formatted again" in place of "lost". A special ID that follows any stream
+but precedes none would make relays follow hosts that were given up. So that stream has no ID, and the old checks by its bytes remain; old copies need them anyway.
+A program that saves a bare position, and no ID, cannot be told after a restart.
+
+**A surprise.** The 16 bytes alone, with a constant ID, made two timing tests of the simulator fail on their one seed. In `SlowSequencerTest` the heavy flow fell to 3% of what was offered.
+
+**Tests.** `StreamIdTest`, `FormattedAgainTest`, `StoreIdentityTest.clusterThatWasFormatted...`, `MissingOrExpiredTest.relayThatHasSeenALoss...` and `DisasterIT.clientsOfAClusterThatIsFormattedAgain...`.
