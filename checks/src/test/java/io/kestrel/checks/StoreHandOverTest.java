@@ -1,15 +1,20 @@
 package io.kestrel.checks;
 
+import io.kestrel.sim.world.Program;
+import io.kestrel.server.tiering.RetentionGrace;
+import io.kestrel.sim.world.TraceLogging;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
+import io.kestrel.server.tiering.RollCall;
 import io.kestrel.server.tiering.StoreClaims.Heir;
-import io.kestrel.sim.world.TraceLogging;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.SortedMap;
 import org.junit.jupiter.api.Test;
@@ -18,6 +23,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new history changes only its own objects in the cold store, until an operator hands it the rest. */
 class StoreHandOverTest extends LossScenario {
+    private static final long SHORT_RETENTION_NS = 10 * SECOND;
+
+    @Test
+    void drillThatPublishesAndExpiresChangesNoObjectOfTheRealClusters() {
+        beginAndStop();
+        Map<String, byte[]> before = Map.copyOf(cluster.bucket.objects());
+
+        Disaster drill = runDrill(SHORT_RETENTION_NS);
+        String firstOwn = firstIndexOf(drill);
+        publishUntilGone(drill, firstOwn);
+
+        assertThat(cluster.bucket.objects()).containsAllEntriesOf(before);
+        assertThat(cluster.bucket.objects().keySet())
+                .allMatch(name -> before.containsKey(name) || name.contains(hexId(drill)) || name.equals(RollCall.NAME));
+    }
+
     @Test
     void realClusterThatWasStoppedDuringADrillGoesOnAndSaysSo() {
         beginAndStop();
@@ -70,13 +91,31 @@ class StoreHandOverTest extends LossScenario {
         acceptTheLossOfEveryDisk();
 
         long next = cluster.writer(8).publish(1).acknowledged.firstKey();
-        SortedMap<Long, String> restored =
-                cluster.reader(From.START).awaitOrError(next).delivered.headMap(next);
+        SortedMap<Long, String> restored = cluster.reader(From.START).awaitOrError(next).delivered.headMap(next);
         assertThat(restored).isEqualTo(writer.acknowledged.headMap(restored.lastKey(), true));
         assertThat(restored.lastKey()).isGreaterThan(writer.acknowledged.lastKey() - 2 * Disaster.SEGMENT_BYTES);
-        assertThat(next)
-                .as("far beyond the drill, whatever the clocks say")
-                .isGreaterThan(drill.historyId() + (1L << 49));
+        assertThat(next).as("far beyond the drill, whatever the clocks say").isGreaterThan(drill.historyId() + (1L << 49));
+    }
+
+    @Test
+    void inheritedObjectsAreAnnouncedUntilTheHandOverAndExpireAfterIt() {
+        cluster = new Disaster(1, 3, true, SHORT_RETENTION_NS);
+        cluster.writer(1).publish(1000).program.kill();
+        cluster.world.runFor(SECOND);
+        acceptTheLossOfEveryDisk();
+        cluster.writer(2).publish(1000).program.kill();
+        publishUntilGone(cluster, firstIndexOf(cluster));
+        assertThat(cluster.bucket.objects()).containsKey(Index.name(0));
+        assertThat(awaitsClaim(cluster)).isTrue();
+        assertThat(cluster.trace).anyMatch(line -> line.contains("has not been handed to history"));
+        requireReplayFromTheStart();
+
+        cluster.handStoreOver();
+        cluster.world.runFor(20 * SECOND);
+
+        assertThat(cluster.bucket.objects().keySet()).noneMatch(name -> Index.segmentOf(name) >= 0);
+        assertThat(awaitsClaim(cluster)).isFalse();
+        requireReplayFromTheStart();
     }
 
     @Test
@@ -128,6 +167,42 @@ class StoreHandOverTest extends LossScenario {
         writer.acknowledged.putAll(later.acknowledged);
         assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).delivered)
                 .isEqualTo(writer.acknowledged);
+    }
+
+    private void requireReplayFromTheStart() {
+        Disaster.Writer latest = cluster.writer(9).publish(1);
+        latest.program.kill();
+        assertThat(cluster.reader(From.START).awaitOrError(latest.acknowledged.lastKey()).error)
+                .isNull();
+    }
+
+    private static void publishUntilGone(Disaster from, String name) {
+        for (Site site : from.sites) {
+            site.kill();
+            Program operator = site.host.start("touch");
+            site.drive.mount(operator).create(RetentionGrace.CONFIRMATION, 0).close();
+            operator.kill();
+            site.start();
+        }
+        Disaster.Writer gateway = from.writer(6);
+        for (int second = 0; second < 60 && from.bucket.objects().containsKey(name); second++) {
+            gateway.publish(50);
+            from.world.runFor(SECOND);
+        }
+        gateway.program.kill();
+        assertThat(from.bucket.objects()).doesNotContainKey(name);
+    }
+
+    private static String firstIndexOf(Disaster history) {
+        return history.bucket.objects().keySet().stream()
+                .filter(name -> name.endsWith(hexId(history) + ".index"))
+                .sorted()
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static String hexId(Disaster history) {
+        return HexFormat.of().toHexDigits(history.historyId());
     }
 
     private static boolean awaitsClaim(Disaster nodes) {
