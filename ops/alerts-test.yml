@@ -13,11 +13,14 @@ tests:
       - {series: 'kestrel_sealed_end{instance="down"}', values: 1000000000+1000000000x20}
       - {series: 'kestrel_cold_end{instance="down"}', values: 500000000+0x20}
       - {series: 'kestrel_cold_failures_total{instance="down"}', values: 0+60x20}
+      - {series: 'kestrel_cold_store_awaits_claim{instance="blip"}', values: 0+0x18 1 1}
+      - {series: 'kestrel_cold_store_awaits_claim{instance="restored"}', values: 1+0x20}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="KestrelColdTierFailing", instance="down"}', value: 1}
+          - {labels: '{alertname="KestrelColdStoreAwaitsClaim", instance="restored"}', value: 1}
           - {labels: '{alertname="KestrelColdTierBehind", instance="down"}', value: 1}
 
   - name: a node that is cut off, a leader that awaits the cold tier and a forged segment raise alerts, and an election does not

@@ -164,6 +164,13 @@ groups:
           summary: "{{ $labels.instance }}'s calls to the cold tier keep failing. See 'Trouble with the cold tier' in the runbook."
 
       # Without a cold tier, kestrel_cold_end stays 0.
+      - alert: KestrelColdStoreAwaitsClaim
+        expr: kestrel_cold_store_awaits_claim == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cold store of {{ $labels.instance }} waits for kestrel claim-store. See 'Move or hand over the cold store' in the runbook."
+
       - alert: KestrelColdTierBehind
         expr: kestrel_sealed_end - (kestrel_cold_end > 0) > 4 * 1024 * 1024 * 1024
         for: 10m

@@ -1,8 +1,5 @@
 package io.kestrel.checks;
 
-import io.kestrel.sim.world.Program;
-import io.kestrel.server.tiering.RetentionGrace;
-import io.kestrel.sim.world.TraceLogging;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,8 +9,11 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
+import io.kestrel.server.tiering.RetentionGrace;
 import io.kestrel.server.tiering.RollCall;
 import io.kestrel.server.tiering.StoreClaims.Heir;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.TraceLogging;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.SortedMap;
@@ -36,7 +36,8 @@ class StoreHandOverTest extends LossScenario {
 
         assertThat(cluster.bucket.objects()).containsAllEntriesOf(before);
         assertThat(cluster.bucket.objects().keySet())
-                .allMatch(name -> before.containsKey(name) || name.contains(hexId(drill)) || name.equals(RollCall.NAME));
+                .allMatch(
+                        name -> before.containsKey(name) || name.contains(hexId(drill)) || name.equals(RollCall.NAME));
     }
 
     @Test
@@ -91,10 +92,13 @@ class StoreHandOverTest extends LossScenario {
         acceptTheLossOfEveryDisk();
 
         long next = cluster.writer(8).publish(1).acknowledged.firstKey();
-        SortedMap<Long, String> restored = cluster.reader(From.START).awaitOrError(next).delivered.headMap(next);
+        SortedMap<Long, String> restored =
+                cluster.reader(From.START).awaitOrError(next).delivered.headMap(next);
         assertThat(restored).isEqualTo(writer.acknowledged.headMap(restored.lastKey(), true));
         assertThat(restored.lastKey()).isGreaterThan(writer.acknowledged.lastKey() - 2 * Disaster.SEGMENT_BYTES);
-        assertThat(next).as("far beyond the drill, whatever the clocks say").isGreaterThan(drill.historyId() + (1L << 49));
+        assertThat(next)
+                .as("far beyond the drill, whatever the clocks say")
+                .isGreaterThan(drill.historyId() + (1L << 49));
     }
 
     @Test

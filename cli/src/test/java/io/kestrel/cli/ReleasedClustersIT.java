@@ -74,7 +74,9 @@ class ReleasedClustersIT {
             cluster.pub("order\n", "--client=8", "--timeout=3s", "--key", folder.resolve("revoked.key"))
                     .failsWith(1, "revoked");
             verify(cluster, "--head", head);
-            assertThat(cluster.metric("kestrel_cold_store_awaits_claim")).as("an upgrade needs no hand-over").isZero();
+            assertThat(cluster.metric("kestrel_cold_store_awaits_claim"))
+                    .as("an upgrade needs no hand-over")
+                    .isZero();
             cluster.kill(cluster.ids());
             requireSoundAndUnchanged(cluster, head);
         }
