@@ -25,6 +25,15 @@ public interface Disk {
         }
     }
 
+    /** A file could not be opened, as for want of a descriptor or a permission. That is no evidence that it is damaged or absent. */
+    final class CannotOpen extends UncheckedIOException {
+        private static final long serialVersionUID = 1;
+
+        public CannotOpen(UncheckedIOException failure) {
+            super(failure.getMessage(), failure.getCause());
+        }
+    }
+
     /** Offsets and lengths of reads and writes are multiples of this, and so are their places in the buffer. */
     int blockBytes();
 
@@ -35,7 +44,7 @@ public interface Disk {
         return list().contains(name);
     }
 
-    /** Returns null if there is no such file. */
+    /** Returns null if there is no such file, and throws {@link CannotOpen} for any other failure. */
     File open(String name);
 
     /** Creates or replaces a file that reads as zeros, with its space reserved but not written. */

@@ -366,7 +366,7 @@ public final class Retention {
      */
     private boolean isRotten(long suspect, long control, boolean wouldExpire) {
         for (int i = 0; i < READS_TO_CONVICT; i++) {
-            boolean mayBeSound = segments.read(suspect, stride, stride.capacity())
+            boolean mayBeSound = read(suspect)
                     ? reader.verifies(suspect, stride, stride.capacity())
                     : wouldExpire || !segments.endsWithin(suspect, stride);
             if (mayBeSound || !isSoundOnDisk(control)) {
@@ -376,9 +376,16 @@ public final class Retention {
         return true;
     }
 
+    private boolean read(long position) {
+        try {
+            return segments.read(position, stride, stride.capacity());
+        } catch (Disk.CannotOpen _) {
+            return false;
+        }
+    }
+
     private boolean isSoundOnDisk(long position) {
-        return segments.read(position, stride, stride.capacity())
-                && reader.verifies(position, stride, stride.capacity());
+        return read(position) && reader.verifies(position, stride, stride.capacity());
     }
 
     /** Whether the node would keep the segment that ends at its log's start, were it there. */

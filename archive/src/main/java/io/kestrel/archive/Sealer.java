@@ -139,6 +139,11 @@ public final class Sealer {
         return last != null && last.segment() == wanted ? last : catalog.get(wanted);
     }
 
+    /** As {@link #get}, for a caller that acts on an absence: an error that may pass is thrown. */
+    public Imprint read(long wanted) {
+        return last != null && last.segment() == wanted ? last : catalog.read(wanted);
+    }
+
     /** Takes a step, and returns whether there was one. If it throws, it may be called again. */
     public boolean advance(long durable) {
         if (segment < segments.oldest()) {

@@ -64,6 +64,7 @@ public final class Segments implements Shelf {
     private volatile long oldest;
     private volatile int resets;
     private volatile long lastDamaged = -1;
+    private volatile long lastUnopened = -1;
     private volatile long damagedInMemory = -1;
     private volatile long lastCopyEnd = -1;
     private volatile long loadedEnd;
@@ -193,6 +194,9 @@ public final class Segments implements Shelf {
                 whole = file.read(stride - segment + at, into, at, piece) == piece;
             }
             return whole;
+        } catch (Disk.CannotOpen e) {
+            onUnopened(segment, e);
+            throw e;
         } catch (UncheckedIOException e) {
             LOG.warn("Cannot read {}: {}", name(segment), e.getMessage());
             return false;
@@ -310,12 +314,12 @@ public final class Segments implements Shelf {
     /** Puts verified, committed bytes in the place of a damaged stride. */
     public synchronized void repair(long stride, UnsafeBuffer bytes, int expectedResets) {
         if (resets == expectedResets && stride >= oldest) {
-            if (!hasRoomFor(geometry.segmentStart(stride))) {
-                return;
-            }
             try {
+                if (!hasRoomFor(geometry.segmentStart(stride))) {
+                    return;
+                }
                 overwrite(stride, bytes);
-            } catch (Disk.NoRoom e) {
+            } catch (Disk.NoRoom | Disk.CannotOpen e) {
                 return;
             }
             forged.remove(stride);
@@ -336,7 +340,20 @@ public final class Segments implements Shelf {
 
     /** Makes durable what a killed process left of a repair, which reads as intact but may not stay so. */
     public void settle(long segment) {
-        disk.settle(name(segment));
+        try {
+            disk.settle(name(segment));
+        } catch (Disk.CannotOpen e) {
+            onUnopened(segment, e);
+            throw e;
+        }
+    }
+
+    private void onUnopened(long segment, Disk.CannotOpen failure) {
+        counters.increment(Counter.FAILED_OPENS);
+        if (segment != lastUnopened) {
+            lastUnopened = segment;
+            LOG.warn("Readers must use other nodes, as this one {}; check the file and its disk", failure.getMessage());
+        }
     }
 
     /** Gives up everything before that segment, for which the caller must have proof. */

@@ -29,7 +29,12 @@ public interface Shelf {
     /** The start of the oldest segment that is kept. It does not block. */
     long oldest();
 
-    /** Fills the buffer with whole strides of one segment, unverified, in reads of at most that size. False if it cannot. */
+    /**
+     * Fills the buffer with whole strides of one segment, unverified, in reads of at most that size. False if the file is missing,
+     * short or unreadable, all of which are damage.
+     *
+     * @throws Disk.CannotOpen if nothing could be learned about the file
+     */
     boolean read(long stride, UnsafeBuffer into, int pieceBytes);
 
     /** False if those bytes, read from here, pass their checksums but are known not to be the ones that were sealed. */

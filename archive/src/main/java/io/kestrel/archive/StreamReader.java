@@ -82,8 +82,14 @@ public final class StreamReader {
         if (pieceBytes == 0) {
             return UNREADABLE;
         }
-        boolean isWhole = shelf.read(stride, into, pieceBytes);
-        gate.leave();
+        boolean isWhole;
+        try {
+            isWhole = shelf.read(stride, into, pieceBytes);
+        } catch (Disk.CannotOpen _) {
+            return UNREADABLE;
+        } finally {
+            gate.leave();
+        }
         if (isWhole && verifies(stride, into, geometry.strideBytes()) && shelf.admits(stride, into)) {
             return geometry.strideBytes();
         }

@@ -16,6 +16,7 @@ import io.kestrel.client.Publisher;
 import io.kestrel.client.Settings;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.log.History;
 import io.kestrel.server.ImportNeeded;
@@ -245,6 +246,10 @@ final class Disaster {
 
         NodeState state() {
             return node.state();
+        }
+
+        long counter(Counter counter) {
+            return node.counters().get(counter);
         }
 
         boolean is(NodeState.Role role) {

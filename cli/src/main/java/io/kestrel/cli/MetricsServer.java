@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.log.os.Descriptors;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.TokenBucket;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -41,6 +42,9 @@ final class MetricsServer implements AutoCloseable {
     static final int PAGES_PER_SECOND = 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(MetricsServer.class);
+    /** Callers get at most a quarter of the descriptors, so that the server keeps enough for its files. */
+    private static final int DESCRIPTORS_PER_CALL = 4;
+
     private static final int LINE_BYTES = 32;
     private static final int MAX_PAGE_BYTES = 128 << 10;
     private static final long CALL_NS = TimeUnit.SECONDS.toNanos(5);
@@ -130,7 +134,7 @@ final class MetricsServer implements AutoCloseable {
         try {
             SocketChannel channel = listener.accept();
             if (channel != null) {
-                if (calls.size() == MAX_CALLS) {
+                while (calls.size() >= Math.clamp(Descriptors.limit() / DESCRIPTORS_PER_CALL, 1, MAX_CALLS)) {
                     calls.getFirst().end();
                 }
                 Call call = new Call(channel);

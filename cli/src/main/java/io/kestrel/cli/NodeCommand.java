@@ -10,6 +10,7 @@ import io.kestrel.client.NodeState;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.log.History;
+import io.kestrel.log.os.Shortage;
 import io.kestrel.server.Identity;
 import io.kestrel.server.ImportNeeded;
 import io.kestrel.server.Node;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -147,6 +149,7 @@ final class NodeCommand implements Runnable {
                         () -> watchdog.stuckThreads() == 0 && node.state().isReady(cluster.settings()));
                 Crew crew = Crew.ofNode(workers(node, revoked), cluster.settings(), again);
                 store) {
+            Shortage.waitFromNowOn(LoggerFactory.getLogger(Shortage.class)::warn);
             watchdog.watch(crew.threads());
             output.print(
                     "Node " + id + " runs at " + Address.toString(address) + "; metrics are at " + metrics.url() + ".",

@@ -5,6 +5,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.log.os.Shortage;
 import io.kestrel.server.Relay;
 import io.kestrel.soupbintcp.SoupServer;
 import io.kestrel.soupbintcp.Users;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -81,6 +83,7 @@ final class RelayCommand implements Runnable {
                         Metrics.of(relay, watchdog, () -> soup == null ? 0 : soup.sessions()),
                         () -> watchdog.stuckThreads() == 0 && relay.isCurrent());
                 Crew crew = new Crew(relay.workers(), cluster.settings())) {
+            Shortage.waitFromNowOn(LoggerFactory.getLogger(Shortage.class)::warn);
             watchdog.watch(crew.threads());
             output.print(
                     "The relay runs at " + listen + "; metrics are at " + metrics.url() + ".",

@@ -45,6 +45,7 @@ public enum Counter {
     SCRUBBED_BYTES,
     SEALED_END,
     FORGED_SEGMENTS,
+    FAILED_OPENS,
     COLD_START,
     COLD_END,
     SEGMENTS_OFFLOADED,

@@ -58,7 +58,7 @@ final class Agreement {
         if (theirs == null) {
             return;
         }
-        Imprint ours = sealer.get(theirs.segment());
+        Imprint ours = sealer.read(theirs.segment());
         boolean anchors = !sealer.isAnchored() && joins(account);
         if (ours == null) {
             if (anchors || (theirs.segment() == account.asked() && theirs.end() <= sealer.sealedEnd())) {

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Disk;
 import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Shelf;
@@ -82,8 +83,13 @@ final class EpochIndex implements LongToIntFunction {
             if (stride == first && stride + bytes <= known.start()) {
                 break;
             }
-            boolean isRead =
-                    terms.copy(stride, buffer, 0, bytes) || segments.read(stride, buffer, ReadGate.USUAL_PIECE_BYTES);
+            boolean isRead;
+            try {
+                isRead = terms.copy(stride, buffer, 0, bytes)
+                        || segments.read(stride, buffer, ReadGate.USUAL_PIECE_BYTES);
+            } catch (Disk.CannotOpen _) {
+                break;
+            }
             EpochTable within = EpochTable.EMPTY;
             chain.startAt(stride);
             for (int at = 0;

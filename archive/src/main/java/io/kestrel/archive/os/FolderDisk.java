@@ -11,10 +11,12 @@ import io.kestrel.archive.Disk;
 import io.kestrel.log.os.Descriptors;
 import io.kestrel.log.os.FileKind;
 import io.kestrel.log.os.LibcFunction;
+import io.kestrel.log.os.Shortage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -80,8 +82,9 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
     @Override
     public List<String> list() {
-        try (Stream<Path> entries = Files.list(folder)) {
-            return entries.filter(entry -> FileKind.of(entry) == FileKind.FILE)
+        try {
+            return entries(folder).stream()
+                    .filter(entry -> FileKind.of(entry) == FileKind.FILE)
                     .map(entry -> entry.getFileName().toString())
                     .sorted()
                     .toList();
@@ -99,7 +102,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     public File open(String name) {
         Path path = folder.resolve(name);
         int descriptor = openDirect(path, access);
-        return descriptor == -Descriptors.ENOENT ? null : new DirectFile(path, require(descriptor, "open " + path));
+        return descriptor == -Descriptors.ENOENT ? null : new DirectFile(path, requireOpen(descriptor, path));
     }
 
     @Override
@@ -193,9 +196,28 @@ public final class FolderDisk implements Disk, AutoCloseable {
         return errno == Descriptors.ENOSPC || errno == Descriptors.EDQUOT ? new NoRoom(failure) : failure;
     }
 
+    static int requireOpen(int descriptor, Path path) {
+        if (descriptor < 0) {
+            throw new CannotOpen(LibcFunction.failure("open " + path, -descriptor));
+        }
+        return descriptor;
+    }
+
+    static List<Path> entries(Path folder) throws IOException {
+        while (true) {
+            try (Stream<Path> entries = Files.list(folder)) {
+                return entries.toList();
+            } catch (FileSystemException e) {
+                if (!Shortage.waitsAfter(e.getReason())) {
+                    throw e;
+                }
+            }
+        }
+    }
+
     private static int openDirect(Path path, int flags) {
-        int descriptor = Descriptors.open(path, flags | O_DIRECT);
-        return descriptor == -Descriptors.EINVAL ? Descriptors.open(path, flags) : descriptor;
+        int descriptor = Shortage.open(path, flags | O_DIRECT);
+        return descriptor == -Descriptors.EINVAL ? Shortage.open(path, flags) : descriptor;
     }
 
     /** A synced file is still lost if the folders that lead to it are. */
@@ -213,7 +235,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     }
 
     static void sync(Path folder) {
-        int descriptor = require(Descriptors.open(folder, O_RDONLY), "open " + folder);
+        int descriptor = require(Shortage.open(folder, O_RDONLY), "open " + folder);
         int synced = FSYNC.attempt(descriptor);
         Descriptors.close(descriptor);
         require(synced, "sync " + folder);

@@ -9,6 +9,7 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.log.os.Descriptors;
 import io.kestrel.log.os.FileKind;
 import io.kestrel.log.os.LibcFunction;
+import io.kestrel.log.os.Shortage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.Reference;
@@ -21,7 +22,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -68,12 +68,12 @@ public final class FolderStore implements Store {
     public int get(String name, long offset, UnsafeBuffer into, int length) {
         Objects.checkFromIndexSize(0, length, into.capacity());
         Path path = folder.resolve(name);
-        int descriptor = Descriptors.open(path, O_RDONLY);
+        int descriptor = Shortage.open(path, O_RDONLY);
         if (descriptor == -Descriptors.ENOENT) {
             requireRoot();
             return MISSING;
         }
-        require(descriptor, "open " + path);
+        FolderDisk.requireOpen(descriptor, path);
         try {
             int done = 0;
             for (int count = 1; count > 0 && done < length; done += count) {
@@ -135,7 +135,7 @@ public final class FolderStore implements Store {
 
     /** The cached pages are dropped, so that reading back asks the device. */
     private static void write(Path path, UnsafeBuffer from, int length) {
-        int descriptor = require(Descriptors.open(path, O_RDWR | O_CREAT), "create " + path);
+        int descriptor = require(Shortage.open(path, O_RDWR | O_CREAT), "create " + path);
         try {
             for (int done = 0; done < length; ) {
                 int part = Math.min(CHUNK_BYTES, length - done);
@@ -150,8 +150,8 @@ public final class FolderStore implements Store {
     }
 
     private static List<Path> entries(Path parent) {
-        try (Stream<Path> entries = Files.list(parent)) {
-            return entries.sorted().toList();
+        try {
+            return FolderDisk.entries(parent).stream().sorted().toList();
         } catch (NoSuchFileException e) {
             return List.of();
         } catch (IOException e) {

@@ -30,8 +30,14 @@ public final class Descriptors {
     private static final LibcFunction CLOSE = LibcFunction.named("close");
     private static final LibcFunction FALLOCATE = LibcFunction.named("fallocate");
     private static final LibcFunction FTRUNCATE = LibcFunction.named("ftruncate");
+    private static final LibcFunction GETDTABLESIZE = LibcFunction.named("getdtablesize");
 
     private Descriptors() {}
+
+    /** How many this process may have open at present. */
+    public static int limit() {
+        return GETDTABLESIZE.call(0);
+    }
 
     /** Returns a descriptor that child processes do not inherit, or the errno negated. A new file is private. */
     public static int open(Path path, int flags) {

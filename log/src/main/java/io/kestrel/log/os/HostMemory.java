@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ToIntBiFunction;
 import org.agrona.BitUtil;
 import org.agrona.BufferUtil;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -46,11 +47,15 @@ public final class HostMemory implements Memory {
 
     @Override
     public Region create(String name, int bytes) {
+        return create(name, bytes, Shortage::open);
+    }
+
+    private Region create(String name, int bytes, ToIntBiFunction<Path, Integer> open) {
         Path draft = draftOf(name);
         Region region = null;
         try {
             folder.makeOrRefuse();
-            region = mapNew(draft, bytes);
+            region = mapNew(draft, bytes, open);
             Files.setPosixFilePermissions(draft, folder.filePermissions());
             Files.move(draft, path(name), StandardCopyOption.ATOMIC_MOVE);
             return region;
@@ -66,7 +71,8 @@ public final class HostMemory implements Memory {
 
     @Override
     public Region publish(String name, int bytes) {
-        Region region = create(name, bytes);
+        // A feed that is short of descriptors must not wait, as its readers can use UDP.
+        Region region = create(name, bytes, Descriptors::open);
         int file = Descriptors.open(path(name), Descriptors.O_RDONLY);
         if (file < 0) {
             region.close();
@@ -214,9 +220,9 @@ public final class HostMemory implements Memory {
         return path(name + "." + Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".new");
     }
 
-    private static Region mapNew(Path file, int bytes) {
+    private static Region mapNew(Path file, int bytes, ToIntBiFunction<Path, Integer> open) {
         int flags = Descriptors.O_RDWR | Descriptors.O_CREAT | Descriptors.O_EXCL;
-        int descriptor = LibcFunction.require(Descriptors.open(file, flags), "create " + file);
+        int descriptor = LibcFunction.require(open.applyAsInt(file, flags), "create " + file);
         String action = "reserve " + bytes + " bytes in " + file.getParent() + " (free some, or set shared_memory)";
         try {
             LibcFunction.require(Descriptors.resize(descriptor, bytes), action);

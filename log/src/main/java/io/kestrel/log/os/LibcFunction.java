@@ -94,11 +94,14 @@ public record LibcFunction(String name, MethodHandle handle) {
     }
 
     public static UncheckedIOException failure(String action, int errno) {
-        String reason = MemorySegment.ofAddress(STRERROR.callLong(errno, 0, 0, 0, 0, 0))
+        String message = "cannot " + action + ": " + describe(errno);
+        return new UncheckedIOException(message, new IOException(message));
+    }
+
+    static String describe(int errno) {
+        return MemorySegment.ofAddress(STRERROR.callLong(errno, 0, 0, 0, 0, 0))
                 .reinterpret(Integer.MAX_VALUE)
                 .getString(0);
-        String message = "cannot " + action + ": " + reason;
-        return new UncheckedIOException(message, new IOException(message));
     }
 
     private static MemorySegment address(String name) {

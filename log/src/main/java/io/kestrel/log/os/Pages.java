@@ -105,10 +105,13 @@ public final class Pages {
     }
 
     private static long map(long bytes, int protection, int flags, int descriptor) {
-        long address = MMAP.callLong(0, bytes, protection, flags, descriptor, 0);
-        if (address == -1) {
+        long address;
+        while ((address = MMAP.callLong(0, bytes, protection, flags, descriptor, 0)) == -1) {
             int errno = LibcFunction.lastErrno();
-            throw LibcFunction.failure("map " + bytes + " bytes of memory", errno);
+            // Whoever cannot map a shared file uses UDP instead.
+            if (descriptor >= 0 || !Shortage.waitsAfter(errno)) {
+                throw LibcFunction.failure("map " + bytes + " bytes of memory", errno);
+            }
         }
         return address;
     }

@@ -86,7 +86,7 @@ public final class FolderCopy implements Copy {
 
     @Override
     public Imprint imprint(long segment) {
-        return catalog.get(segment);
+        return catalog.read(segment);
     }
 
     @Override
@@ -111,7 +111,7 @@ public final class FolderCopy implements Copy {
         boolean claimsChain = lastCrc != 0 && next.previousCrc() == lastCrc;
         boolean cutOff = claimsPlace && batchAt(end, stride, offset) != null && next.epoch() < lastEpoch;
         return end >= recordedCommit
-                && catalog.get(geometry.segmentStart(end)) == null
+                && catalog.read(geometry.segmentStart(end)) == null
                 && (cutOff || !(claimsPlace || claimsChain))
                 && !goesOnInStride(end, lastEpoch, stride)
                 && !goesOnAfter(end, lastEpoch);

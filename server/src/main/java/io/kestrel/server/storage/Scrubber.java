@@ -1,6 +1,7 @@
 package io.kestrel.server.storage;
 
 import io.kestrel.archive.Bookmark;
+import io.kestrel.archive.Disk;
 import io.kestrel.archive.Inspector;
 import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.RecordType;
@@ -114,7 +115,11 @@ public final class Scrubber {
     /** Returns when to come back at the latest. */
     public long poll(long durable, long nowNs) {
         if (nowNs >= scrubDueNs) {
-            scrub(durable, nowNs);
+            try {
+                scrub(durable, nowNs);
+            } catch (Disk.CannotOpen _) {
+                skipSegment(durable, nowNs);
+            }
             scrubMemory(nowNs);
         }
         if (upstream == null && !segments.damaged().isEmpty()) {
@@ -168,6 +173,14 @@ public final class Scrubber {
         }
     }
 
+    /** A file that cannot be opened is tried again in the next round. */
+    private void skipSegment(long durable, long nowNs) {
+        long next = geometry.segmentStart(scrubAt) + geometry.segmentBytes();
+        hurriedBytes -= next - scrubAt;
+        scrubAt = next > durable ? 0 : next;
+        roundStartedNs = next > durable ? nowNs : roundStartedNs;
+    }
+
     /**
      * Feeds send from memory unchecked, and the writer rewrites a damaged tail from it. On a quiet stream a flipped bit
      * would stay there, so this reads the term buffers in rotation. The reader reports what does not verify.
@@ -201,8 +214,12 @@ public final class Scrubber {
     }
 
     private boolean isIntact(long start, int bytes) {
-        boolean isWhole = bytes == 0 || segments.read(start, scrubbed, pieceBytes);
-        gate.leave();
+        boolean isWhole;
+        try {
+            isWhole = bytes == 0 || segments.read(start, scrubbed, pieceBytes);
+        } finally {
+            gate.leave();
+        }
         return isWhole && reader.verifies(start, scrubbed, bytes);
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.server.tiering;
 
 import io.kestrel.archive.Catalog;
+import io.kestrel.archive.Disk;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
@@ -146,6 +147,9 @@ final class SegmentCopier {
             try {
                 index = store.index(segment);
                 return new Found(store, index, condition(store, index, seal));
+            } catch (Disk.CannotOpen e) {
+                parts.scrub().onSuspect(segment);
+                throw e;
             } catch (UncheckedIOException _) {
                 parts.scrub().onSuspect(segment);
                 store.store().list(1);

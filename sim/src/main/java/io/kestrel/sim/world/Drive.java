@@ -31,6 +31,7 @@ public final class Drive {
     double readFailures;
     double garbledReads;
     boolean failsLists;
+    String refusedName;
     boolean lacksInodes;
     boolean isOverQuota;
     boolean isFolderFull;
@@ -81,6 +82,11 @@ public final class Drive {
 
     public Disk mount(Program program) {
         return new SimDisk(this, program);
+    }
+
+    /** From now on the file of that name cannot be opened. Null names none. */
+    public void refuseToOpen(String name) {
+        refusedName = name;
     }
 
     public Folder folder() {

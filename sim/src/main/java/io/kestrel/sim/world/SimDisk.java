@@ -39,7 +39,10 @@ final class SimDisk implements Disk {
 
     @Override
     public File open(String name) {
-        begin("open");
+        step();
+        if (drive.random.chance(drive.otherFailures) || name.equals(drive.refusedName)) {
+            throw new CannotOpen(failure("open failed: Input/output error"));
+        }
         Inode inode = folder.find(name);
         step();
         return inode == null ? null : new OpenFile(name, inode);

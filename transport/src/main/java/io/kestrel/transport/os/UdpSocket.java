@@ -2,6 +2,7 @@ package io.kestrel.transport.os;
 
 import io.kestrel.log.os.Descriptors;
 import io.kestrel.log.os.LibcFunction;
+import io.kestrel.log.os.Shortage;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Socket;
 import java.lang.foreign.Arena;
@@ -32,7 +33,8 @@ final class UdpSocket implements Socket {
     UdpSocket(UdpNetwork network, long wanted) {
         this.network = network;
         int type = SOCK_DGRAM | Descriptors.O_NONBLOCK | Descriptors.O_CLOEXEC;
-        descriptor = LibcFunction.require(SOCKET.attempt(Structs.AF_INET, type), "open a socket");
+        descriptor =
+                LibcFunction.require(Shortage.outlast(() -> SOCKET.attempt(Structs.AF_INET, type)), "open a socket");
         // Only a privileged process may exceed the host's limit; any other gets as much as that allows.
         if (!set(SOL_SOCKET, SO_RCVBUFFORCE, BUFFER_BYTES) || !set(SOL_SOCKET, SO_SNDBUFFORCE, BUFFER_BYTES)) {
             set(SOL_SOCKET, SO_RCVBUF, BUFFER_BYTES);

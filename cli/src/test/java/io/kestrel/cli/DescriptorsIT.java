@@ -1,0 +1,62 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.transport.Address;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.Test;
+
+/** Real nodes whose limit on open files is lowered while they run. */
+class DescriptorsIT {
+    private static final String SHORTAGE = "Too many open files";
+
+    @Test
+    void nodesWithoutAFreeDescriptorWaitAndThenGoOnUndamaged() {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "scrub_per_second=1GiB")) {
+            int published = Archives.publish(cluster, 1, 6).size();
+
+            cluster.ids().forEach(id -> limitOpenFiles(cluster, id, 4));
+            for (int id : cluster.ids()) {
+                Run.until("the node runs short", () -> cluster.node(id).stderr().contains(SHORTAGE));
+            }
+            cluster.ids().forEach(id -> limitOpenFiles(cluster, id, 1024));
+            published += Archives.publish(cluster, 2, 3).size();
+
+            assertThat(cluster.replay()).hasSize(published);
+            for (int id : cluster.ids()) {
+                assertThat(cluster.metric(id, "kestrel_damaged_strides_total")).isZero();
+            }
+        }
+    }
+
+    @Test
+    void leakedConnectionsToTheMetricsPortLeaveANodeItsDescriptors() throws IOException {
+        List<Socket> leaked = new ArrayList<>();
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            int id = cluster.leader();
+            long address = cluster.cluster.peerAddress(id);
+            limitOpenFiles(cluster, id, 256);
+
+            while (leaked.size() < 300) {
+                leaked.add(new Socket(Address.host(address), Address.port(address)));
+            }
+            Archives.publish(cluster, 1, 3);
+
+            assertThat(cluster.node(id).stderr()).doesNotContain(SHORTAGE);
+            assertThat(cluster.metric(id, "kestrel_damaged_strides_total")).isZero();
+        } finally {
+            CloseHelper.quietCloseAll(leaked);
+        }
+    }
+
+    private static void limitOpenFiles(ProcessCluster cluster, int id, int limit) {
+        String pid = "--pid=" + cluster.node(id).process.pid();
+        try (Run prlimit = new Run(cluster.folder, new ProcessBuilder("prlimit", pid, "--nofile=" + limit + ":"))) {
+            prlimit.succeeds();
+        }
+    }
+}
