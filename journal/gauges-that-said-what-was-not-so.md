@@ -33,3 +33,7 @@ So each worker numbers its cycles, at the cost of two plain stores, and a watchd
 
 `increase()` does not see a series' first value. A rule for a new series mends that, but still misses a process that restarts and at once counts what its predecessor had. So the rules also use
 `kestrel_uptime_seconds`. The rule that pages for lack of room uses only the uptime, or a gap in scraping would page for an old count. Test: `ops/alerts-test.yml`.
+
+## On real processes
+
+Two subscribers read 500 lines a second of a stream of 2,000, one over UDP and one through shared memory. The gauge was 1 after about 2 s and 2 after about 7 s. It stayed so for the remaining 23 s, and was 0 once they had caught up.
